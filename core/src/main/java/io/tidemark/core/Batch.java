@@ -1,0 +1,79 @@
+package io.tidemark.core;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The writes that one Raft entry saved: at least one change, at the positions after {@code after}.
+ *
+ * <p>Every origin makes the same batches, so their ends are the only positions at which any node
+ * ever rests, and no batch overlaps another. The chain runs over the writes before compression.
+ *
+ * @param savedAtMillis the leader's wall clock, for retention and for people; never for staleness
+ * @param packed the encoded writes, as {@link Compression} packs them
+ */
+public record Batch(
+    long after, int count, long chainBefore, long chain, long savedAtMillis, byte[] packed) {
+  /** The chain at position 0. */
+  public static final long FIRST_CHAIN = 0;
+
+  public static Batch of(long after, long chainBefore, long savedAtMillis, List<Write> writes) {
+    var raw = new Encoder().list(writes, Write::encode);
+    var packed = new Encoder();
+    Compression.pack(raw.array(), raw.length(), packed);
+    long chain = link(after, chainBefore, raw.array(), raw.length());
+    return new Batch(after, count(writes), chainBefore, chain, savedAtMillis, packed.toBytes());
+  }
+
+  private static int count(List<Write> writes) {
+    int count = 0;
+    for (Write write : writes) {
+      count += write.changes().size();
+    }
+    return count;
+  }
+
+  private static long link(long after, long chainBefore, byte[] raw, int length) {
+    var hasher = Hashing.xxh3_64();
+    return hasher.hashLongLongLongToLong(
+        after, chainBefore, hasher.hashBytesToLong(raw, 0, length));
+  }
+
+  /** The position of the last change. */
+  public long through() {
+    return after + count;
+  }
+
+  /**
+   * Unpacks the writes.
+   *
+   * @throws MalformedException if they are not the ones that the chain was made from
+   */
+  public List<Write> writes() {
+    byte[] raw = Decoder.whole(packed, in -> Compression.unpack(in, Limits.BATCH_BYTES));
+    Decoder.require(link(after, chainBefore, raw, raw.length) == chain, "batch fails its chain");
+    List<Write> writes = Decoder.whole(raw, in -> in.list(Write::decode));
+    Decoder.require(count(writes) == count, "batch has the wrong count");
+    return writes;
+  }
+
+  /** The changes of all {@link #writes()}, in order. */
+  public List<Change> changes() {
+    var changes = new ArrayList<Change>();
+    writes().forEach(write -> changes.addAll(write.changes()));
+    return changes;
+  }
+
+  public void encode(Encoder out) {
+    out.varint(after).varint(count).i64(chainBefore).i64(chain).varint(savedAtMillis).bytes(packed);
+  }
+
+  public static Batch decode(Decoder in) {
+    var batch =
+        new Batch(
+            in.varint(), in.upTo(Limits.BATCH_BYTES), in.i64(), in.i64(), in.varint(), in.bytes());
+    Decoder.require(batch.after >= 0 && batch.through() > batch.after, "batch out of range");
+    return batch;
+  }
+}

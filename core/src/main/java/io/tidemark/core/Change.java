@@ -1,0 +1,133 @@
+package io.tidemark.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation on one row. Text arguments stand for their UTF-8 bytes. A change keeps the arrays it
+ * is given, so callers must not write to them afterwards.
+ *
+ * <p>The factories throw {@link IllegalArgumentException} past the limits on keys, names and rows.
+ *
+ * @param tags the tags to put or set; for the other operations the names, with empty values
+ * @param by what an increment adds, otherwise 0
+ */
+public record Change(Op op, byte[] key, Tags tags, long by) {
+  /** What a change does. */
+  public enum Op {
+    PUT,
+    DELETE,
+    SET_TAGS,
+    REMOVE_TAGS,
+    INCREMENT
+  }
+
+  private static final Op[] OPS = Op.values();
+  private static final byte[] NO_VALUE = {};
+
+  public Change {
+    Limits.check("a key", key.length, Limits.KEY_BYTES);
+    Limits.check("a row", tags.encoded().length, Limits.ROW_BYTES);
+  }
+
+  /** Replaces the row. */
+  public static Change put(byte[] key, Tags tags) {
+    return new Change(Op.PUT, key, tags, 0);
+  }
+
+  public static Change put(String key, Map<String, String> tags) {
+    return put(key.getBytes(UTF_8), Tags.of(tags));
+  }
+
+  /** Removes the row, if there is one. */
+  public static Change delete(byte[] key) {
+    return new Change(Op.DELETE, key, Tags.EMPTY, 0);
+  }
+
+  public static Change delete(String key) {
+    return delete(key.getBytes(UTF_8));
+  }
+
+  /** Sets these tags and keeps the others, creating the row if it is missing. */
+  public static Change setTags(byte[] key, Tags tags) {
+    return new Change(Op.SET_TAGS, key, tags, 0);
+  }
+
+  public static Change setTags(String key, Map<String, String> tags) {
+    return setTags(key.getBytes(UTF_8), Tags.of(tags));
+  }
+
+  /** Removes these tags. A row that loses its last tag still exists. */
+  public static Change removeTags(byte[] key, List<byte[]> names) {
+    return new Change(Op.REMOVE_TAGS, key, named(names), 0);
+  }
+
+  public static Change removeTags(String key, String... names) {
+    return removeTags(
+        key.getBytes(UTF_8), Arrays.stream(names).map(name -> name.getBytes(UTF_8)).toList());
+  }
+
+  /** Adds to a signed 64-bit decimal counter. A missing row or tag counts as 0. */
+  public static Change increment(byte[] key, byte[] name, long by) {
+    return new Change(Op.INCREMENT, key, named(List.of(name)), by);
+  }
+
+  public static Change increment(String key, String name, long by) {
+    return increment(key.getBytes(UTF_8), name.getBytes(UTF_8), by);
+  }
+
+  private static Tags named(List<byte[]> names) {
+    var builder = new Tags.Builder();
+    names.forEach(name -> builder.put(name, NO_VALUE));
+    return builder.build();
+  }
+
+  /** An upper bound on the encoded size. The limit on a write's bytes counts this. */
+  public int size() {
+    return key.length + tags.encoded().length + (op == Op.INCREMENT ? 17 : 7);
+  }
+
+  public void encode(Encoder out) {
+    out.constant(op).bytes(key).bytes(tags.encoded());
+    if (op == Op.INCREMENT) {
+      out.varint(by);
+    }
+  }
+
+  public static Change decode(Decoder in) {
+    Op op = in.constant(OPS);
+    byte[] key = in.raw(in.upTo(Limits.KEY_BYTES));
+    Tags tags = Tags.fromEncoded(in.raw(in.upTo(Limits.ROW_BYTES)));
+    if (op != Op.INCREMENT) {
+      return new Change(op, key, tags, 0);
+    }
+    var names = tags.cursor();
+    Decoder.require(names.next() && !names.next(), "an increment names one tag");
+    return new Change(op, key, tags, in.varint());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Change change
+        && op == change.op
+        && by == change.by
+        && Arrays.equals(key, change.key)
+        && tags.equals(change.tags);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(op, Arrays.hashCode(key), tags, by);
+  }
+
+  /** Gives only the operation, as row contents must stay out of logs. */
+  @Override
+  public String toString() {
+    return "Change[" + op + "]";
+  }
+}

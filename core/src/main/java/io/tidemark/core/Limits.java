@@ -1,0 +1,28 @@
+package io.tidemark.core;
+
+/** The sizes past which input is refused. */
+public final class Limits {
+  public static final int KEY_BYTES = 1 << 10;
+  public static final int TAG_NAME_BYTES = 1 << 10;
+  public static final int ROW_BYTES = 4 << 20;
+  public static final int WRITE_BYTES = 16 << 20;
+  public static final int WRITE_CHANGES = 100_000;
+
+  /** A batch before compression: the largest write, with room for its offsets and neighbours. */
+  public static final int BATCH_BYTES = 24 << 20;
+
+  /** A chunk before compression. A chunk holds at least one whole shard. */
+  public static final int CHUNK_BYTES = 256 << 20;
+
+  private Limits() {}
+
+  /**
+   * Throws {@link IllegalArgumentException}, naming the thing and its limit, if it is too large.
+   */
+  public static void check(String what, long bytes, int limit) {
+    if (bytes > limit) {
+      throw new IllegalArgumentException(
+          "%s of %d bytes is over the limit of %d".formatted(what, bytes, limit));
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.tidemark.core;
+
+/** Bytes from a peer or a disk that are not what they claim to be. Their source gets dropped. */
+public final class MalformedException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public MalformedException(String message) {
+    super(message);
+  }
+
+  public MalformedException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.core;
+
+/**
+ * The unpacked content of a table's chunk: entries for the shards from {@code firstShard} up to
+ * {@code endShard}, in shard order, each key at most once.
+ */
+public record RowChunk(int firstShard, int endShard, byte[] entries) {
+  /** Writers close a chunk at the first end of a shard past this size. */
+  public static final int TARGET_BYTES = 192 << 10;
+
+  private static final int FORMAT = 1;
+
+  /** What an entry says of its key. A snapshot holds only rows. */
+  public enum Kind {
+    ROW,
+    /** The new version lacks the row. */
+    TOMBSTONE,
+    /** Both versions have the row, and differ only in the tags that the entry sets or removes. */
+    EDIT
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** Unpacks a chunk. Its entries are checked as the cursor reaches them. */
+  public static RowChunk unpack(byte[] chunk) {
+    return Decoder.whole(
+        chunk,
+        in ->
+            new RowChunk(
+                in.format("chunk", FORMAT).upTo(Shards.COUNT),
+                in.upTo(Shards.COUNT),
+                Compression.unpack(in, Limits.CHUNK_BYTES)));
+  }
+
+  public byte[] pack() {
+    var out = new Encoder(entries.length / 2 + 32).u8(FORMAT).varint(firstShard).varint(endShard);
+    Compression.pack(entries, entries.length, out);
+    return out.toBytes();
+  }
+
+  /** The manifest's line for this chunk, given what {@link #pack} returned. */
+  public Manifest.Chunk describe(byte[] packed) {
+    return new Manifest.Chunk(
+        ChunkId.of(packed), packed.length, entries.length, firstShard, endShard);
+  }
+
+  /** Appends an encoded row to a chunk's entries. */
+  public static void addRow(Encoder entries, byte[] row, int offset, int length) {
+    entries.constant(Kind.ROW).bytes(row, offset, length);
+  }
+
+  public static void addTombstone(Encoder entries, byte[] key) {
+    entries.constant(Kind.TOMBSTONE).bytes(new Encoder().bytes(key).toBytes());
+  }
+
+  /**
+   * Appends an edit.
+   *
+   * @param row an encoded row with just the tags to set
+   * @param removed encoded tags, with empty values, that name the tags to remove
+   */
+  public static void addEdit(Encoder entries, byte[] row, byte[] removed) {
+    entries.constant(Kind.EDIT).bytes(row).bytes(removed);
+  }
+
+  public Cursor cursor() {
+    return new Cursor(entries);
+  }
+
+  /** Walks entries in place. Offsets point into {@link RowChunk#entries()}. */
+  public static final class Cursor {
+    private final Decoder in;
+    private Kind kind = Kind.ROW;
+    private int rowOffset;
+    private int rowLength;
+    private int keyOffset;
+    private int keyLength;
+    private int removedOffset;
+    private int removedLength;
+
+    private Cursor(byte[] entries) {
+      in = new Decoder(entries);
+    }
+
+    public boolean next() {
+      if (!in.hasMore()) {
+        return false;
+      }
+      kind = in.constant(KINDS);
+      rowLength = in.count();
+      rowOffset = in.offset();
+      keyLength = in.upTo(Limits.KEY_BYTES);
+      keyOffset = in.skip(keyLength);
+      in.skip(tagsLength());
+      removedLength = kind == Kind.EDIT ? in.count() : 0;
+      removedOffset = in.skip(removedLength);
+      return true;
+    }
+
+    public Kind kind() {
+      return kind;
+    }
+
+    /** Where the encoded row starts. A tombstone's has no tags. */
+    public int rowOffset() {
+      return rowOffset;
+    }
+
+    public int rowLength() {
+      return rowLength;
+    }
+
+    public int keyOffset() {
+      return keyOffset;
+    }
+
+    public int keyLength() {
+      return keyLength;
+    }
+
+    public int tagsOffset() {
+      return keyOffset + keyLength;
+    }
+
+    public int tagsLength() {
+      return rowOffset + rowLength - tagsOffset();
+    }
+
+    /** Where the names that an edit removes start. */
+    public int removedOffset() {
+      return removedOffset;
+    }
+
+    public int removedLength() {
+      return removedLength;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.core;
+
+import java.util.Arrays;
+
+/** Walks encoded {@link Tags} in place. Reusable, so that a walk makes no garbage. */
+public final class TagCursor {
+  private byte[] array = Tags.EMPTY.encoded();
+  private int limit;
+  private int start;
+  private int nameOffset;
+  private int nameLength;
+  private int valueOffset;
+  private int end;
+
+  /** Moves to just before the first tag in the range. */
+  public TagCursor reset(byte[] tags, int offset, int length) {
+    array = tags;
+    start = offset;
+    end = offset;
+    limit = offset + length;
+    return this;
+  }
+
+  /** Moves to the next tag, or returns false past the last. */
+  public boolean next() {
+    start = end;
+    if (end == limit) {
+      return false;
+    }
+    nameLength = length();
+    nameOffset = end;
+    end += nameLength;
+    int valueLength = length();
+    valueOffset = end;
+    end += valueLength;
+    return true;
+  }
+
+  private int length() {
+    int value = 0;
+    for (int shift = 0; shift < 31 && end < limit; shift += 7) {
+      byte next = array[end++];
+      value |= (next & 0x7F) << shift;
+      if (next >= 0) {
+        if (value < 0 || value > limit - end || (next == 0 && shift > 0)) {
+          break;
+        }
+        return value;
+      }
+    }
+    throw new MalformedException("bad length in tags");
+  }
+
+  /** Compares this tag's name with the other's, as unsigned bytes. */
+  public int compareName(TagCursor other) {
+    return compareName(other.array, other.nameOffset, other.nameLength);
+  }
+
+  public int compareName(byte[] name, int offset, int length) {
+    return Arrays.compareUnsigned(
+        array, nameOffset, nameOffset + nameLength, name, offset, offset + length);
+  }
+
+  public boolean sameValue(TagCursor other) {
+    return Arrays.equals(array, valueOffset, end, other.array, other.valueOffset, other.end);
+  }
+
+  /** Appends this tag, encoded. */
+  public void copyTo(Encoder out) {
+    out.raw(array, start, end - start);
+  }
+
+  public byte[] array() {
+    return array;
+  }
+
+  /** Where this tag's encoding starts; past the last tag, the end of the range. */
+  public int start() {
+    return start;
+  }
+
+  public int nameOffset() {
+    return nameOffset;
+  }
+
+  public int nameLength() {
+    return nameLength;
+  }
+
+  public int valueOffset() {
+    return valueOffset;
+  }
+
+  public int valueLength() {
+    return end - valueOffset;
+  }
+
+  public byte[] name() {
+    return Arrays.copyOfRange(array, nameOffset, nameOffset + nameLength);
+  }
+
+  public byte[] value() {
+    return Arrays.copyOfRange(array, valueOffset, end);
+  }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.core.io;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Shards;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One folder of a node's disk. Safe on any thread; every call may block. */
+public interface Disk {
+  /** An open file. What is written may be lost, in any part, until {@link #sync}. */
+  interface File extends Closeable {
+    long size() throws IOException;
+
+    /** Reads exactly {@code length} bytes, or throws. */
+    byte[] read(long position, int length) throws IOException;
+
+    void write(long position, byte[] bytes, int offset, int length) throws IOException;
+
+    void truncate(long size) throws IOException;
+
+    void sync() throws IOException;
+  }
+
+  /** A folder inside this one, made when a file is first opened in it. */
+  Disk folder(String name);
+
+  /** The names of the files here, sorted. */
+  List<String> list() throws IOException;
+
+  /** Opens a file, creating it if it is missing. */
+  File open(String name) throws IOException;
+
+  /** Renames in one step, replacing any file of that name. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file, if it is there. */
+  void delete(String name) throws IOException;
+
+  /** Makes earlier creations, renames and deletions durable. */
+  void sync() throws IOException;
+
+  long freeBytes() throws IOException;
+
+  /** Replaces a small file durably and in one step, with a checksum behind its content. */
+  default void save(String name, byte[] content) throws IOException {
+    var out = new Encoder().raw(content).i64(Shards.hash(content, 0, content.length));
+    try (File file = open(name + ".new")) {
+      file.truncate(0);
+      file.write(0, out.array(), 0, out.length());
+      file.sync();
+    }
+    rename(name + ".new", name);
+    sync();
+  }
+
+  /**
+   * Reads what {@link #save} wrote, or returns null if there is no such file.
+   *
+   * @throws MalformedException if the file is damaged
+   */
+  default byte @Nullable [] load(String name) throws IOException {
+    if (!list().contains(name)) {
+      return null;
+    }
+    try (File file = open(name)) {
+      int size = Math.toIntExact(file.size());
+      var in = new Decoder(file.read(0, size));
+      byte[] content = in.raw(Math.max(0, size - Long.BYTES));
+      Decoder.require(in.i64() == Shards.hash(content, 0, content.length), name + " is damaged");
+      return content;
+    }
+  }
+}

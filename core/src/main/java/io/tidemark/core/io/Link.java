@@ -1,0 +1,33 @@
+package io.tidemark.core.io;
+
+import io.tidemark.core.Role;
+
+/**
+ * One connection: whole, checksummed frames, in order, until it closes. A frozen or cut-off peer
+ * just goes quiet, so protocols need deadlines of their own.
+ */
+public interface Link {
+  /** What a link tells its owner. */
+  interface Receiver {
+    /** Throwing {@link MalformedException} closes the link. */
+    void onFrame(byte[] frame);
+
+    /** Everything sent so far has left the queue. */
+    default void onDrained() {}
+
+    /** Called once, unless the owner closed the link itself. */
+    void onClose(String reason);
+  }
+
+  /** Queues a frame, which may be shared between links and must not change. Ignored once closed. */
+  void send(byte[] frame);
+
+  /** Bytes sent but not yet taken by the operating system. Senders bound this. */
+  long queuedBytes();
+
+  /** Whether the peer's credentials let it act in this role. Always true without TLS. */
+  boolean peerMayBe(Role role);
+
+  /** Closes after a brief try at sending what is queued. No callback follows. */
+  void close();
+}

@@ -1,0 +1,51 @@
+package io.tidemark.stream;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.Tick;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log as one node can reach it. A feed follows the live head on its own, whatever its readers
+ * do, and fetches older stretches when they ask. Used from the stream's loop, where its listeners
+ * run and its futures complete.
+ *
+ * <p>A feed follows whichever log the tree now offers, and forgets all it held if that log is
+ * replaced or goes back. Readers compare log ids and chains with their own.
+ */
+public interface Feed {
+  /** The newest catalog, perhaps remembered from disk; null before the first. */
+  @Nullable Catalog catalog();
+
+  /** The highest position known to be saved. */
+  long head();
+
+  /**
+   * Some consecutive batches, about a megabyte at most unless one is larger, starting exactly after
+   * a position at which a batch ends. They come from memory (the future is then already complete),
+   * from disk or from upstream, and have passed their checksums.
+   *
+   * <p>The list is empty if {@code after} is not below the head. The future fails, within a bounded
+   * time, if no source could give them; the reader may ask again.
+   */
+  CompletableFuture<List<Batch>> read(long after);
+
+  /** The latest tick at or below this position, on this node's clock; null if there is none. */
+  @Nullable Tick tickAt(long position);
+
+  /** The agreed digests of the last few seconds, or the last of each version; oldest first. */
+  List<StateDigest> agreedDigests();
+
+  /** Asks an origin for a version's shard digests as it has them now. Fails in a bounded time. */
+  CompletableFuture<ShardDigests> shardDigests(long version);
+
+  /** The name of the parent that now delivers; null when cut off. An origin gives its own. */
+  @Nullable String upstream();
+
+  /** Calls the listener after any of the above has changed, until the returned action is run. */
+  Runnable listen(Runnable listener);
+}

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>tidemark-server</artifactId>
   <description>The origin, relay and sidecar processes.</description>
+  <properties>
+    <ratis.version>3.3.0</ratis.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
@@ -16,6 +19,21 @@
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>${ratis.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,181 @@
+package io.tidemark.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Limits;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Changes as JSON: {@code {"op": "increment", "key": "user-17", "name": "seen", "by": 1}}. */
+public final class ChangeJson {
+  /** A change with the {@code offset} that its JSON gave, if any. */
+  public record Entry(Change change, OptionalLong offset) {}
+
+  private ChangeJson() {}
+
+  /** Reads a change that is all that the range holds, such as one line or one Kafka record. */
+  public static Change parse(byte[] bytes, int offset, int length) {
+    return JsonStreams.whole(bytes, offset, length, ChangeJson::read);
+  }
+
+  /** Reads a change that has no offset. */
+  public static Change read(JsonParser in) {
+    Entry entry = readEntry(in);
+    if (entry.offset().isPresent()) {
+      throw new FormatException("only a change from a source has an offset");
+    }
+    return entry.change();
+  }
+
+  /** Reads a change that may have an offset. */
+  public static Entry readEntry(JsonParser in) {
+    JsonStreams.expect(in, JsonToken.START_OBJECT, "a change must be a JSON object");
+    var fields = new Fields();
+    try {
+      for (String field; (field = in.nextName()) != null; ) {
+        in.nextToken();
+        fields.read(field, in);
+      }
+      return new Entry(fields.change(), fields.offset);
+    } catch (IllegalArgumentException e) {
+      throw new FormatException(JsonStreams.explain(e), e);
+    }
+  }
+
+  /** Reads a whole number of 64 bits, given as a number or as decimal text. */
+  public static long readLong(JsonParser in, String what) {
+    String problem = what + " must be a whole number that fits in 64 bits";
+    if (in.currentToken() != JsonToken.VALUE_STRING) {
+      JsonStreams.expect(in, JsonToken.VALUE_NUMBER_INT, problem);
+    }
+    try {
+      return Long.parseLong(in.getString());
+    } catch (NumberFormatException e) {
+      throw new FormatException(problem, e);
+    }
+  }
+
+  public static void write(JsonGenerator out, Change change) {
+    writeFields(out.writeStartObject(), change);
+    out.writeEndObject();
+  }
+
+  /** Writes a change into an open object, so that the caller can add fields. */
+  public static void writeFields(JsonGenerator out, Change change) {
+    out.writeStringProperty("op", name(change.op()));
+    BytesJson.write(out.writeName("key"), change.key());
+    TagCursor tag = change.tags().cursor();
+    switch (change.op()) {
+      case PUT, SET_TAGS -> RowJson.writeTags(out.writeName("tags"), change.tags());
+      case DELETE -> {}
+      case REMOVE_TAGS -> {
+        out.writeName("names").writeStartArray();
+        while (tag.next()) {
+          BytesJson.write(out, tag.name());
+        }
+        out.writeEndArray();
+      }
+      case INCREMENT -> {
+        tag.next();
+        BytesJson.write(out.writeName("name"), tag.name());
+        out.writeNumberProperty("by", change.by());
+      }
+    }
+  }
+
+  private static String name(Change.Op op) {
+    return switch (op) {
+      case PUT -> "put";
+      case DELETE -> "delete";
+      case SET_TAGS -> "set_tags";
+      case REMOVE_TAGS -> "remove_tags";
+      case INCREMENT -> "increment";
+    };
+  }
+
+  /** A change's fields, which may come in any order. */
+  private static final class Fields {
+    private static final List<String> NAMES =
+        List.of("op", "key", "tags", "names", "name", "by", "offset");
+    private static final int OP = 1;
+    private static final int KEY = 2;
+    private static final int TAGS = 4;
+    private static final int NAME_LIST = 8;
+    private static final int NAME_AND_BY = 16 | 32;
+    private static final int OFFSET = 64;
+    private static final byte[] NONE = {};
+
+    private int given;
+    private String op = "";
+    private byte[] key = NONE;
+    private Tags tags = Tags.EMPTY;
+    private List<byte[]> names = List.of();
+    private byte[] name = NONE;
+    private long by;
+    private OptionalLong offset = OptionalLong.empty();
+
+    void read(String field, JsonParser in) {
+      int index = NAMES.indexOf(field);
+      if (index < 0 || (given & 1 << index) != 0) {
+        String quoted = BytesJson.quote(field.getBytes(UTF_8));
+        throw new FormatException((index < 0 ? "unknown field " : "repeated field ") + quoted);
+      }
+      given |= 1 << index;
+      switch (field) {
+        case "op" -> {
+          JsonStreams.expect(in, JsonToken.VALUE_STRING, "op must be a string");
+          op = in.getString();
+        }
+        case "key" -> key = BytesJson.read(in, "a key");
+        case "tags" -> tags = RowJson.readTags(in);
+        case "names" -> names = names(in);
+        case "name" -> name = BytesJson.read(in, "a tag's name");
+        case "by" -> by = readLong(in, "by");
+        default -> offset = OptionalLong.of(readLong(in, "offset"));
+      }
+    }
+
+    private static List<byte[]> names(JsonParser in) {
+      JsonStreams.expect(in, JsonToken.START_ARRAY, "names must be a list");
+      var names = new ArrayList<byte[]>();
+      for (long bytes = 0; in.nextToken() != JsonToken.END_ARRAY; ) {
+        names.add(BytesJson.read(in, "a tag's name"));
+        bytes += names.getLast().length + 2;
+        Limits.check("a list of names", bytes, Limits.ROW_BYTES);
+      }
+      return names;
+    }
+
+    Change change() {
+      return switch (op) {
+        case "put" -> checked(TAGS, Change.put(key, tags));
+        case "delete" -> checked(0, Change.delete(key));
+        case "set_tags" -> checked(TAGS, Change.setTags(key, tags));
+        case "remove_tags" -> checked(NAME_LIST, Change.removeTags(key, names));
+        case "increment" -> checked(NAME_AND_BY, Change.increment(key, name, by));
+        default ->
+            throw new FormatException(
+                ((given & OP) == 0 ? "no op" : "unknown op " + BytesJson.quote(op.getBytes(UTF_8)))
+                    + ": use put, delete, set_tags, remove_tags or increment");
+      };
+    }
+
+    private Change checked(int own, Change change) {
+      int wrong = (given & ~OFFSET) ^ (OP | KEY | own);
+      if (wrong != 0) {
+        String verb = (given & Integer.lowestOneBit(wrong)) == 0 ? "needs the" : "takes no";
+        throw new FormatException(
+            "%s %s field \"%s\""
+                .formatted(op, verb, NAMES.get(Integer.numberOfTrailingZeros(wrong))));
+      }
+      return change;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.formats;
+
+import io.tidemark.core.Limits;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Opens streaming parsers and generators with the settings that rows and changes need. */
+public final class JsonStreams {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .disable(TokenStreamFactory.Feature.INTERN_PROPERTY_NAMES)
+          // Tag names are data, so a table may hold millions of different ones.
+          .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .rootValueSeparator((String) null)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(2 * Limits.ROW_BYTES)
+                  .maxNumberLength(Limits.ROW_BYTES)
+                  .build())
+          .build();
+
+  private JsonStreams() {}
+
+  public static JsonParser parser(InputStream in) {
+    return FACTORY.createParser(ObjectReadContext.empty(), in);
+  }
+
+  public static JsonParser parser(byte[] bytes, int offset, int length) {
+    return FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length);
+  }
+
+  /** Puts nothing between top-level values: end each line with {@code writeRaw('\\n')}. */
+  public static JsonGenerator generator(OutputStream out) {
+    return FACTORY.createGenerator(ObjectWriteContext.empty(), out);
+  }
+
+  /** Reads a value that must be all that the range holds. */
+  public static <T> T whole(byte[] bytes, int offset, int length, Function<JsonParser, T> reader) {
+    try (JsonParser in = parser(bytes, offset, length)) {
+      in.nextToken();
+      T value = reader.apply(in);
+      if (in.nextToken() != null) {
+        throw new FormatException("more follows the first JSON value");
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new FormatException(explain(e), e);
+    }
+  }
+
+  /** Throws unless the parser stands at this token. */
+  public static void expect(JsonParser in, JsonToken token, String problem) {
+    if (in.currentToken() != token) {
+      throw new FormatException(problem);
+    }
+  }
+
+  /** A parser's or a reader's complaint, in words for the user. */
+  public static String explain(RuntimeException problem) {
+    return switch (problem) {
+      case UnexpectedEndOfInputException _ -> "the JSON is cut off";
+      case JacksonException e -> "not valid JSON: " + e.getOriginalMessage();
+      default -> String.valueOf(problem.getMessage());
+    };
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.formats;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a stream of JSON Lines into blocks of whole lines, which several threads can then parse.
+ * Line ends are LF or CRLF; blank lines and byte-order marks at the start of a line are skipped.
+ */
+public final class Lines {
+  /** The largest row with every byte escaped as six. */
+  private static final int LINE_BYTES = 7 * Limits.ROW_BYTES;
+
+  private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  /** Takes one line that is not blank, with its number counted from 1. */
+  public interface Visitor {
+    void line(long number, byte[] bytes, int offset, int length);
+  }
+
+  /** Whole lines, the first of which has the given number. */
+  public record Block(long firstLine, byte[] bytes, int length) {
+    /** Visits the lines. A visitor's {@link IllegalArgumentException} gains the line's number. */
+    public void forEach(Visitor visitor) {
+      long number = firstLine;
+      for (int start = 0; start < length; number++) {
+        int end = lineEnd(bytes, start, length);
+        if (Arrays.equals(bytes, start, Math.min(start + MARK.length, end), MARK, 0, MARK.length)) {
+          start += MARK.length;
+        }
+        while (start < end
+            && (bytes[start] == ' ' || bytes[start] == '\t' || bytes[start] == '\r')) {
+          start++;
+        }
+        try {
+          if (start < end) {
+            visitor.line(number, bytes, start, end - start);
+          }
+        } catch (IllegalArgumentException e) {
+          throw FormatException.at("line " + number, e);
+        }
+        start = end + 1;
+      }
+    }
+  }
+
+  private final InputStream in;
+  private final int blockBytes;
+  private byte[] rest = {};
+  private long nextLine = 1;
+  private boolean ended;
+
+  public Lines(InputStream in, int blockBytes) {
+    this.in = in;
+    this.blockBytes = blockBytes;
+  }
+
+  /** Visits every line as soon as it has arrived, so that a slow pipe is not held up. */
+  public static void forEach(InputStream in, Visitor visitor) throws IOException {
+    var lines = new Lines(in, 1 << 16);
+    for (Block block; (block = lines.next(false)) != null; ) {
+      block.forEach(visitor);
+    }
+  }
+
+  /** The next full block, or null after the last. */
+  public @Nullable Block next() throws IOException {
+    return next(true);
+  }
+
+  private @Nullable Block next(boolean full) throws IOException {
+    var block = new Encoder(rest.length + blockBytes).raw(rest);
+    int end = 0;
+    while (end == 0 && !ended) {
+      int from = block.length();
+      if (from > LINE_BYTES) {
+        throw new FormatException("line " + nextLine + ": longer than any row can be");
+      }
+      byte[] array = block.reserve(blockBytes);
+      int count = full ? in.readNBytes(array, from, blockBytes) : in.read(array, from, blockBytes);
+      ended = count <= 0;
+      block.length(from + Math.max(0, count));
+      for (int i = block.length(); i > from && end == 0; i--) {
+        end = array[i - 1] == '\n' ? i : 0;
+      }
+    }
+    end = ended ? block.length() : end;
+    byte[] bytes = block.array();
+    rest = Arrays.copyOfRange(bytes, end, block.length());
+    long first = nextLine;
+    int count = 0;
+    for (int i = 0; i < end; i++) {
+      count += bytes[i] == '\n' ? 1 : 0;
+    }
+    nextLine += count;
+    return end == 0 ? null : new Block(first, bytes, end);
+  }
+
+  private static int lineEnd(byte[] bytes, int from, int limit) {
+    int end = from;
+    while (end < limit && bytes[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.formats;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.Tags;
+import java.util.Arrays;
+
+/**
+ * Collects one row's tags in any order and encodes them canonically. Unlike {@link Tags.Builder} it
+ * refuses a name given twice, and reuses its buffers from row to row, so it belongs to one thread.
+ */
+public final class RowBuilder {
+  private final Encoder text = new Encoder(256);
+
+  /** Tag i's name runs from bounds[2i] to bounds[2i + 1], and its value on to bounds[2i + 2]. */
+  private int[] bounds = new int[17];
+
+  private int[] order = new int[8];
+  private int[] spare = new int[8];
+  private int marks;
+
+  public RowBuilder clear() {
+    text.length(0);
+    marks = 0;
+    return this;
+  }
+
+  /** The buffer to append the next name or value to, before calling {@link #mark}. */
+  public Encoder text() {
+    return text;
+  }
+
+  /** Ends a name or a value; they alternate. */
+  public void mark() {
+    if (marks + 1 == bounds.length) {
+      bounds = Arrays.copyOf(bounds, 2 * marks + 1);
+      order = new int[marks];
+      spare = new int[marks];
+    }
+    if (marks % 2 == 0) {
+      Limits.check("a tag name", text.length() - bounds[marks], Limits.TAG_NAME_BYTES);
+    }
+    Limits.check("a row", (long) text.length() + marks + 1, Limits.ROW_BYTES);
+    bounds[++marks] = text.length();
+  }
+
+  public void put(byte[] name, byte[] value) {
+    text.raw(name);
+    mark();
+    text.raw(value);
+    mark();
+  }
+
+  /** Appends the encoded row. */
+  public void writeRow(byte[] key, Encoder out) {
+    Limits.check("a key", key.length, Limits.KEY_BYTES);
+    writeTags(out.bytes(key));
+  }
+
+  public Tags tags() {
+    var out = new Encoder(text.length() + marks + 10);
+    writeTags(out);
+    return Tags.fromEncoded(out.toBytes());
+  }
+
+  private void writeTags(Encoder out) {
+    int count = marks / 2;
+    for (int i = 0; i < count; i++) {
+      order[i] = 2 * i;
+    }
+    sort(0, count);
+    int start = out.length();
+    for (int i = 0; i < count; i++) {
+      int name = order[i];
+      out.bytes(text.array(), bounds[name], bounds[name + 1] - bounds[name]);
+      out.bytes(text.array(), bounds[name + 1], bounds[name + 2] - bounds[name + 1]);
+    }
+    Limits.check("a row", out.length() - start, Limits.ROW_BYTES);
+  }
+
+  /** A merge sort, as the JDK sorts ints by a comparator only after boxing them. */
+  private void sort(int from, int to) {
+    if (to - from < 2) {
+      return;
+    }
+    int middle = (from + to) >>> 1;
+    sort(from, middle);
+    sort(middle, to);
+    if (before(order[middle - 1], order[middle])) {
+      return;
+    }
+    System.arraycopy(order, from, spare, from, middle - from);
+    for (int left = from, right = middle, next = from; left < middle; next++) {
+      order[next] =
+          right < to && before(order[right], spare[left]) ? order[right++] : spare[left++];
+    }
+  }
+
+  /** Any sort compares the tags that end up as neighbours, so this sees every repeated name. */
+  private boolean before(int one, int other) {
+    byte[] array = text.array();
+    int sign =
+        Arrays.compareUnsigned(
+            array, bounds[one], bounds[one + 1], array, bounds[other], bounds[other + 1]);
+    if (sign == 0) {
+      byte[] name = Arrays.copyOfRange(array, bounds[one], bounds[one + 1]);
+      throw new FormatException("the tag " + BytesJson.quote(name) + " is given twice");
+    }
+    return sign < 0;
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Rows as JSON: {@code {"key": "user-17", "tags": {"seen": "3"}}}.
+ *
+ * <p>JSON's names must be text, so tags with a name that is not UTF-8 are a list instead: {@code
+ * [{"name": ..., "value": ...}]}.
+ */
+public final class RowJson {
+  private static final String ROW_SHAPE = "a row must be {\"key\": ..., \"tags\": {...}}";
+  private static final String PAIR_SHAPE =
+      "a tag in a list must be {\"name\": ..., \"value\": ...}";
+
+  private RowJson() {}
+
+  /** Reads a row's tags into the builder, and returns its key. */
+  public static byte[] readRow(JsonParser in, RowBuilder tags) {
+    JsonStreams.expect(in, JsonToken.START_OBJECT, ROW_SHAPE);
+    byte[] key = null;
+    boolean tagged = false;
+    for (String field; (field = in.nextName()) != null; ) {
+      in.nextToken();
+      if (field.equals("key") && key == null) {
+        key = BytesJson.read(in, "a key");
+      } else if (field.equals("tags") && !tagged) {
+        readTags(in, tags.clear());
+        tagged = true;
+      } else {
+        throw new FormatException(
+            "unexpected field " + BytesJson.quote(field.getBytes(UTF_8)) + ": " + ROW_SHAPE);
+      }
+    }
+    if (key == null || !tagged) {
+      throw new FormatException((key == null ? "no key: " : "no tags: ") + ROW_SHAPE);
+    }
+    return key;
+  }
+
+  public static Tags readTags(JsonParser in) {
+    var tags = new RowBuilder();
+    readTags(in, tags);
+    return tags.tags();
+  }
+
+  private static void readTags(JsonParser in, RowBuilder tags) {
+    if (in.currentToken() == JsonToken.START_ARRAY) {
+      while (in.nextToken() != JsonToken.END_ARRAY) {
+        readPair(in, tags);
+      }
+      return;
+    }
+    JsonStreams.expect(in, JsonToken.START_OBJECT, "tags must be an object of names and values");
+    while (in.nextToken() == JsonToken.PROPERTY_NAME) {
+      BytesJson.utf8(in, tags.text());
+      tags.mark();
+      in.nextToken();
+      BytesJson.read(in, "a tag's value", tags.text());
+      tags.mark();
+    }
+  }
+
+  private static void readPair(JsonParser in, RowBuilder tags) {
+    JsonStreams.expect(in, JsonToken.START_OBJECT, PAIR_SHAPE);
+    byte[] name = null;
+    byte[] value = null;
+    for (String field; (field = in.nextName()) != null; ) {
+      in.nextToken();
+      if (field.equals("name") && name == null) {
+        name = BytesJson.read(in, "a tag's name");
+      } else if (field.equals("value") && value == null) {
+        value = BytesJson.read(in, "a tag's value");
+      } else {
+        throw new FormatException(PAIR_SHAPE);
+      }
+    }
+    if (name == null || value == null) {
+      throw new FormatException(PAIR_SHAPE);
+    }
+    tags.put(name, value);
+  }
+
+  /** Writes an encoded row: its key behind the key's length, then its tags. */
+  public static void writeRow(JsonGenerator out, byte[] row, int offset, int length) {
+    var in = new Decoder(row, offset, length);
+    int keyLength = in.count();
+    out.writeStartObject().writeName("key");
+    BytesJson.write(out, row, in.skip(keyLength), keyLength);
+    writeTags(out.writeName("tags"), row, in.offset(), offset + length - in.offset());
+    out.writeEndObject();
+  }
+
+  public static void writeTags(JsonGenerator out, Tags tags) {
+    writeTags(out, tags.encoded(), 0, tags.encoded().length);
+  }
+
+  /** Writes encoded tags. */
+  public static void writeTags(JsonGenerator out, byte[] tags, int offset, int length) {
+    var tag = new TagCursor().reset(tags, offset, length);
+    while (tag.next()) {
+      if (!BytesJson.isText(tags, tag.nameOffset(), tag.nameLength())) {
+        writePairs(out, tag.reset(tags, offset, length));
+        return;
+      }
+    }
+    out.writeStartObject();
+    for (tag.reset(tags, offset, length); tag.next(); ) {
+      out.writeName(new String(tags, tag.nameOffset(), tag.nameLength(), UTF_8));
+      BytesJson.write(out, tags, tag.valueOffset(), tag.valueLength());
+    }
+    out.writeEndObject();
+  }
+
+  private static void writePairs(JsonGenerator out, TagCursor tag) {
+    out.writeStartArray();
+    while (tag.next()) {
+      BytesJson.write(out.writeStartObject().writeName("name"), tag.name());
+      BytesJson.write(out.writeName("value"), tag.value());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+  }
+}

@@ -1,0 +1,215 @@
+package io.tidemark.simkit;
+
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Link;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. A window of unread bytes holds a fast sender back. */
+final class SimLink implements Link {
+  private enum State {
+    OPEN,
+    CLOSING,
+    CLOSED
+  }
+
+  private final Simulation sim;
+  private final SimProcess process;
+  private final Deque<byte[]> queue = new ArrayDeque<>();
+  private State state = State.OPEN;
+  private @Nullable Receiver receiver;
+  private @Nullable SimLink peer;
+  private long queuedBytes;
+  private int firstFrameSentBytes;
+  private long unreadBytes;
+  private long lastArrivalNanos;
+  private boolean waiting;
+  private boolean owesDrained;
+  private boolean owesGoodbye;
+
+  SimLink(Simulation sim, SimProcess process) {
+    this.sim = sim;
+    this.process = process;
+    process.opened(this);
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (state == State.OPEN) {
+      queue.add(frame);
+      queuedBytes += frame.length;
+      pump();
+      owesDrained |= !queue.isEmpty();
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public boolean peerMayBe(Role role) {
+    return peer != null && peer.host().mayBe(role);
+  }
+
+  @Override
+  public void close() {
+    receiver = null;
+    if (state == State.OPEN) {
+      state = State.CLOSING;
+      if (queue.isEmpty()) {
+        abort(true);
+      } else {
+        sim.schedule(Duration.ofSeconds(1), () -> abort(true));
+      }
+    }
+  }
+
+  void attach(Receiver owner) {
+    receiver = state == State.CLOSING ? null : owner;
+  }
+
+  void join(SimLink other) {
+    peer = other;
+    pump();
+  }
+
+  /** Closes at once, dropping what is queued. */
+  void abort(boolean tellPeer) {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      queue.clear();
+      queuedBytes = 0;
+      process.closed(this);
+      owesGoodbye = tellPeer;
+      pump();
+    }
+  }
+
+  /** Closes at once and tells the owner. */
+  void fail(String reason) {
+    abort(true);
+    process.at(
+        sim.nanos(),
+        () -> {
+          Receiver owner = receiver;
+          receiver = null;
+          if (owner != null) {
+            owner.onClose(reason);
+          }
+        });
+  }
+
+  boolean isAborted() {
+    return state == State.CLOSED;
+  }
+
+  SimHost host() {
+    return process.host();
+  }
+
+  private void pump() {
+    boolean mayGo = !queue.isEmpty() && unreadBytes < sim.network().windowBytes();
+    if (!waiting && peer != null && (mayGo || owesGoodbye)) {
+      waiting = true;
+      host().adapter().offer(this);
+    }
+  }
+
+  /** Sends one segment, or the news that this end has closed. */
+  void takeTurn() {
+    SimLink to = Objects.requireNonNull(peer);
+    if (sim.network().isBlocked(host(), to.host())) {
+      sim.network().onHeal(() -> host().adapter().offer(this));
+      return;
+    }
+    waiting = false;
+    if (owesGoodbye) {
+      owesGoodbye = false;
+      transmit(to, 0, () -> to.fail("closed by peer"));
+    } else if (!queue.isEmpty()) {
+      sendSegment(to);
+    }
+  }
+
+  private void sendSegment(SimLink to) {
+    byte[] frame = queue.element();
+    int bytes = Math.min(frame.length - firstFrameSentBytes, sim.network().segmentBytes());
+    firstFrameSentBytes += bytes;
+    queuedBytes -= bytes;
+    unreadBytes += bytes;
+    boolean last = firstFrameSentBytes == frame.length;
+    if (last) {
+      queue.remove();
+      firstFrameSentBytes = 0;
+    }
+    transmit(
+        to,
+        bytes,
+        () -> {
+          unreadBytes -= bytes;
+          pump();
+          if (last) {
+            to.deliver(frame);
+          }
+        });
+    if (!queue.isEmpty()) {
+      pump();
+    } else if (state == State.CLOSING) {
+      abort(true);
+    } else if (owesDrained) {
+      owesDrained = false;
+      process.at(sim.nanos(), this::drained);
+    }
+  }
+
+  private void transmit(SimLink to, int bytes, Runnable onRead) {
+    long arrival = host().adapter().send(bytes) + sim.network().delayNanos(host(), to.host());
+    lastArrivalNanos = Math.max(lastArrivalNanos, arrival);
+    sim.at(
+        lastArrivalNanos,
+        () -> {
+          if (to.process.isAlive()) {
+            to.process.at(to.host().adapter().receive(bytes), onRead);
+          } else if (to.host().isPowered() && !sim.network().isBlocked(to.host(), host())) {
+            fail("connection reset");
+          } else {
+            resetOnceBack(to);
+          }
+        });
+  }
+
+  /** A host that lost power answers the retransmissions with a reset once it is back. */
+  private void resetOnceBack(SimLink to) {
+    sim.schedule(
+        Duration.ofSeconds(1),
+        () -> {
+          if (to.host().isPowered() && !sim.network().isBlocked(to.host(), host())) {
+            fail("connection reset");
+          } else if (state != State.CLOSED) {
+            resetOnceBack(to);
+          }
+        });
+  }
+
+  private void deliver(byte[] frame) {
+    if (state == State.OPEN && receiver != null) {
+      try {
+        receiver.onFrame(frame);
+      } catch (MalformedException e) {
+        fail("malformed frame: " + e.getMessage());
+      }
+    }
+  }
+
+  private void drained() {
+    if (state == State.OPEN && receiver != null && queue.isEmpty()) {
+      receiver.onDrained();
+    }
+  }
+}

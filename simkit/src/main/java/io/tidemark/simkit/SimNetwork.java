@@ -1,0 +1,137 @@
+package io.tidemark.simkit;
+
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
+
+/** What lies between hosts. As with TCP, a blocked path holds bytes back and loses none. */
+public final class SimNetwork {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CONNECT_RETRY = Duration.ofMillis(500);
+
+  private record Block(Set<SimHost> from, Set<SimHost> to) {}
+
+  private final Simulation sim;
+  private final List<Block> blocks = new ArrayList<>();
+  private final List<Runnable> stalled = new ArrayList<>();
+  private ToLongBiFunction<SimHost, SimHost> delayNanos = (_, _) -> 200_000;
+  private long jitterNanos = 50_000;
+  private int segmentBytes = 32 << 10;
+  private int windowBytes = 256 << 10;
+
+  SimNetwork(Simulation sim) {
+    this.sim = sim;
+  }
+
+  /** Cuts the two sides off from each other, on top of earlier cuts. */
+  public void partition(Collection<SimHost> side, Collection<SimHost> otherSide) {
+    block(side, otherSide);
+    block(otherSide, side);
+  }
+
+  /** Cuts these hosts off from all others that now exist. */
+  public void isolate(SimHost... hosts) {
+    Set<SimHost> side = Set.of(hosts);
+    partition(side, sim.hosts().stream().filter(host -> !side.contains(host)).toList());
+  }
+
+  /** Stops traffic in one direction only. */
+  public void block(Collection<SimHost> from, Collection<SimHost> to) {
+    blocks.add(new Block(Set.copyOf(from), Set.copyOf(to)));
+  }
+
+  /** Ends every partition and block. */
+  public void heal() {
+    blocks.clear();
+    List<Runnable> waiting = List.copyOf(stalled);
+    stalled.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  /** Sets the one-way delay of every path, and the most that is added to it at random. */
+  public void delay(Duration oneWay, Duration jitter) {
+    delay((_, _) -> oneWay, jitter);
+  }
+
+  /** Sets the one-way delay by sender and receiver. */
+  public void delay(BiFunction<SimHost, SimHost, Duration> oneWay, Duration jitter) {
+    delayNanos = (from, to) -> oneWay.apply(from, to).toNanos();
+    jitterNanos = jitter.toNanos();
+  }
+
+  /**
+   * Sets how much a connection sends in its turn on a capped link, and how much it may have under
+   * way or unread. A run with scaled-down sizes and rates scales these too.
+   */
+  public void granularity(int segmentBytes, int windowBytes) {
+    this.segmentBytes = segmentBytes;
+    this.windowBytes = windowBytes;
+  }
+
+  int segmentBytes() {
+    return segmentBytes;
+  }
+
+  int windowBytes() {
+    return windowBytes;
+  }
+
+  long delayNanos(SimHost from, SimHost to) {
+    return delayNanos.applyAsLong(from, to) + sim.random().nextLong(jitterNanos + 1);
+  }
+
+  boolean isBlocked(SimHost from, SimHost to) {
+    for (Block block : blocks) {
+      if (block.from.contains(from) && block.to.contains(to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void onHeal(Runnable task) {
+    stalled.add(task);
+  }
+
+  void connect(SimLink link, String address, Plane plane) {
+    SimHost target = sim.hostAt(address);
+    if (target == null) {
+      link.fail("unknown host " + address);
+      return;
+    }
+    long deadline = sim.nanos() + CONNECT_TIMEOUT.toNanos();
+    long roundTrip = delayNanos(link.host(), target) + delayNanos(target, link.host());
+    sim.at(sim.nanos() + roundTrip, () -> handshake(link, target, plane, deadline));
+  }
+
+  private void handshake(SimLink link, SimHost target, Plane plane, long deadline) {
+    if (link.isAborted()) {
+      return;
+    }
+    if (!target.isPowered() || isBlocked(link.host(), target) || isBlocked(target, link.host())) {
+      if (sim.nanos() >= deadline) {
+        link.fail("connect timed out");
+      } else {
+        sim.schedule(CONNECT_RETRY, () -> handshake(link, target, plane, deadline));
+      }
+      return;
+    }
+    SimProcess server = target.process();
+    Function<Link, Link.Receiver> acceptor = server.acceptor(plane);
+    if (acceptor == null) {
+      link.fail("connection refused");
+      return;
+    }
+    var accepted = new SimLink(sim, server);
+    server.at(sim.nanos(), () -> accepted.attach(acceptor.apply(accepted)));
+    accepted.join(link);
+    link.join(accepted);
+  }
+}

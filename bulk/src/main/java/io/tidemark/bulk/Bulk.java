@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One node's end of the bulk plane. Safe on any thread. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Bulk implements Chunks, AutoCloseable {
   /** Takes over the disk folder, and listens on the bulk plane if the node has an address. */
   public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {}

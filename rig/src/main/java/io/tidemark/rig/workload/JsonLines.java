@@ -1,0 +1,79 @@
+package io.tidemark.rig.workload;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Generated rows and operations in the JSON forms that the product takes. */
+public final class JsonLines {
+  private JsonLines() {}
+
+  /**
+   * Writes a table as part files, a thread to each.
+   *
+   * @param rows gives the row for a key's number, or null
+   */
+  public static List<Path> writeTable(
+      Workload workload, IntFunction<@Nullable Map<String, String>> rows, Path folder, int parts)
+      throws IOException {
+    Files.createDirectories(folder);
+    var files =
+        IntStream.range(0, parts).mapToObj(i -> folder.resolve("part-" + i + ".jsonl")).toList();
+    IntStream.range(0, parts)
+        .parallel()
+        .forEach(part -> writePart(workload, rows, files.get(part), part, parts));
+    return files;
+  }
+
+  private static void writePart(
+      Workload workload,
+      IntFunction<@Nullable Map<String, String>> rows,
+      Path file,
+      int part,
+      int parts) {
+    try (var out = Files.newBufferedWriter(file)) {
+      var line = new StringBuilder();
+      for (int key = part; key < workload.keys(); key += parts) {
+        Map<String, String> row = rows.apply(key);
+        if (row != null) {
+          line.setLength(0);
+          appendTags(line.append("{\"key\":\"").append(workload.key(key)).append('"'), row);
+          out.append(line.append("}\n"));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The workload's operation with this number, as one JSON object. */
+  public static String change(Workload workload, long number) {
+    Operation operation = workload.operation(number);
+    var json = new StringBuilder("{\"op\":\"");
+    json.append(operation.kind().name().toLowerCase(Locale.ROOT));
+    json.append("\",\"key\":\"").append(workload.key(operation.key())).append('"');
+    String names = '"' + String.join("\",\"", operation.tags().keySet()) + '"';
+    switch (operation.kind()) {
+      case PUT, SET_TAGS -> appendTags(json, operation.tags());
+      case REMOVE_TAGS -> json.append(",\"names\":[").append(names).append(']');
+      case INCREMENT -> json.append(",\"name\":" + names + ",\"by\":" + operation.by());
+      case DELETE -> {}
+    }
+    return json.append('}').toString();
+  }
+
+  private static void appendTags(StringBuilder json, Map<String, String> tags) {
+    json.append(",\"tags\":{");
+    tags.forEach(
+        (name, value) -> json.append('"').append(name).append("\":\"").append(value).append("\","));
+    json.setLength(json.length() - (tags.isEmpty() ? 0 : 1));
+    json.append('}');
+  }
+}

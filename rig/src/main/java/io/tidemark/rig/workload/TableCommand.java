@@ -1,0 +1,44 @@
+package io.tidemark.rig.workload;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Writes a generated table for other tools to publish. */
+@Command(name = "table", description = "Writes a generated table as JSON Lines.")
+public final class TableCommand implements Callable<Integer> {
+  @Mixin private WorkloadOptions options;
+
+  @Parameters(description = "The folder for the part files.")
+  private Path folder;
+
+  @Option(names = "--parts", description = "How many files to write.")
+  private int parts = 8;
+
+  @Option(names = "--churn", description = "The share of rows that differ from the initial table.")
+  private double churn;
+
+  @Option(names = "--rewrite", description = "Rewrite such rows whole, not just a few tags.")
+  private boolean rewrite;
+
+  @Override
+  public Integer call() throws IOException {
+    JsonLines.writeTable(options.workload(), this::row, folder, parts);
+    return 0;
+  }
+
+  private @Nullable Map<String, String> row(int key) {
+    Workload workload = options.workload();
+    Map<String, String> row = workload.initialRow(key);
+    if (row != null) {
+      workload.rebuild(key, row, new Churn(1, churn, rewrite));
+    }
+    return row;
+  }
+}

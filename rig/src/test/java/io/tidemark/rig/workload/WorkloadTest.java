@@ -1,0 +1,65 @@
+package io.tidemark.rig.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Compression;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Tags;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Benchmarks mean little unless the generated data has the shape that their pages claim. */
+class WorkloadTest {
+  private final Workload workload = new Workload(7, 100_000);
+
+  @Test
+  void rowsAverageAKilobyteAndCompressLikeRealTags() {
+    var chunk = new Encoder();
+    int raw = 0;
+    for (int key = 0; key < 1000; key++) {
+      Map<String, String> row = workload.initialRow(key);
+      chunk.string(workload.key(key)).bytes(Tags.of(row).encoded());
+      raw += workload.key(key).length();
+      raw += String.join("", row.keySet()).length() + String.join("", row.values()).length();
+    }
+    byte[] encoded = chunk.toBytes();
+    var packed = new Encoder();
+    Compression.pack(encoded, encoded.length, packed);
+    double ratio = (double) encoded.length / packed.toBytes().length;
+    System.out.printf(
+        "%d raw bytes a row, %d encoded, %.2f:1%n", raw / 1000, encoded.length / 1000, ratio);
+    assertThat(raw / 1000).isBetween(950, 1100);
+    assertThat(ratio).isBetween(2.4, 2.9);
+  }
+
+  @Test
+  void changesAverageAHundredBytesAndUseEveryOperation() {
+    var changes = LongStream.range(0, 20_000).mapToObj(n -> Changes.of(workload, n)).toList();
+    double bytes = changes.stream().mapToInt(Change::size).average().orElseThrow();
+    System.out.printf("%.0f bytes a change%n", bytes);
+    assertThat(bytes).isBetween(90.0, 125.0);
+    assertThat(changes).extracting(Change::op).contains(Change.Op.values());
+  }
+
+  @Test
+  void aHundredthOfTheKeysGetsHalfTheTraffic() {
+    assertThat(LongStream.range(0, 10_000).filter(n -> workload.operation(n).key() < 1000).count())
+        .isBetween(4500L, 6500L);
+  }
+
+  @Test
+  void aRebuildChangesTheChosenShareOfRows() {
+    long changed =
+        IntStream.range(0, 5000)
+            .filter(key -> {
+              Map<String, String> row = workload.initialRow(key);
+              workload.rebuild(key, row, new Churn(1, 0.1, false));
+              return !row.equals(workload.initialRow(key));
+            })
+            .count();
+    assertThat(changed).isBetween(430L, 570L);
+  }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.rig;
 
+import io.tidemark.rig.report.ReportCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       TableCommand.class,
+      ReportCommand.class,
     })
 public final class Rig {
   private Rig() {}

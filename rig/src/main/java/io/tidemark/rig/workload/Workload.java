@@ -147,7 +147,7 @@ public record Workload(long seed, int rows) {
 
   /** How many segments a user starts with: log-normal, as a few users are in very many. */
   private int width(int key) {
-    return 1 + (int) Math.exp(random(Draw.WIDTH, key, 0).nextGaussian(3.70, 0.45));
+    return 1 + (int) Math.exp(random(Draw.WIDTH, key, 0).nextGaussian(3.73, 0.45));
   }
 
   /** Each user draws on a bounded set of segments, so hot rows do not grow without end. */
@@ -173,7 +173,7 @@ public record Workload(long seed, int rows) {
   private static String[] segments() {
     var topics = List.of("auto", "travel", "finance", "retail", "sports", "health", "home", "tech");
     var random = new SplittableRandom(0);
-    var names = new String[4000];
+    var names = new String[16_000];
     Arrays.setAll(
         names,
         _ -> topics.get(random.nextInt(topics.size())) + "." + random.nextInt(10_000, 100_000));

@@ -1,0 +1,77 @@
+package io.tidemark.rig.check;
+
+import io.tidemark.rig.history.History;
+import io.tidemark.rig.model.SavedLog;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Fleet freshness: for each change, the time from when it was due to be sent until 99% and 100% of
+ * the live subscribers showed it. A fault in a relay or an origin excuses nobody.
+ */
+public final class Freshness {
+  /**
+   * The worst of the changes that were due in one second of the run.
+   *
+   * @param live the fewest subscribers that counted
+   */
+  public record Window(long second, long p99Micros, long p100Micros, int live) {
+    Window worse(Window other) {
+      return new Window(
+          second,
+          Math.max(p99Micros, other.p99Micros),
+          Math.max(p100Micros, other.p100Micros),
+          Math.min(live, other.live));
+    }
+  }
+
+  private final NavigableMap<Long, Window> windows = new TreeMap<>();
+  private final List<Viewer> viewers;
+
+  Freshness(History history, SavedLog log) {
+    long[] due = log.dueMicros();
+    long start = history.run().micros();
+    viewers = history.subscribers().stream().map(trace -> new Viewer(trace, history, due)).toList();
+    // Changes that every subscriber showed together differ only in being due later than the first.
+    var firsts = new BitSet();
+    viewers.forEach(
+        viewer -> viewer.steps().forEach(step -> firsts.set((int) step.position() + 1)));
+    var shown = new long[viewers.size()];
+    for (int position = 1; position < due.length; position++) {
+      long second = (due[position] - start) / 1_000_000;
+      if (!firsts.get(position) && windows.containsKey(second)) {
+        continue;
+      }
+      int live = 0;
+      for (Viewer viewer : viewers) {
+        shown[live] = viewer.showed(position, due[position]);
+        live += shown[live] == Viewer.NOT_LIVE ? 0 : 1;
+      }
+      if (live > 0) {
+        Arrays.sort(shown, 0, live);
+        var window =
+            new Window(
+                second, shown[rank99(live)] - due[position], shown[live - 1] - due[position], live);
+        windows.merge(second, window, Window::worse);
+      }
+    }
+  }
+
+  /** The index, among this many sorted times, of the one by which 99% were done. */
+  public static int rank99(int count) {
+    return Math.ceilDiv(count * 99, 100) - 1;
+  }
+
+  /** By second of the run. */
+  public NavigableMap<Long, Window> windows() {
+    return windows;
+  }
+
+  /** The longest that a subscriber took, after its own fault was lifted, to get within a second. */
+  public long slowestRecoveryMicros() {
+    return viewers.stream().mapToLong(Viewer::slowestRecoveryMicros).max().orElse(0);
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.rig.check;
+
+import io.tidemark.rig.history.History;
+import io.tidemark.rig.model.Model;
+import io.tidemark.rig.model.RowHash;
+import io.tidemark.rig.model.State;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** An answer that the model does not give in the state that the answer claimed. */
+public final class Mismatch {
+  private final Answer answer;
+  private final String problem;
+
+  private Mismatch(Answer answer, String problem) {
+    this.answer = answer;
+    this.problem = problem;
+  }
+
+  Answer answer() {
+    return answer;
+  }
+
+  String describe(Evidence evidence) {
+    return evidence.place(answer.subscriber().name(), answer.micros())
+        + ": "
+        + answer.state()
+        + " "
+        + problem;
+  }
+
+  /** Compares every answer in the history, replaying each key only once. */
+  static List<Mismatch> find(History history, Model model) {
+    Map<Integer, List<Answer>> byKey =
+        history.subscribers().stream()
+            .flatMap(Answer::of)
+            .collect(Collectors.groupingBy(Answer::key));
+    return byKey.entrySet().parallelStream()
+        .flatMap(entry -> compare(model, entry.getKey(), entry.getValue()).stream())
+        .sorted(Comparator.comparingLong(mismatch -> mismatch.answer.micros()))
+        .toList();
+  }
+
+  private static List<Mismatch> compare(Model model, int key, List<Answer> answers) {
+    List<State> states =
+        answers.stream().map(Answer::state).distinct().filter(model::exists).sorted().toList();
+    long[] expected =
+        key == Answer.TABLE
+            ? model.tableHashes(states)
+            : LongStream.of(model.hashes(key, states)).map(RowHash::shortened).toArray();
+    var mismatches = new ArrayList<Mismatch>();
+    for (Answer answer : answers) {
+      int index = Collections.binarySearch(states, answer.state());
+      if (index < 0) {
+        mismatches.add(
+            new Mismatch(answer, "is not a published version at the end of a saved write"));
+      } else if (expected[index] != answer.hash()) {
+        String what =
+            answer.isTable()
+                ? "contents"
+                : "row for " + model.workload().key(key) + " (key " + key + ")";
+        mismatches.add(new Mismatch(answer, "has the wrong " + what));
+      }
+    }
+    return mismatches;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.rig.report;
+
+import io.tidemark.rig.check.Evidence;
+import io.tidemark.rig.check.Freshness.Window;
+import io.tidemark.rig.history.Event.Phase;
+import io.tidemark.rig.history.History;
+import io.tidemark.rig.history.Outage;
+import java.io.PrintStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.ToLongFunction;
+
+/** Fleet freshness over the whole run and in each phase. */
+final class FreshnessSection {
+  private FreshnessSection() {}
+
+  static Chart print(Evidence evidence, PrintStream out, Figures figures) {
+    History history = evidence.history();
+    NavigableMap<Long, Window> windows = evidence.freshness().windows();
+    out.printf(
+        "%n%-46s %7s %21s %21s%n", "Fleet freshness, ms", "", "worst second", "median second");
+    out.printf(
+        "  %-44s %7s %10s %10s %10s %10s%n", "phase", "from s", "99%", "100%", "99%", "100%");
+    List<Phase> phases = history.all(Phase.class);
+    long start = history.run().micros();
+    for (int i = 0; i < phases.size(); i++) {
+      long from = (phases.get(i).micros() - start) / 1_000_000;
+      long to =
+          i + 1 < phases.size() ? (phases.get(i + 1).micros() - start) / 1_000_000 : Long.MAX_VALUE;
+      printRow(
+          phases.get(i).name(), from, windows.subMap(from, Math.max(to, from + 1)).values(), out);
+    }
+    printRow("whole run", 0, windows.values(), out);
+    for (Outage outage : history.outages().stream().limit(12).toList()) {
+      out.printf(
+          "  %s of %s at %.1f s%n",
+          outage.kind(), outage.node(), (outage.fromMicros() - start) / 1e6);
+    }
+    if (!windows.isEmpty()) {
+      figures.put("fresh99_ms", millis(windows.values(), Window::p99Micros, 1));
+      figures.put("fresh100_ms", millis(windows.values(), Window::p100Micros, 1));
+      figures.put("fresh99_median_ms", millis(windows.values(), Window::p99Micros, 0.5));
+    }
+    long recovery = evidence.freshness().slowestRecoveryMicros();
+    if (recovery > 0) {
+      out.printf(
+          "  Subscribers that were themselves struck were within 1 s again after %.1f s%n",
+          recovery / 1e6);
+      figures.put("recovery_s", recovery / 1e6);
+    }
+    var chart = new Chart("Fleet freshness, worst change of each second (ms)", true);
+    for (Window window : windows.values()) {
+      chart.add("100%", window.second(), window.p100Micros() / 1e3);
+      chart.add("99%", window.second(), window.p99Micros() / 1e3);
+    }
+    return chart;
+  }
+
+  private static void printRow(
+      String name, long from, Collection<Window> windows, PrintStream out) {
+    if (!windows.isEmpty()) {
+      out.printf(
+          "  %-44s %7d %10.1f %10.1f %10.1f %10.1f%n",
+          name,
+          from,
+          millis(windows, Window::p99Micros, 1),
+          millis(windows, Window::p100Micros, 1),
+          millis(windows, Window::p99Micros, 0.5),
+          millis(windows, Window::p100Micros, 0.5));
+    }
+  }
+
+  private static double millis(
+      Collection<Window> windows, ToLongFunction<Window> micros, double quantile) {
+    long[] sorted = windows.stream().mapToLong(micros).sorted().toArray();
+    return sorted[(int) Math.ceil(quantile * (sorted.length - 1))] / 1e3;
+  }
+}

@@ -51,8 +51,8 @@ final class FreshnessSection {
     }
     var chart = new Chart("Fleet freshness, worst change of each second (ms)", true);
     for (Window window : windows.values()) {
-      chart.add("100%", window.second(), window.p100Micros() / 1e3);
-      chart.add("99%", window.second(), window.p99Micros() / 1e3);
+      chart.add("100%", (double) window.second(), window.p100Micros() / 1e3);
+      chart.add("99%", (double) window.second(), window.p99Micros() / 1e3);
     }
     return chart;
   }

@@ -82,7 +82,8 @@ final class UsageSection {
   static Chart chart(History history, Measure measure) {
     var chart = new Chart(measure.title + ", mean of a role's processes", false);
     for (String role : ROLES) {
-      series(history, role, measure).forEach((second, value) -> chart.add(role, second, value));
+      series(history, role, measure)
+          .forEach((second, value) -> chart.add(role, second.doubleValue(), value));
     }
     return chart;
   }

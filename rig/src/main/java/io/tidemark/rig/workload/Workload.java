@@ -147,7 +147,7 @@ public record Workload(long seed, int rows) {
 
   /** How many segments a user starts with: log-normal, as a few users are in very many. */
   private int width(int key) {
-    return 1 + (int) Math.exp(random(Draw.WIDTH, key, 0).nextGaussian(3.73, 0.45));
+    return 1 + (int) Math.exp(random(Draw.WIDTH, key, 0).nextGaussian(3.68, 0.45));
   }
 
   /** Each user draws on a bounded set of segments, so hot rows do not grow without end. */
@@ -176,7 +176,10 @@ public record Workload(long seed, int rows) {
     var names = new String[16_000];
     Arrays.setAll(
         names,
-        _ -> topics.get(random.nextInt(topics.size())) + "." + random.nextInt(10_000, 100_000));
+        _ ->
+            topics.get(random.nextInt(topics.size()))
+                + "."
+                + Integer.toString(random.nextInt(1 << 30), 36));
     return names;
   }
 }

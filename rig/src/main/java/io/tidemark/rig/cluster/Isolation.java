@@ -1,0 +1,35 @@
+package io.tidemark.rig.cluster;
+
+import io.tidemark.rig.Rig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves a command into network and mount namespaces of its own. There its bridge can reach nothing
+ * outside, runs cannot collide, and all that it made vanishes with its last process.
+ */
+public final class Isolation {
+  private static final String INSIDE = "tidemark.rig.isolated";
+
+  private Isolation() {}
+
+  public static boolean inside() {
+    return Boolean.getBoolean(INSIDE);
+  }
+
+  /** Runs this JVM's rig command again, isolated, and returns its exit code. Needs root. */
+  public static int rerun(picocli.CommandLine.Model.CommandSpec spec)
+      throws IOException, InterruptedException {
+    var flags =
+        new ArrayList<>(
+            java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments());
+    flags.add("-D" + INSIDE + "=true");
+    var command = new ArrayList<>(List.of("unshare", "--net", "--mount"));
+    List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
+    command.addAll(Commands.java(flags, Rig.class.getName(), arguments));
+    Process inner = new ProcessBuilder(command).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));
+    return inner.waitFor();
+  }
+}

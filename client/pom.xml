@@ -17,5 +17,9 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-net</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

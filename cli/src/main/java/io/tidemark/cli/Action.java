@@ -1,0 +1,45 @@
+package io.tidemark.cli;
+
+import java.util.concurrent.Callable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.server.http.Json;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command. It returns its exit code, or throws a {@link Failure} or a node's refusal. */
+public abstract class Action implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  boolean json;
+
+  /** Whether {@code --json} was given, here or before a subcommand. */
+  protected final boolean json() {
+    CommandSpec parent = spec.parent();
+    return json || (parent != null && parent.userObject() instanceof Action above && above.json());
+  }
+
+  /** Standard output. */
+  protected final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  /** Prints the result for a program (a map, record or tree) or for people, and returns 0. */
+  protected final int result(Object forPrograms, String forPeople) {
+    out().println(json() ? new String(Json.bytes(forPrograms), UTF_8).strip() : forPeople);
+    return 0;
+  }
+
+  /** One line on standard error. */
+  protected final void progress(String line) {
+    spec.commandLine().getErr().println(Text.printable(line));
+  }
+
+  /** To be thrown for wrong usage, which exits with 2. */
+  protected final CommandLine.ParameterException usage(String problem) {
+    return new CommandLine.ParameterException(spec.commandLine(), problem);
+  }
+}

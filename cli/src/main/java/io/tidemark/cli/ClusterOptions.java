@@ -1,0 +1,73 @@
+package io.tidemark.cli;
+
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.net.URI;
+import io.tidemark.client.http.Origins;
+import io.tidemark.net.tls.Credentials;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The flags of every command that talks to a cluster. Mix it in. */
+public final class ClusterOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  @Option(
+      names = "--origin",
+      paramLabel = "URL[,URL...]",
+      description = "The origins' HTTP addresses. The others are tried when one is down.")
+  @Nullable List<String> origins;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "A folder with ca.crt, tls.crt and tls.key.")
+  @Nullable Path credentials;
+
+  /** The origins' URLs. It is wrong usage to have none, or one that cannot be called. */
+  public List<String> urls() {
+    List<String> given = given(options -> options.origins);
+    if (given == null) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "give --origin URL[,URL...], or set TIDEMARK_ORIGIN");
+    }
+    try {
+      return Origins.parse(given, credentialsFolder() != null).stream().map(URI::toString).toList();
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(spec.commandLine(), "--origin: " + e.getMessage(), e);
+    }
+  }
+
+  public @Nullable Path credentialsFolder() {
+    return given(options -> options.credentials);
+  }
+
+  public @Nullable Credentials credentials() throws IOException {
+    Path folder = credentialsFolder();
+    return folder == null ? null : Credentials.load(folder);
+  }
+
+  /** Close it when done. */
+  public Origins connect() throws IOException {
+    return new Origins(urls(), credentials());
+  }
+
+  /** A flag may also come before a subcommand, as in {@code cut --origin URL list}. */
+  private <T> @Nullable T given(Function<ClusterOptions, @Nullable T> flag) {
+    T own = flag.apply(this);
+    if (own == null && spec.parent() != null) {
+      for (CommandSpec mixin : spec.parent().mixins().values()) {
+        if (mixin.userObject() instanceof ClusterOptions above) {
+          return above.given(flag);
+        }
+      }
+    }
+    return own;
+  }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.cli;
+
+import java.util.Arrays;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.temporal.ChronoUnit;
+import org.slf4j.ILoggerFactory;
+import org.slf4j.IMarkerFactory;
+import org.slf4j.Marker;
+import org.slf4j.event.Level;
+import org.slf4j.helpers.BasicMarkerFactory;
+import org.slf4j.helpers.LegacyAbstractLogger;
+import org.slf4j.helpers.MessageFormatter;
+import org.slf4j.helpers.NOPMDCAdapter;
+import org.slf4j.spi.MDCAdapter;
+import org.slf4j.spi.SLF4JServiceProvider;
+
+/**
+ * Writes the log to standard error. Every message is escaped in this one place, so no name that a
+ * user or a peer chose can forge a line. TIDEMARK_LOG sets the level; libraries log one level less.
+ */
+public final class LogLines implements SLF4JServiceProvider {
+  private final Level level =
+      Arrays.stream(Level.values())
+          .filter(known -> known.name().equalsIgnoreCase(System.getenv("TIDEMARK_LOG")))
+          .findAny()
+          .orElse(Level.INFO);
+
+  /** Takes effect only before the first logger is made. */
+  public static void install() {
+    System.setProperty("slf4j.provider", LogLines.class.getName());
+    System.setProperty("slf4j.internal.verbosity", "WARN");
+  }
+
+  static String format(Instant time, Level level, String source, String message, @Nullable Throwable failure) {
+    var line = new StringBuilder().append(time.truncatedTo(ChronoUnit.MILLIS)).append(' ').append(level);
+    line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
+    line.append(": ").append(Text.printable(message)).append('\n');
+    if (failure != null) {
+      var trace = new StringWriter();
+      failure.printStackTrace(new PrintWriter(trace));
+      trace.toString().lines().forEach(part -> line.append("    ").append(Text.printable(part.strip())).append('\n'));
+    }
+    return line.toString();
+  }
+
+  @Override
+  public ILoggerFactory getLoggerFactory() {
+    return name -> new Source(name, level.toInt() + (name.startsWith("io.tidemark") ? 0 : 10));
+  }
+
+  @Override
+  public IMarkerFactory getMarkerFactory() {
+    return new BasicMarkerFactory();
+  }
+
+  @Override
+  public MDCAdapter getMDCAdapter() {
+    return new NOPMDCAdapter();
+  }
+
+  @Override
+  public String getRequestedApiVersion() {
+    return "2.0";
+  }
+
+  @Override
+  public void initialize() {}
+
+  private static final class Source extends LegacyAbstractLogger {
+    private static final long serialVersionUID = 1L;
+    private final int threshold;
+
+    Source(String name, int threshold) {
+      this.name = name;
+      this.threshold = threshold;
+    }
+
+    @Override
+    protected void handleNormalizedLoggingCall(
+        Level level, Marker marker, String pattern, Object[] arguments, Throwable failure) {
+      String message = String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments));
+      System.err.print(format(Instant.now(), level, name, message, failure));
+    }
+
+    @Override
+    protected @Nullable String getFullyQualifiedCallerName() {
+      return null;
+    }
+
+    @Override
+    public boolean isTraceEnabled() {
+      return Level.TRACE.toInt() >= threshold;
+    }
+
+    @Override
+    public boolean isDebugEnabled() {
+      return Level.DEBUG.toInt() >= threshold;
+    }
+
+    @Override
+    public boolean isInfoEnabled() {
+      return Level.INFO.toInt() >= threshold;
+    }
+
+    @Override
+    public boolean isWarnEnabled() {
+      return Level.WARN.toInt() >= threshold;
+    }
+
+    @Override
+    public boolean isErrorEnabled() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.cli;
+import io.tidemark.net.Address;
+
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import io.tidemark.core.MalformedException;
+import java.util.Map;
+import java.util.Set;
+import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.server.http.Json;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Parses a command line, runs its command, and turns failures into one line and an exit code. */
+@Command(
+    name = "tidemark",
+    description = "Keeps one large keyed table in the memory of thousands of servers.",
+    footer = {
+      "",
+      "Try `tidemark demo` first. `tidemark COMMAND --help` has examples.",
+      "Any flag can come from the environment: --origin is TIDEMARK_ORIGIN."
+    })
+public final class Main {
+  /** The commands, in the order of the help. */
+  private static Map<String, Class<?>> commands() {
+    var commands = new LinkedHashMap<String, Class<?>>();
+    // Trying it out.
+
+    // Nodes.
+
+    // Changes and rows.
+
+    // The nightly table.
+
+    // The fleet.
+
+    return commands;
+  }
+
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    LogLines.install();
+    var out = new PrintWriter(System.out, true, UTF_8);
+    var err = new PrintWriter(System.err, true, UTF_8);
+    System.exit(run(System.getenv(), out, err, args));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int run(Map<String, String> environment, PrintWriter out, PrintWriter err, String... args) {
+    var line = new CommandLine(new Main());
+    Map<String, Class<?>> commands = commands();
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      commands.keySet().retainAll(Set.of(args[0])); // Reflecting on them all slows every start.
+    }
+    commands.forEach(line::addSubcommand);
+    line.getCommandSpec().version("tidemark " + Main.class.getPackage().getImplementationVersion());
+    int code =
+        line.setOut(out)
+            .setErr(err)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setUsageHelpWidth(100)
+            .setDefaultValueProvider(new EnvironmentDefaults(environment))
+            .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
+            .registerConverter(Address.class, Quantities.converter(Address::parse))
+            .setParameterExceptionHandler(Main::wrongUsage)
+            .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command))
+            .execute(args);
+    out.flush();
+    err.flush();
+    return code;
+  }
+
+  private static int wrongUsage(CommandLine.ParameterException problem, String[] args) {
+    CommandLine command = problem.getCommandLine();
+    if (args.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("tidemark: " + Text.printable(String.valueOf(problem.getMessage())));
+      CommandLine.UnmatchedArgumentException.printSuggestions(problem, command.getErr());
+      command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int failed(Throwable thrown, CommandLine command) {
+    Throwable failure = thrown;
+    while ((failure instanceof CompletionException || failure instanceof ExecutionException)
+        && failure.getCause() != null) {
+      failure = failure.getCause();
+    }
+    String message =
+        switch (failure) {
+          case FileSystemException e when e.getReason() == null ->
+              e.getMessage() + ": " + Text.words(e.getClass().getSimpleName().replace("Exception", ""));
+          case Failure _, RefusedException _, UnavailableException _, IOException _,
+              UncheckedIOException _, IllegalArgumentException _, MalformedException _ ->
+              String.valueOf(failure.getMessage());
+          default -> {
+            failure.printStackTrace(command.getErr());
+            yield failure.toString();
+          }
+        };
+    command.getErr().println("tidemark: " + Text.printable(message));
+    if (command.getCommand() instanceof Action action && action.json()) {
+      boolean hasJson = failure instanceof RefusedException e && !e.code().startsWith("http_");
+      byte[] error =
+          hasJson
+              ? ((RefusedException) failure).body()
+              : Json.bytes(Json.object("error", "failed", "message", message));
+      command.getOut().println(new String(error, UTF_8).strip());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.client.http;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.net.http.Body;
+import java.net.URLEncoder;
+
+/**
+ * One request. It may be sent more than once, so it must be safe to repeat.
+ *
+ * @param target the path and the query
+ * @param stream a body that is produced anew for each attempt, in place of {@code bytes}
+ * @param patience how long an attempt may go without progress before the next origin is tried
+ * @param retryFor how long to keep going round the origins; each is tried once in any case
+ */
+public record Call(
+    String method,
+    String target,
+    String contentType,
+    byte[] bytes,
+    @Nullable Body stream,
+    Duration patience,
+    Duration retryFor) {
+  public static final String JSON = "application/json";
+  public static final String BINARY = "application/octet-stream";
+
+  public static Call of(String method, String path) {
+    return new Call(
+        method, path, JSON, new byte[0], null, Duration.ofSeconds(5), Duration.ofSeconds(10));
+  }
+
+  public static Call get(String path) {
+    return of("GET", path);
+  }
+
+  public static Call post(String path) {
+    return of("POST", path);
+  }
+
+  public static Call put(String path) {
+    return of("PUT", path);
+  }
+
+  /** Adds a query parameter, unless its value is null. */
+  public Call query(String name, @Nullable Object value) {
+    if (value == null) {
+      return this;
+    }
+    String pair = name + "=" + URLEncoder.encode(value.toString(), UTF_8);
+    String longer = target + (target.contains("?") ? "&" : "?") + pair;
+    return new Call(method, longer, contentType, bytes, stream, patience, retryFor);
+  }
+
+  public Call json(byte[] body) {
+    return body(JSON, body);
+  }
+
+  public Call body(String type, byte[] body) {
+    return new Call(method, target, type, body, null, patience, retryFor);
+  }
+
+  /** The body is produced only once a server has agreed to take it. */
+  public Call streaming(Body body) {
+    return new Call(method, target, BINARY, bytes, body, patience, retryFor);
+  }
+
+  public Call patience(Duration limit) {
+    return new Call(method, target, contentType, bytes, stream, limit, retryFor);
+  }
+
+  public Call retryFor(Duration limit) {
+    return new Call(method, target, contentType, bytes, stream, patience, limit);
+  }
+}

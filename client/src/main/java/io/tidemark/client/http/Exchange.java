@@ -1,0 +1,112 @@
+package io.tidemark.client.http;
+import java.net.SocketTimeoutException;
+
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.net.URI;
+import java.io.UncheckedIOException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.tidemark.net.http.Body;
+import io.tidemark.net.http.BodyInput;
+import io.tidemark.net.http.BodyOutput;
+import io.tidemark.net.http.HttpCaller;
+import io.tidemark.net.http.HttpConnection;
+
+/** One attempt at a call, on one connection. */
+record Exchange(HttpCaller caller, URI server, Call call, HttpConnection connection) {
+  /** Larger bodies go in pieces, so that the deadline is on progress rather than on the whole. */
+  private static final int WHOLE_BYTES = 256 << 10;
+
+  static Reply send(HttpCaller caller, URI server, Call call) throws IOException {
+    HttpConnection connection = caller.connect(server, call.patience());
+    try {
+      return new Exchange(caller, server, call, connection).send();
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private Reply send() throws IOException {
+    var method = HttpMethod.valueOf(call.method());
+    Body stream = call.stream();
+    if (stream == null && call.bytes().length <= WHOLE_BYTES) {
+      var content = Unpooled.wrappedBuffer(call.bytes());
+      writeHead(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, call.target(), content));
+      return reply(readHead(), true);
+    }
+    writeHead(new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, call.target()));
+    if (stream != null) {
+      HttpResponse first = readHead();
+      if (first.status().code() != 100) {
+        return reply(first, false);
+      }
+      new BodyInput(connection, call.patience()).readAllBytes();
+    }
+    boolean whole = writeBody(stream != null ? stream : out -> out.write(call.bytes()));
+    return reply(readHead(), whole);
+  }
+
+  private void writeHead(HttpRequest head) throws IOException {
+    head.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
+    head.headers().set(HttpHeaderNames.CONTENT_TYPE, call.contentType());
+    if (call.stream() == null) {
+      HttpUtil.setContentLength(head, call.bytes().length);
+    } else {
+      HttpUtil.setTransferEncodingChunked(head, true);
+      HttpUtil.set100ContinueExpected(head, true);
+    }
+    connection.write(head, call.patience());
+  }
+
+  /** Returns false if the server answered or hung up before the end. */
+  private boolean writeBody(Body body) throws IOException {
+    var out =
+        new BodyOutput(connection, call.patience()) {
+          boolean stalled;
+
+          @Override
+          protected void beforePiece() throws IOException {
+            stalled = true;
+            connection.flush(call.patience());
+            if (connection.hasInput()) {
+              throw new IOException("the server answered early");
+            }
+            stalled = false;
+          }
+        };
+    try {
+      body.writeTo(out);
+      out.finish();
+      connection.flush(call.patience());
+      return true;
+    } catch (Exception e) {
+      if (connection.hasInput()) {
+        return false;
+      }
+      if (out.stalled || e instanceof SocketTimeoutException) {
+        throw new IOException(e.getMessage(), e);
+      }
+      // The body's own source failed, which another origin would not cure.
+      throw e instanceof RuntimeException own ? own : new UncheckedIOException(e.getMessage(), new IOException(e));
+    }
+  }
+
+  private HttpResponse readHead() throws IOException {
+    return (HttpResponse) connection.readHead(call.patience());
+  }
+
+  private Reply reply(HttpResponse head, boolean reusable) {
+    Consumer<HttpConnection> reuse =
+        reusable ? done -> caller.release(server, done) : HttpConnection::close;
+    return new Reply(server, head, connection, call.patience(), reuse);
+  }
+}

@@ -1,0 +1,195 @@
+package io.tidemark.client.http;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.net.http.HttpCaller;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Calls whichever origin answers, starting with the last that did. No answer, 408, 429 and 5xx move
+ * on to the next; 307 is followed. Any other error is a {@link RefusedException}, and running out of
+ * time is an {@link UnavailableException}. Calls block, and any number of threads may make them.
+ */
+public final class Origins implements AutoCloseable {
+  private static final int MAX_REDIRECTS = 3;
+  private static final int ERROR_BYTES = 1 << 20;
+  private static final long FIRST_PAUSE_MILLIS = 20;
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  private final List<URI> urls;
+  private final HttpCaller caller;
+  private final boolean tls;
+  private volatile URI preferred;
+
+  @FunctionalInterface
+  private interface Reader<T> {
+    T read(Reply reply) throws IOException;
+  }
+
+  /** Each entry is a URL, or several with commas between. */
+  public Origins(List<String> urls, @Nullable Credentials credentials) {
+    this(urls, credentials, Set.of(Grant.ORIGIN));
+  }
+
+  /** Calls nodes that hold one of these roles, which need not be origins. */
+  public Origins(List<String> urls, @Nullable Credentials credentials, Set<Grant> roles) {
+    this.tls = credentials != null;
+    this.urls = parse(urls, tls);
+    this.preferred = this.urls.getFirst();
+    this.caller = new HttpCaller(credentials, roles);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless there is a URL and all can be called. */
+  public static List<URI> parse(List<String> urls, boolean hasCredentials) {
+    List<URI> parsed =
+        urls.stream()
+            .flatMap(entry -> Arrays.stream(entry.split(",")))
+            .filter(url -> !url.isBlank())
+            .map(url -> HttpCaller.serverUrl(url.strip(), hasCredentials))
+            .distinct()
+            .toList();
+    if (parsed.isEmpty()) {
+      throw new IllegalArgumentException("the URL of an origin is needed");
+    }
+    return parsed;
+  }
+
+  public List<URI> urls() {
+    return urls;
+  }
+
+  /** The body of a successful answer. */
+  public byte[] call(Call call) {
+    return retry(call, null, Origins::whole);
+  }
+
+  /** As {@link #call}, on a virtual thread. */
+  public CompletableFuture<byte[]> callAsync(Call call) {
+    return CompletableFuture.supplyAsync(() -> call(call), Thread::startVirtualThread);
+  }
+
+  /** As {@link #call}, but to this node alone, for a conversation that must stay with one. */
+  public byte[] callAt(URI server, Call call) {
+    return retry(call, server, Origins::whole);
+  }
+
+  /** A successful answer whose body is streamed. A failure while reading it is the caller's. */
+  public Reply open(Call call) {
+    return retry(call, null, reply -> reply);
+  }
+
+  /** As {@link #open}, but to this node alone. */
+  public Reply openAt(URI server, Call call) {
+    return retry(call, server, reply -> reply);
+  }
+
+  /** Starts later calls at this node, such as a leader that an answer named. */
+  public void prefer(String url) {
+    preferred = HttpCaller.serverUrl(url, tls);
+  }
+
+  private static byte[] whole(Reply reply) throws IOException {
+    try (reply) {
+      return reply.body().readAllBytes();
+    }
+  }
+
+  private <T> T retry(Call call, @Nullable URI only, Reader<T> reader) {
+    long start = System.nanoTime();
+    var problems = new LinkedHashMap<URI, String>();
+    Exception last = null;
+    for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      long askedMillis = 0;
+      for (URI server : only != null ? List.of(only) : order()) {
+        if (caller.isClosed() || Thread.currentThread().isInterrupted()) {
+          throw new UnavailableException("stopped before an answer came", last);
+        }
+        try {
+          Reply reply = follow(server, call);
+          if (reply.status() < 300) {
+            preferred = only == null ? reply.server() : preferred;
+            return reader.read(reply);
+          }
+          askedMillis = Math.max(askedMillis, retryAfterMillis(reply));
+          last = passingError(reply);
+        } catch (IOException e) {
+          last = e;
+        }
+        problems.put(server, server + ": " + last.getMessage());
+      }
+      long leftNanos = TimeUnit.NANOSECONDS.convert(call.retryFor()) - (System.nanoTime() - start);
+      if (leftNanos <= 0) {
+        throw new UnavailableException(
+            "no node could answer (" + String.join("; ", problems.values()) + ")", last);
+      }
+      long millis = askedMillis + ThreadLocalRandom.current().nextLong(pause / 2, pause * 3 / 2);
+      LockSupport.parkNanos(Math.min(leftNanos, millis * 1_000_000));
+    }
+  }
+
+  private List<URI> order() {
+    URI first = preferred;
+    var order = new ArrayList<>(urls);
+    if (order.contains(first)) {
+      Collections.rotate(order, -order.indexOf(first));
+    } else {
+      order.addFirst(first);
+    }
+    return order;
+  }
+
+  private Reply follow(URI first, Call call) throws IOException {
+    URI server = first;
+    for (int hops = 0; hops <= MAX_REDIRECTS; hops++) {
+      Reply reply = Exchange.send(caller, server, call);
+      String location = reply.header("Location");
+      if (reply.status() != 307 || location == null) {
+        return reply;
+      }
+      whole(reply);
+      try {
+        server = HttpCaller.serverUrl(location, tls);
+      } catch (IllegalArgumentException e) {
+        throw new IOException("redirected badly: " + e.getMessage(), e);
+      }
+    }
+    throw new IOException("redirected in a circle");
+  }
+
+  /** Returns an error that is worth another try, and throws any other. */
+  private static RefusedException passingError(Reply reply) throws IOException {
+    try (reply) {
+      int status = reply.status();
+      var error = RefusedException.of(status, reply.body().readNBytes(ERROR_BYTES));
+      if (status < 500 && status != 408 && status != 429) {
+        throw error;
+      }
+      return error;
+    }
+  }
+
+  private static long retryAfterMillis(Reply reply) {
+    String seconds = reply.header("Retry-After");
+    boolean asked = reply.status() == 429 && seconds != null && seconds.matches("\\d{1,4}");
+    return asked ? 1000 * Long.parseLong(seconds) : 0;
+  }
+
+  @Override
+  public void close() {
+    caller.close();
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.net;
+import io.netty.util.ReferenceCountUtil;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import io.tidemark.core.io.Link;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.io.Plane;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Peer;
+
+/** Reads the hello of each incoming connection, and moves it to the loop that serves its plane. */
+final class Acceptor {
+  private static final int HELLO_SECONDS = 5;
+
+  private record Service(NettyLoop loop, Function<Link, Link.Receiver> accept) {}
+
+  private final Map<Plane, Service> services = new ConcurrentHashMap<>();
+  private final @Nullable Credentials credentials;
+  private final Executor helpers;
+
+  Acceptor(@Nullable Credentials credentials, Executor helpers) {
+    this.credentials = credentials;
+    this.helpers = helpers;
+  }
+
+  void serve(Plane plane, NettyLoop loop, Function<Link, Link.Receiver> accept) {
+    services.put(plane, new Service(loop, accept));
+  }
+
+  void accepted(Channel channel) {
+    var deadline = new ReadTimeoutHandler(HELLO_SECONDS);
+    var reader =
+        new Hello.Reader(
+            hello -> {
+              channel.pipeline().remove(deadline);
+              greeted(channel, hello);
+            });
+    channel.pipeline().addLast(deadline, reader).addLast("stranger", closeOnAnything());
+  }
+
+  private void greeted(Channel channel, Hello hello) {
+    Service service = services.get(hello.plane());
+    var answer = new Hello(Hello.FORMAT, hello.plane(), credentials != null, service != null);
+    if (service == null || answer.mismatch(hello) != null) {
+      channel.writeAndFlush(answer.encode()).addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    channel.deregister().addListener(_ -> move(channel, service, answer));
+  }
+
+  private void move(Channel channel, Service service, Hello answer) {
+    if (channel.isOpen()) {
+      service
+          .loop()
+          .thread()
+          .register(channel)
+          .addListener(
+              moved -> {
+                if (moved.isSuccess()) {
+                  service.loop().guard(() -> begin(channel, service, answer));
+                }
+              });
+    }
+  }
+
+  private void begin(Channel channel, Service service, Hello answer) {
+    if (!channel.isActive()) {
+      return;
+    }
+    var rules = PlaneRules.of(answer.plane());
+    var link = new SocketLink(service.loop(), answer.plane(), rules.requestBytes(), answer.tls());
+    Consumer<@Nullable Peer> open =
+        peer -> {
+          if (link.open(peer, rules.callers())) {
+            service.loop().guard(() -> link.receiver(service.accept().apply(link)));
+          }
+        };
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, rules.unsentBytes());
+    channel.pipeline().replace("stranger", "link", link);
+    channel.writeAndFlush(answer.encode());
+    if (credentials == null) {
+      open.accept(null);
+    } else if (channel.isActive()) {
+      var tls = credentials.accepting(channel.alloc(), ClientAuth.REQUIRE, helpers);
+      Dialer.afterHandshake(tls, credentials, link, open);
+      channel.pipeline().addFirst(tls);
+    }
+  }
+
+  private static ChannelHandler closeOnAnything() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        ReferenceCountUtil.release(message);
+        context.close();
+      }
+
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+      }
+    };
+  }
+}

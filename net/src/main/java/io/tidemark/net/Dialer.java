@@ -1,0 +1,108 @@
+package io.tidemark.net;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.io.IOException;
+import io.tidemark.core.io.Link;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.io.Plane;
+import java.io.UncheckedIOException;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Peer;
+import java.net.InetSocketAddress;
+
+/** Opens links from one loop: look up, connect, exchange hellos, then TLS. */
+record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helpers) {
+  static final Duration OPEN_WITHIN = Duration.ofSeconds(15);
+
+  Link connect(String address, Plane plane, Link.Receiver receiver) {
+    var link = new SocketLink(loop, plane, PlaneRules.of(plane).replyBytes(), credentials != null);
+    link.receiver(receiver);
+    loop.schedule(OPEN_WITHIN, link::giveUpUnlessOpen);
+    CompletableFuture.completedFuture(address)
+        .thenApply(Address::parse)
+        .thenCompose(this::resolve)
+        .whenCompleteAsync(
+            (remote, failure) -> {
+              if (failure != null) {
+                link.fail(Sockets.describe(failure));
+              } else if (!link.isClosed()) {
+                dial(link, remote, plane);
+              }
+            },
+            loop);
+    return link;
+  }
+
+  private CompletableFuture<InetSocketAddress> resolve(Address address) {
+    var literal = NetUtil.createInetAddressFromIpAddressString(address.host());
+    if (literal != null) {
+      return CompletableFuture.completedFuture(new InetSocketAddress(literal, address.port()));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return address.resolve();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        helpers);
+  }
+
+  private void dial(SocketLink link, InetSocketAddress remote, Plane plane) {
+    var hello = new Hello(Hello.FORMAT, plane, credentials != null, true);
+    var connecting =
+        Sockets.connector(
+                loop.thread(),
+                channel ->
+                    channel
+                        .pipeline()
+                        .addLast(new Hello.Reader(answer -> answered(link, channel, hello, answer)))
+                        .addLast("link", link))
+            .option(EpollChannelOption.TCP_NOTSENT_LOWAT, PlaneRules.of(plane).unsentBytes())
+            .connect(remote);
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess()) {
+            connecting.channel().writeAndFlush(hello.encode());
+          } else {
+            link.fail(Sockets.describe(connecting.cause()));
+          }
+        });
+  }
+
+  private void answered(SocketLink link, Channel channel, Hello hello, Hello answer) {
+    String mismatch = hello.mismatch(answer);
+    var roles = PlaneRules.of(hello.plane()).servers();
+    if (mismatch != null) {
+      link.fail(mismatch);
+    } else if (credentials == null) {
+      link.open(null, roles);
+    } else {
+      SslHandler tls = credentials.connecting(channel.alloc(), roles, helpers);
+      afterHandshake(tls, credentials, link, peer -> link.open(peer, roles));
+      channel.pipeline().addBefore("link", "tls", tls);
+    }
+  }
+
+  static void afterHandshake(
+      SslHandler tls, Credentials credentials, SocketLink link, Consumer<Peer> then) {
+    tls.setHandshakeTimeoutMillis(OPEN_WITHIN.toMillis());
+    tls.handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (handshake.isSuccess()) {
+                then.accept(new Peer(credentials, tls.engine().getSession()));
+              } else {
+                link.fail("TLS failed: " + Sockets.describe(handshake.cause()));
+              }
+            });
+  }
+}

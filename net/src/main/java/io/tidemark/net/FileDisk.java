@@ -1,0 +1,145 @@
+package io.tidemark.net;
+
+import io.tidemark.core.io.Disk;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import static java.nio.file.StandardOpenOption.READ;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * A folder on the real disk. It uses no {@code FileChannel}, because interrupting any thread that is
+ * inside one closes it for all the others.
+ */
+public final class FileDisk implements Disk {
+  private final Path path;
+
+  public FileDisk(Path path) {
+    this.path = path.toAbsolutePath();
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  @Override
+  public FileDisk folder(String name) {
+    return new FileDisk(path.resolve(name));
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (var entries = Files.list(path)) {
+      return entries
+          .filter(Files::isRegularFile)
+          .map(entry -> entry.getFileName().toString())
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    createDurably(path);
+    return new OpenFile(new RandomAccessFile(path.resolve(name).toFile(), "rw"));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(path.resolve(name));
+  }
+
+  @Override
+  public void sync() throws IOException {
+    createDurably(path);
+    syncFolder(path);
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    createDurably(path);
+    return path.toFile().getUsableSpace();
+  }
+
+  /** A synced file is lost with its folder unless the folder's own entry is synced too. */
+  static void createDurably(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createDurably(parent);
+      Files.createDirectories(folder);
+      syncFolder(parent);
+    }
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
+    // This kind of channel syncs on the calling thread and ignores interrupts.
+    try (var channel = AsynchronousFileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private record OpenFile(RandomAccessFile file) implements File {
+    /** The JDK copies each call through a native buffer of its size, which malloc would keep. */
+    private static final int SLICE_BYTES = 120 << 10;
+
+    @Override
+    public long size() throws IOException {
+      return file.length();
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      synchronized (file) {
+        file.seek(position);
+        for (int done = 0; done < length; done += SLICE_BYTES) {
+          file.readFully(bytes, done, Math.min(SLICE_BYTES, length - done));
+        }
+      }
+      return bytes;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int offset, int length) throws IOException {
+      synchronized (file) {
+        file.seek(position);
+        for (int done = 0; done < length; done += SLICE_BYTES) {
+          file.write(bytes, offset + done, Math.min(SLICE_BYTES, length - done));
+        }
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      synchronized (file) {
+        file.setLength(Math.min(size, file.length()));
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      file.getFD().sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+      synchronized (file) {
+        file.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.net;
+
+import java.util.ArrayDeque;
+import io.tidemark.core.io.Plane;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+
+/**
+ * Frames that wait for a socket. They stay in the sender's arrays, shared between links, and are
+ * copied out one slice at a time: a slow peer pins one slice, and small frames share a system call.
+ */
+final class FrameQueue {
+  private static final int SLICE_BYTES = 64 << 10;
+
+  private final Plane plane;
+  private final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
+  private long bytes;
+
+  /** How much of the first frame has been taken; negative until its header has. */
+  private int taken = -1;
+
+  FrameQueue(Plane plane) {
+    this.plane = plane;
+  }
+
+  void add(byte[] frame) {
+    frames.add(frame);
+    bytes += FrameReader.HEADER_BYTES + frame.length;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  ByteBuf takeSlice(ByteBufAllocator allocator) {
+    int size = (int) Math.min(bytes, SLICE_BYTES);
+    ByteBuf slice = allocator.directBuffer(size, size);
+    while (slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
+      byte[] frame = frames.element();
+      if (taken < 0) {
+        slice.writeLong(FrameReader.header(plane, frame));
+        taken = 0;
+      }
+      int count = Math.min(slice.writableBytes(), frame.length - taken);
+      slice.writeBytes(frame, taken, count);
+      taken += count;
+      if (taken == frame.length) {
+        frames.remove();
+        taken = -1;
+      }
+    }
+    bytes -= slice.readableBytes();
+    return slice;
+  }
+
+  void clear() {
+    frames.clear();
+    bytes = 0;
+    taken = -1;
+  }
+}

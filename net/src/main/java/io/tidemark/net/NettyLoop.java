@@ -1,0 +1,118 @@
+package io.tidemark.net;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.tidemark.core.io.Loop;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * A loop on one Netty thread. Netty runs queued tasks for up to a second before it looks at sockets
+ * again, so a job that goes by slices would stall the stream. Tasks wait in a queue of ours instead,
+ * which gives way every millisecond.
+ */
+final class NettyLoop implements Loop, AutoCloseable {
+  private static final long TURN_NANOS = 1_000_000;
+
+  private final EventLoopGroup group;
+  private final EventLoop thread;
+  private final Consumer<Throwable> onFailure;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean turnDue = new AtomicBoolean();
+  private final Runnable turn = this::takeTurn;
+  private volatile boolean closed;
+
+  NettyLoop(String name, Consumer<Throwable> onFailure) {
+    this.group = Sockets.loops(name, 1);
+    this.thread = group.next();
+    this.onFailure = onFailure;
+  }
+
+  EventLoop thread() {
+    return thread;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (closed) {
+      return;
+    }
+    tasks.add(task);
+    if (turnDue.compareAndSet(false, true)) {
+      try {
+        thread.execute(turn);
+      } catch (RejectedExecutionException e) {
+        tasks.clear(); // Closed meanwhile.
+      }
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    try {
+      var timer =
+          thread.schedule(
+              () -> guard(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return () -> {}; // Closed.
+    }
+  }
+
+  /** Runs a task now, handing what it throws to the owner. */
+  void guard(Runnable task) {
+    try {
+      if (!closed) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      onFailure.accept(e);
+    }
+  }
+
+  void fail(Throwable failure) {
+    onFailure.accept(failure);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  private void takeTurn() {
+    long start = System.nanoTime();
+    while (true) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        turnDue.set(false);
+        if (tasks.isEmpty() || !turnDue.compareAndSet(false, true)) {
+          return;
+        }
+      } else {
+        guard(task);
+        if (System.nanoTime() - start > TURN_NANOS && !tasks.isEmpty()) {
+          // Netty collects due timers only after it has served the sockets.
+          thread.schedule(turn, 0, TimeUnit.NANOSECONDS);
+          return;
+        }
+      }
+    }
+  }
+
+  /** Lets the tasks that are already queued run, such as those that close their owners. */
+  @Override
+  public void close() {
+    if (!thread.inEventLoop() && !closed) {
+      var reached = new CompletableFuture<Boolean>();
+      execute(() -> reached.complete(true));
+      reached.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();
+    }
+    closed = true;
+    Sockets.stop(group);
+  }
+}

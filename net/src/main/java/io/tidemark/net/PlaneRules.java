@@ -1,0 +1,32 @@
+package io.tidemark.net;
+
+import io.tidemark.core.Limits;
+import io.tidemark.core.io.Plane;
+import java.util.Set;
+import io.tidemark.net.tls.Grant;
+
+/**
+ * What the transport enforces on a plane, whatever its protocol does.
+ *
+ * @param callers the roles that may open a connection
+ * @param servers the roles that may accept one
+ * @param requestBytes the largest frame from the caller
+ * @param replyBytes the largest frame to the caller
+ * @param unsentBytes how much the kernel may hold that it has not yet put on the wire. Kept small,
+ *     so that a sender sees a slow peer in its own queue, and can still change its mind
+ */
+record PlaneRules(
+    Set<Grant> callers, Set<Grant> servers, int requestBytes, int replyBytes, long unsentBytes) {
+  private static final Set<Grant> ORIGINS = Set.of(Grant.ORIGIN);
+  private static final int LOG_BYTES = 2 * Limits.BATCH_BYTES;
+  private static final int CHUNK_BYTES = Limits.CHUNK_BYTES + (4 << 20);
+
+  static PlaneRules of(Plane plane) {
+    return switch (plane) {
+      case STREAM -> new PlaneRules(Grant.NODES, Grant.PARENTS, 16 << 20, LOG_BYTES, 256 << 10);
+      case HISTORY -> new PlaneRules(Grant.NODES, Grant.PARENTS, 1 << 20, LOG_BYTES, 64 << 10);
+      case BULK -> new PlaneRules(Grant.NODES, Grant.NODES, CHUNK_BYTES, CHUNK_BYTES, 64 << 10);
+      case CONSENSUS, CONTROL -> new PlaneRules(ORIGINS, ORIGINS, LOG_BYTES, LOG_BYTES, 256 << 10);
+    };
+  }
+}

@@ -1,0 +1,212 @@
+package io.tidemark.net;
+
+import java.util.Collections;
+import io.tidemark.core.Decoder;
+import java.time.Duration;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.MalformedException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.core.io.Plane;
+import io.tidemark.core.Role;
+import java.util.Set;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.Peer;
+
+/** A link on a socket: waiting, then open, then closed. Only its loop touches it. */
+final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+  private static final Duration LINGER = Duration.ofSeconds(1);
+  private static final Duration RECHECK_PEER = Duration.ofSeconds(5);
+  private static final int SLICES_A_TURN = 8;
+
+  private final NettyLoop loop;
+  private final FrameQueue queue;
+  private final FrameReader reader;
+  private final boolean tls;
+  private final Runnable flush = this::flush;
+  private @Nullable Receiver receiver;
+  private @Nullable Channel channel;
+  private @Nullable Peer peer;
+  private Set<Grant> grants = Set.of();
+  private boolean open;
+  private boolean closed;
+  private boolean flushDue;
+  private int writingBytes;
+
+  SocketLink(NettyLoop loop, Plane plane, int frameLimit, boolean tls) {
+    this.loop = loop;
+    this.queue = new FrameQueue(plane);
+    this.reader = new FrameReader(plane, frameLimit);
+    this.tls = tls;
+  }
+
+  void receiver(Receiver owner) {
+    receiver = closed ? null : owner;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  /** Lets frames flow if the peer holds one of these roles, and for as long as it does. */
+  boolean open(@Nullable Peer other, Set<Grant> roles) {
+    peer = other;
+    checkPeer(roles);
+    open = !closed;
+    flushSoon();
+    return open;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Ends a link that is not open by now. */
+  void giveUpUnlessOpen() {
+    if (!open) {
+      fail("no answer in time");
+    }
+  }
+
+  private void checkPeer(Set<Grant> roles) {
+    if (peer != null && !closed) {
+      grants = peer.grants();
+      if (Collections.disjoint(grants, roles)) {
+        fail("the peer has no valid credentials as " + Grant.words(roles, "or"));
+      } else {
+        loop.schedule(RECHECK_PEER, () -> checkPeer(roles));
+      }
+    }
+  }
+
+  @Override
+  public boolean peerMayBe(Role role) {
+    return !tls || grants.contains(Grant.of(role));
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (!closed) {
+      queue.add(frame);
+      flushSoon();
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queue.bytes() + writingBytes;
+  }
+
+  /** After the current task, so that its frames leave together and no callback runs inside it. */
+  private void flushSoon() {
+    if (open && !flushDue && writingBytes == 0 && queue.bytes() > 0) {
+      flushDue = true;
+      loop.execute(flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    Channel socket = Objects.requireNonNull(channel);
+    for (int slices = 0; slices < SLICES_A_TURN && queue.bytes() > 0; slices++) {
+      ByteBuf slice = queue.takeSlice(socket.alloc());
+      writingBytes = slice.readableBytes();
+      ChannelFuture write = socket.writeAndFlush(slice);
+      if (!write.isSuccess()) {
+        write.addListener(_ -> loop.guard(() -> afterWaiting(write)));
+        return;
+      }
+      writingBytes = 0;
+    }
+    afterWriting();
+  }
+
+  private void afterWaiting(ChannelFuture write) {
+    writingBytes = 0;
+    if (write.isSuccess()) {
+      afterWriting();
+    } else {
+      fail(Sockets.describe(write.cause()));
+    }
+  }
+
+  private void afterWriting() {
+    if (queue.bytes() > 0) {
+      flushSoon();
+    } else if (closed) {
+      closeSocket();
+    } else if (receiver != null) {
+      receiver.onDrained();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var in = (ByteBuf) message;
+    try {
+      Decoder.require(open || closed || !in.isReadable(), "the peer spoke out of turn");
+      while (receiver != null && !loop.isClosed()) {
+        byte[] frame = reader.next(in);
+        if (frame == null) {
+          break;
+        }
+        receiver.onFrame(frame);
+      }
+    } catch (MalformedException e) {
+      fail(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      fail("failed on a frame: " + e);
+      loop.fail(e);
+    } finally {
+      in.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(Sockets.describe(cause));
+  }
+
+  /** Closes at once and tells the owner why. */
+  void fail(String reason) {
+    Receiver owner = receiver;
+    receiver = null;
+    closed = true;
+    queue.clear();
+    closeSocket();
+    if (owner != null) {
+      loop.guard(() -> owner.onClose(reason));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    receiver = null;
+    if (open && queuedBytes() > 0) {
+      loop.schedule(LINGER, () -> fail("closed"));
+    } else {
+      fail("closed");
+    }
+  }
+
+  private void closeSocket() {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.net;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+
+/** How every socket of the project is made: epoll, daemon threads, small pools, keepalive. */
+public final class Sockets {
+  /** Chunks of 512 KiB rather than 4 MiB, which a quiet subscriber would mostly leave empty. */
+  public static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 4, 8192, 6, 64, 8, false);
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  private Sockets() {}
+
+  /** Event loops whose threads start when first used. */
+  public static EventLoopGroup loops(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory("tidemark-" + name, true), EpollIoHandler.newFactory());
+  }
+
+  /** Stops the loops and closes their sockets. Waits briefly, unless called from one of them. */
+  public static void stop(EventLoopGroup loops) {
+    var stopped = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    for (var loop : loops) {
+      if (loop.inEventLoop()) {
+        return;
+      }
+    }
+    stopped.awaitUninterruptibly(3, TimeUnit.SECONDS);
+  }
+
+  /** Listens, and closes at once any connection past the limit. */
+  public static Channel listen(
+      Address address, EventLoopGroup loops, int maxConnections, Consumer<Channel> accepted)
+      throws IOException {
+    var open = new AtomicInteger();
+    var bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .childHandler(
+                initializer(
+                    channel -> {
+                      channel.closeFuture().addListener(_ -> open.decrementAndGet());
+                      if (open.incrementAndGet() > maxConnections) {
+                        channel.close();
+                      } else {
+                        accepted.accept(channel);
+                      }
+                    }))
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + describe(bound.cause()), bound.cause());
+    }
+    return bound.channel();
+  }
+
+  /** The port that a listening channel got. */
+  public static int port(Channel listener) {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Makes outgoing connections. */
+  public static Bootstrap connector(EventLoopGroup loops, Consumer<Channel> created) {
+    return new Bootstrap()
+        .group(loops)
+        .channel(EpollSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(initializer(created));
+  }
+
+  /** The innermost reason for a failure, without the name of the system call. */
+  public static String describe(Throwable failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
+        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
+  private static ChannelInitializer<Channel> initializer(Consumer<Channel> then) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        var config = channel.config();
+        config.setAllocator(ALLOCATOR);
+        config.setOption(ChannelOption.TCP_NODELAY, true);
+        // Frees the sockets of machines that vanished. Protocols notice far sooner by themselves.
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setOption(EpollChannelOption.TCP_KEEPIDLE, 30);
+        config.setOption(EpollChannelOption.TCP_KEEPINTVL, 10);
+        config.setOption(EpollChannelOption.TCP_KEEPCNT, 3);
+        then.accept(channel);
+      }
+    };
+  }
+}

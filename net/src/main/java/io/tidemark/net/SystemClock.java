@@ -1,0 +1,50 @@
+package io.tidemark.net;
+
+import io.tidemark.core.io.Clock;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The machine's clocks. {@link System#nanoTime} stands still while a machine is suspended, which
+ * would hide that time from staleness, so this reads {@code CLOCK_BOOTTIME}.
+ */
+public final class SystemClock implements Clock {
+  public static final SystemClock INSTANCE = new SystemClock();
+
+  private static final int CLOCK_BOOTTIME = 7;
+  private static final MethodHandle CLOCK_GETTIME =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+              Linker.Option.critical(true));
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> MemorySegment.ofArray(new long[2]));
+
+  private SystemClock() {}
+
+  @Override
+  public long nanos() {
+    MemorySegment time = TIMESPEC.get();
+    int result;
+    try {
+      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, time);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call clock_gettime", e);
+    }
+    if (result != 0) {
+      throw new IllegalStateException("this system has no CLOCK_BOOTTIME");
+    }
+    return time.get(JAVA_LONG, 0) * 1_000_000_000L + time.get(JAVA_LONG, Long.BYTES);
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+}

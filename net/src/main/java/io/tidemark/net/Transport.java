@@ -1,0 +1,154 @@
+package io.tidemark.net;
+
+import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.tidemark.core.io.Env;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.io.IOException;
+import io.tidemark.core.io.Link;
+import java.util.List;
+import io.tidemark.core.io.Network;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.io.Plane;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import io.netty.channel.Channel;
+import io.tidemark.net.tls.Credentials;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
+
+/** A node's loops, workers and one listening port, shared by all planes. Safe on any thread. */
+public final class Transport implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 20_000;
+  private static final int IDLE_WORKER_SECONDS = 5;
+
+  private final @Nullable Credentials credentials;
+  private final Consumer<Throwable> onFailure;
+  private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+  private final List<ForkJoinPool> pools = new CopyOnWriteArrayList<>();
+  private final Executor helpers;
+  private final Acceptor acceptor;
+  private final Env streamEnv;
+  private final Env bulkEnv;
+  private final @Nullable Channel listener;
+  private final String address;
+
+  /**
+   * Starts to listen. The caller has judged the address with {@link Address#requireSafeToListen}.
+   *
+   * @param listen null for a node that only calls others
+   * @param credentials null for plain connections
+   * @param onFailure is given whatever a task or a receiver throws, which is a broken invariant.
+   *     The loops run on: a server exits here, and a library stops applying and reports
+   */
+  public Transport(
+      @Nullable Address listen, @Nullable Credentials credentials, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.credentials = credentials;
+    this.onFailure = onFailure;
+    // Look-ups and handshakes, apart from workers that may be waiting for a disk.
+    this.helpers = workers("connect", 4);
+    this.acceptor = new Acceptor(credentials, helpers);
+    this.streamEnv = newEnv("stream");
+    this.bulkEnv = newEnv("bulk");
+    if (listen == null) {
+      this.listener = null;
+      this.address = "";
+      return;
+    }
+    try {
+      // Strangers knock on the bulk loop, where they cannot delay the stream.
+      this.listener =
+          Sockets.listen(listen, loops.getLast().thread(), MAX_CONNECTIONS, acceptor::accepted);
+    } catch (IOException e) {
+      loops.forEach(NettyLoop::close);
+      throw e;
+    }
+    this.address = listen.withPort(Sockets.port(listener)).toString();
+  }
+
+  public Env streamEnv() {
+    return streamEnv;
+  }
+
+  public Env bulkEnv() {
+    return bulkEnv;
+  }
+
+  /** Another loop, with workers of its own, so that one loop's work never queues behind another's. */
+  public Env newEnv(String name) {
+    var loop = new NettyLoop(name, onFailure);
+    loops.add(loop);
+    var dialer = new Dialer(loop, credentials, helpers);
+    var network =
+        new Network() {
+          @Override
+          public Link connect(String remote, Plane plane, Link.Receiver receiver) {
+            return dialer.connect(remote, plane, receiver);
+          }
+
+          @Override
+          public void listen(Plane plane, Function<Link, Link.Receiver> accept) {
+            acceptor.serve(plane, loop, accept);
+          }
+        };
+    int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
+    // Unlike the default seed, this differs between processes that start in the same instant.
+    var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+    return new Env(SystemClock.INSTANCE, loop, workers(name, threads), network, random);
+  }
+
+  /** The address that is listened on, with its real port; empty if none. */
+  public String address() {
+    return address;
+  }
+
+  /** This kind of pool starts a thread only when all of its others are busy. */
+  private Executor workers(String name, int threads) {
+    var pool =
+        new ForkJoinPool(
+            threads,
+            owner -> {
+              var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(owner);
+              thread.setName("tidemark-" + name + "-worker");
+              return thread;
+            },
+            (_, failure) -> onFailure.accept(failure),
+            true,
+            0,
+            Short.MAX_VALUE,
+            1,
+            null,
+            IDLE_WORKER_SECONDS,
+            TimeUnit.SECONDS);
+    pools.add(pool);
+    return task -> {
+      try {
+        pool.execute(task);
+      } catch (RejectedExecutionException e) {
+        if (!pool.isShutdown()) {
+          throw e;
+        }
+      }
+    };
+  }
+
+  /** Runs the tasks already queued, closes every link, and waits briefly for the workers. */
+  @Override
+  public void close() {
+    if (listener != null && listener.isOpen()) {
+      listener.close();
+    }
+    loops.forEach(NettyLoop::close);
+    pools.forEach(ForkJoinPool::shutdown);
+    try {
+      for (ForkJoinPool pool : pools) {
+        pool.awaitTermination(3, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

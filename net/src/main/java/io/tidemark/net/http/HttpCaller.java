@@ -1,0 +1,119 @@
+package io.tidemark.net.http;
+import io.netty.util.AttributeKey;
+
+import java.util.ArrayDeque;
+import java.time.Duration;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.tidemark.net.Address;
+import io.tidemark.net.Sockets;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
+import java.net.ConnectException;
+
+/** Opens connections to HTTP servers and keeps idle ones for a while. Safe on any thread. */
+public final class HttpCaller implements AutoCloseable {
+  /** Well inside the time for which a server keeps one. */
+  private static final long IDLE_NANOS = 20_000_000_000L;
+
+  private static final int IDLE_PER_SERVER = 64;
+
+  private record Idle(HttpConnection connection, long sinceNanos) {}
+
+  private final EventLoopGroup loops = Sockets.loops("caller", 1);
+  private final Map<URI, ArrayDeque<Idle>> idle = new HashMap<>();
+  private final @Nullable Credentials credentials;
+  private final Set<Grant> serverRoles;
+
+  /** With credentials, only servers that prove one of these roles are spoken to. */
+  public HttpCaller(@Nullable Credentials credentials, Set<Grant> serverRoles) {
+    this.credentials = credentials;
+    this.serverRoles = serverRoles;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless this is the URL of a node that we can call. */
+  public static URI serverUrl(String text, boolean hasCredentials) {
+    String scheme = hasCredentials ? "https" : "http";
+    URI url = URI.create(text.contains("://") ? text : scheme + "://" + text);
+    if (url.getHost() == null || !url.getScheme().matches("https?")) {
+      throw new IllegalArgumentException("'" + text + "' is not a URL like http://10.0.0.5:7402");
+    }
+    if (!url.getScheme().equals(scheme)) {
+      throw new IllegalArgumentException(
+          text + (hasCredentials ? " must be https, as credentials are given" : " needs --credentials"));
+    }
+    int port = url.getPort() >= 0 ? url.getPort() : hasCredentials ? 443 : 80;
+    return URI.create(scheme + "://" + Address.parse(url.getHost() + ":" + port));
+  }
+
+  /** An idle connection to the server, or a new one. */
+  public HttpConnection connect(URI server, Duration patience) throws IOException {
+    HttpConnection reused = takeIdle(server);
+    if (reused != null) {
+      return reused;
+    }
+    var remote = Address.parse(server.getRawAuthority()).resolve();
+    var connecting = Sockets.connector(loops, this::prepare).connect(remote);
+    Channel channel = connecting.channel();
+    if (!connecting.awaitUninterruptibly(TimeUnit.MILLISECONDS.convert(patience))) {
+      channel.close();
+      throw new ConnectException("no connection in " + patience.toMillis() + " ms");
+    }
+    if (!connecting.isSuccess()) {
+      throw new ConnectException(Sockets.describe(connecting.cause()));
+    }
+    return channel.attr(CONNECTION).get();
+  }
+
+  private static final AttributeKey<HttpConnection> CONNECTION =
+      AttributeKey.valueOf(HttpCaller.class, "connection");
+
+  private void prepare(Channel channel) {
+    if (credentials != null) {
+      channel.pipeline().addLast(credentials.connecting(channel.alloc(), serverRoles, channel.eventLoop()));
+    }
+    var connection = new HttpConnection(channel);
+    channel.attr(CONNECTION).set(connection);
+    var limits = new HttpDecoderConfig().setMaxChunkSize(64 << 10);
+    channel.pipeline().addLast(new HttpClientCodec(limits, false, false), connection);
+  }
+
+  /** Takes back a connection whose last response was read to its end. */
+  public synchronized void release(URI server, HttpConnection connection) {
+    var waiting = idle.computeIfAbsent(server, _ -> new ArrayDeque<>());
+    waiting.addLast(new Idle(connection, System.nanoTime()));
+    if (waiting.size() > IDLE_PER_SERVER) {
+      waiting.removeFirst().connection().close();
+    }
+  }
+
+  private synchronized @Nullable HttpConnection takeIdle(URI server) {
+    var waiting = idle.get(server);
+    while (waiting != null && !waiting.isEmpty()) {
+      Idle last = waiting.removeLast();
+      if (System.nanoTime() - last.sinceNanos() < IDLE_NANOS && !last.connection().hasInput()) {
+        return last.connection();
+      }
+      last.connection().close();
+    }
+    return null;
+  }
+
+  public boolean isClosed() {
+    return loops.isShuttingDown();
+  }
+
+  @Override
+  public void close() {
+    Sockets.stop(loops);
+  }
+}

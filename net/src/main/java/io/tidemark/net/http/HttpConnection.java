@@ -1,0 +1,152 @@
+package io.tidemark.net.http;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.BlockingQueue;
+import java.time.Duration;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tidemark.net.Sockets;
+import java.io.InterruptedIOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** The last handler behind an HTTP codec. One thread at a time reads from it and writes to it. */
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int PAUSE_AT_BYTES = 512 << 10;
+  private static final int HEAD_BYTES = 4 << 10;
+
+  /** A stretch of a body. */
+  record Piece(byte[] bytes, boolean last) {}
+
+  private final Channel channel;
+  private final BlockingQueue<Object> arrived = new LinkedBlockingQueue<>();
+  private final AtomicInteger heldBytes = new AtomicInteger();
+  private @Nullable IOException ended;
+  private @Nullable ChannelFuture lastWrite;
+
+  public HttpConnection(Channel channel) {
+    this.channel = channel;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      arrived.add(new ProtocolException(Sockets.describe(message.decoderResult().cause())));
+      channel.config().setAutoRead(false);
+      return;
+    }
+    if (message instanceof HttpMessage head) {
+      hold(head);
+    }
+    if (message instanceof HttpContent part) {
+      hold(new Piece(ByteBufUtil.getBytes(part.content()), part instanceof LastHttpContent));
+    }
+  }
+
+  private void hold(Object item) {
+    if (heldBytes.addAndGet(weight(item)) >= PAUSE_AT_BYTES) {
+      channel.config().setAutoRead(false);
+    }
+    arrived.add(item);
+  }
+
+  private static int weight(Object item) {
+    return item instanceof Piece piece ? piece.bytes().length + 64 : HEAD_BYTES;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    arrived.add(new IOException("the connection closed"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    arrived.add(new IOException(Sockets.describe(cause), cause));
+    context.close();
+  }
+
+  /** The start of the next request or response. The body before it must have been read. */
+  public HttpMessage readHead(Duration patience) throws IOException {
+    return (HttpMessage) take(patience);
+  }
+
+  Piece readPiece(Duration patience) throws IOException {
+    return (Piece) take(patience);
+  }
+
+  private Object take(Duration patience) throws IOException {
+    if (ended != null) {
+      throw ended;
+    }
+    Object item;
+    try {
+      item = arrived.poll(TimeUnit.NANOSECONDS.convert(patience), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+    if (item == null || item instanceof IOException) {
+      ended = item instanceof IOException failure ? failure : timedOut(patience);
+      throw ended;
+    }
+    if (heldBytes.addAndGet(-weight(item)) < PAUSE_AT_BYTES / 2 && !channel.config().isAutoRead()) {
+      channel.config().setAutoRead(true);
+    }
+    return item;
+  }
+
+  /** Sends a message once the one before it has left, so that at most one is ever waiting. */
+  public void write(HttpObject message, Duration patience) throws IOException {
+    flush(patience);
+    lastWrite = channel.writeAndFlush(message);
+  }
+
+  /** Waits until everything written has left. */
+  public void flush(Duration patience) throws IOException {
+    ChannelFuture write = lastWrite;
+    try {
+      if (write != null && !write.await(TimeUnit.MILLISECONDS.convert(patience))) {
+        throw timedOut(patience);
+      }
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+    if (write != null && !write.isSuccess()) {
+      throw new IOException(Sockets.describe(write.cause()), write.cause());
+    }
+  }
+
+  /** Whether something has come that has not been read, such as an early answer. */
+  public boolean hasInput() {
+    return !arrived.isEmpty();
+  }
+
+  public Channel channel() {
+    return channel;
+  }
+
+  public void close() {
+    if (channel.isOpen()) {
+      channel.close();
+    }
+  }
+
+  private static IOException timedOut(Duration patience) {
+    return new SocketTimeoutException("no progress for " + patience.toMillis() + " ms");
+  }
+
+  private static IOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted");
+  }
+}

@@ -1,0 +1,173 @@
+package io.tidemark.net.tls;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.nio.file.Path;
+import io.tidemark.core.Role;
+import java.util.Set;
+import java.io.UncheckedIOException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.ImmediateExecutor;
+import java.nio.file.NoSuchFileException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/**
+ * A folder with the trusted authorities, a certificate and its key. The files are read again when
+ * they are needed and a second has passed, so replacing them takes no restart. A set that is
+ * incomplete or wrong is passed over, and the last good one stays in use. Safe on any thread.
+ */
+public final class Credentials {
+  public static final String AUTHORITY_FILE = "ca.crt";
+  public static final String CERTIFICATE_FILE = "tls.crt";
+  public static final String KEY_FILE = "tls.key";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final long REREAD_NANOS = 1_000_000_000L;
+
+  private final Path folder;
+  private final Map<Object, SslContext> contexts = new ConcurrentHashMap<>();
+  private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
+  private volatile Identity identity;
+  private volatile List<String> loaded;
+  private volatile String lastProblem = "";
+
+  private Credentials(Path folder) throws IOException, GeneralSecurityException {
+    this.folder = folder;
+    this.loaded = read(folder);
+    this.identity = parse(loaded);
+  }
+
+  public static Credentials load(Path folder) throws IOException {
+    try {
+      return new Credentials(folder);
+    } catch (NoSuchFileException e) {
+      throw new IOException(
+          e.getFile() + " is missing: make credentials with `tidemark credentials`", e);
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException("the credentials in " + folder + " are unusable: " + e.getMessage(), e);
+    }
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public X509Certificate certificate() {
+    return current().chain().getFirst();
+  }
+
+  /** Refuses credentials that others would not accept from a node in this role. */
+  public void requireRole(Role role) throws IOException {
+    Set<Grant> grants = current().grants();
+    if (!grants.contains(Grant.of(role))) {
+      throw new IOException(
+          "the credentials in %s have the role %s, but this node needs %s"
+              .formatted(folder, Grant.words(grants, "and"), role.word()));
+    }
+  }
+
+  /** Presents whichever certificate is current. */
+  public X509ExtendedKeyManager keyManager() {
+    return new CurrentKey(this);
+  }
+
+  /** Accepts a peer that the current authorities vouch for in one of these roles. */
+  public X509ExtendedTrustManager trustManager(Set<Grant> roles) {
+    return new RoleTrust(this, roles);
+  }
+
+  /** TLS for an outgoing connection to a peer that must hold one of these roles. */
+  public SslHandler connecting(ByteBufAllocator allocator, Set<Grant> roles, Executor tasks) {
+    return contexts
+        .computeIfAbsent(
+            roles,
+            _ ->
+                build(
+                    SslContextBuilder.forClient()
+                        .keyManager(keyManager())
+                        .trustManager(trustManager(roles))
+                        .endpointIdentificationAlgorithm(null)))
+        .newHandler(allocator, tasks);
+  }
+
+  /** TLS for an incoming connection. The caller judges the {@link Peer} after the handshake. */
+  public SslHandler accepting(ByteBufAllocator allocator, ClientAuth clientAuth, Executor tasks) {
+    return contexts
+        .computeIfAbsent(
+            clientAuth,
+            _ ->
+                build(
+                    SslContextBuilder.forServer(keyManager())
+                        .trustManager(trustManager(Set.of(Grant.values())))
+                        .clientAuth(clientAuth)))
+        .newHandler(allocator, tasks);
+  }
+
+  /** As above, with the handshake's arithmetic done on the connection's own thread. */
+  public SslHandler accepting(ByteBufAllocator allocator, ClientAuth clientAuth) {
+    return accepting(allocator, clientAuth, ImmediateExecutor.INSTANCE);
+  }
+
+  Identity current() {
+    long last = readAtNanos.get();
+    long now = System.nanoTime();
+    if (now - last > REREAD_NANOS && readAtNanos.compareAndSet(last, now)) {
+      reload();
+    }
+    return identity;
+  }
+
+  private void reload() {
+    try {
+      List<String> texts = read(folder);
+      if (!texts.equals(loaded)) {
+        identity = parse(texts);
+        loaded = texts;
+        LOG.info(
+            "credentials reloaded, valid until {}",
+            identity.chain().getFirst().getNotAfter().toInstant());
+      }
+      lastProblem = "";
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      if (!e.toString().equals(lastProblem)) {
+        lastProblem = e.toString();
+        LOG.warn("keeping the old credentials, as those in {} are unusable: {}", folder, lastProblem);
+      }
+    }
+  }
+
+  private static List<String> read(Path folder) throws IOException {
+    return List.of(
+        Files.readString(folder.resolve(AUTHORITY_FILE)),
+        Files.readString(folder.resolve(CERTIFICATE_FILE)),
+        Files.readString(folder.resolve(KEY_FILE)));
+  }
+
+  private static Identity parse(List<String> texts) throws IOException, GeneralSecurityException {
+    return Identity.parse(texts.get(0), texts.get(1), texts.get(2));
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.net.tls;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import io.tidemark.core.Role;
+import java.util.Set;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.EnumSet;
+
+/** A role that a certificate gives, as a URI among its subject alternative names. */
+public enum Grant {
+  ORIGIN,
+  RELAY,
+  SUBSCRIBER,
+  MONITOR,
+  READ,
+  WRITE,
+  PUBLISH,
+  ADMIN;
+
+  /** The roles that hold the table. */
+  public static final Set<Grant> NODES = Set.of(ORIGIN, RELAY, SUBSCRIBER);
+
+  /** The roles that others may follow. */
+  public static final Set<Grant> PARENTS = Set.of(ORIGIN, RELAY);
+
+  public static Grant of(Role role) {
+    return valueOf(role.name());
+  }
+
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public String uri() {
+    return "urn:tidemark:role:" + word();
+  }
+
+  /** The roles that a certificate claims. Whether to believe it is not judged here. */
+  public static Set<Grant> in(X509Certificate certificate) throws CertificateParsingException {
+    var grants = EnumSet.noneOf(Grant.class);
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    for (Grant grant : values()) {
+      if (names != null && names.contains(List.of(6, grant.uri()))) { // 6 marks a URI.
+        grants.add(grant);
+      }
+    }
+    return grants;
+  }
+
+  /** The roles in words, such as "origin or relay". */
+  public static String words(Set<Grant> grants, String joint) {
+    List<String> words = grants.stream().sorted().map(Grant::word).toList();
+    return words.isEmpty() ? "none" : String.join(" " + joint + " ", words);
+  }
+}

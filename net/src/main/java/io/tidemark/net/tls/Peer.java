@@ -1,0 +1,55 @@
+package io.tidemark.net.tls;
+
+import java.util.Arrays;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * The other end of an open TLS connection. Connections last for months, so it loses its roles when
+ * its certificate expires or its authority is no longer trusted. For one thread at a time.
+ */
+public final class Peer {
+  private final Credentials credentials;
+  private final X509Certificate[] chain;
+  private @Nullable Identity judgedBy;
+  private Set<Grant> grants = Set.of();
+  private long expiresAtMillis;
+
+  /** The peer of a session whose handshake is done. One with no certificate has no roles. */
+  public Peer(Credentials credentials, SSLSession session) {
+    this.credentials = credentials;
+    Certificate[] presented;
+    try {
+      presented = session.getPeerCertificates();
+    } catch (SSLPeerUnverifiedException e) {
+      presented = new Certificate[0];
+    }
+    this.chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
+  }
+
+  /** Its roles as of now. */
+  @SuppressWarnings("ReferenceEquality") // Each reload makes a new object.
+  public Set<Grant> grants() {
+    Identity current = credentials.current();
+    if (current != judgedBy && chain.length > 0) {
+      judgedBy = current;
+      expiresAtMillis = chain[0].getNotAfter().toInstant().toEpochMilli();
+      try {
+        grants = current.verify(chain);
+      } catch (CertificateException e) {
+        grants = Set.of();
+      }
+    }
+    return System.currentTimeMillis() > expiresAtMillis ? Set.of() : grants;
+  }
+
+  public boolean holdsAny(Set<Grant> roles) {
+    return !Collections.disjoint(grants(), roles);
+  }
+}

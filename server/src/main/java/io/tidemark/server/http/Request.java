@@ -1,0 +1,107 @@
+package io.tidemark.server.http;
+
+import java.util.function.BooleanSupplier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+
+/** A request whose body has not been read yet. */
+public final class Request {
+  private static final int JSON_BYTES = 1 << 20;
+
+  private final HttpRequest head;
+  private final QueryStringDecoder target;
+  private final RequestBody body;
+  private final BooleanSupplier connected;
+  private Map<String, String> pathParameters = Map.of();
+
+  Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
+    this.head = head;
+    this.target = new QueryStringDecoder(head.uri());
+    this.body = body;
+    this.connected = connected;
+  }
+
+  public String method() {
+    return head.method().name();
+  }
+
+  /** The path and the query, as they came. */
+  public String target() {
+    return head.uri();
+  }
+
+  String rawPath() {
+    return target.rawPath();
+  }
+
+  void pathParameters(Map<String, String> values) {
+    pathParameters = values;
+  }
+
+  /** The segment that matched {@code {name}} in the route's path. */
+  public String pathParameter(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public @Nullable String header(String name) {
+    return head.headers().get(name);
+  }
+
+  public @Nullable String query(String name) {
+    List<String> values = target.parameters().get(name);
+    return values == null ? null : values.getLast();
+  }
+
+  public String requiredQuery(String name) {
+    String value = query(name);
+    if (value == null) {
+      throw ApiException.badRequest("the query parameter '" + name + "' is required");
+    }
+    return value;
+  }
+
+  /** A required whole number that is not negative. */
+  public long queryLong(String name) {
+    String value = requiredQuery(name);
+    if (!value.matches("\\d{1,18}")) {
+      throw ApiException.badRequest("the query parameter '" + name + "' must be a whole number");
+    }
+    return Long.parseLong(value);
+  }
+
+  public long queryLong(String name, long otherwise) {
+    return query(name) == null ? otherwise : queryLong(name);
+  }
+
+  /** The body as it arrives. Past the limit, reading throws a 413. */
+  public InputStream stream(long limitBytes) {
+    return body.limitedTo(limitBytes);
+  }
+
+  /** The whole body, counted against the server's memory for bodies until the answer is sent. */
+  public byte[] bytes(int limitBytes) throws IOException {
+    return body.limitedTo(limitBytes).readWhole();
+  }
+
+  /** A small JSON body, as a record or a tree. An empty body reads as an empty object. */
+  public <T> T json(Class<T> type) throws IOException {
+    byte[] bytes = bytes(JSON_BYTES);
+    T value = Json.mapper().readValue(bytes.length == 0 ? "{}".getBytes(UTF_8) : bytes, type);
+    if (value == null) {
+      throw ApiException.badRequest("the body must be a JSON object");
+    }
+    return value;
+  }
+
+  /** False once the caller has hung up, so that a long wait can be given up. */
+  public boolean isConnected() {
+    return connected.getAsBoolean();
+  }
+}

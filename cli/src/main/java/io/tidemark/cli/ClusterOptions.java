@@ -1,13 +1,13 @@
 package io.tidemark.cli;
 
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.net.URI;
 import io.tidemark.client.http.Origins;
 import io.tidemark.net.tls.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -40,7 +40,8 @@ public final class ClusterOptions {
     try {
       return Origins.parse(given, credentialsFolder() != null).stream().map(URI::toString).toList();
     } catch (IllegalArgumentException e) {
-      throw new CommandLine.ParameterException(spec.commandLine(), "--origin: " + e.getMessage(), e);
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--origin: " + e.getMessage(), e);
     }
   }
 

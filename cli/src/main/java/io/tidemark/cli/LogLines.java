@@ -1,11 +1,11 @@
 package io.tidemark.cli;
 
-import java.util.Arrays;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.Marker;
@@ -34,14 +34,19 @@ public final class LogLines implements SLF4JServiceProvider {
     System.setProperty("slf4j.internal.verbosity", "WARN");
   }
 
-  static String format(Instant time, Level level, String source, String message, @Nullable Throwable failure) {
-    var line = new StringBuilder().append(time.truncatedTo(ChronoUnit.MILLIS)).append(' ').append(level);
+  static String format(
+      Instant time, Level level, String source, String message, @Nullable Throwable failure) {
+    var line =
+        new StringBuilder().append(time.truncatedTo(ChronoUnit.MILLIS)).append(' ').append(level);
     line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
     line.append(": ").append(Text.printable(message)).append('\n');
     if (failure != null) {
       var trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));
-      trace.toString().lines().forEach(part -> line.append("    ").append(Text.printable(part.strip())).append('\n'));
+      trace
+          .toString()
+          .lines()
+          .forEach(part -> line.append("    ").append(Text.printable(part.strip())).append('\n'));
     }
     return line.toString();
   }

@@ -1,21 +1,22 @@
 package io.tidemark.cli;
-import io.tidemark.net.Address;
 
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import io.tidemark.core.MalformedException;
-import java.util.Map;
-import java.util.Set;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.core.MalformedException;
+import io.tidemark.net.Address;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -66,7 +67,8 @@ public final class Main {
   }
 
   /** Runs one command, and returns its exit code. */
-  public static int run(Map<String, String> environment, PrintWriter out, PrintWriter err, String... args) {
+  public static int run(
+      Map<String, String> environment, PrintWriter out, PrintWriter err, String... args) {
     var line = new CommandLine(new Main());
     Map<String, Class<?>> commands = commands();
     if (args.length > 0 && commands.containsKey(args[0])) {
@@ -112,9 +114,16 @@ public final class Main {
     String message =
         switch (failure) {
           case FileSystemException e when e.getReason() == null ->
-              e.getMessage() + ": " + Text.words(e.getClass().getSimpleName().replace("Exception", ""));
-          case Failure _, RefusedException _, UnavailableException _, IOException _,
-              UncheckedIOException _, IllegalArgumentException _, MalformedException _ ->
+              e.getMessage()
+                  + ": "
+                  + Text.words(e.getClass().getSimpleName().replace("Exception", ""));
+          case Failure _,
+              RefusedException _,
+              UnavailableException _,
+              IOException _,
+              UncheckedIOException _,
+              IllegalArgumentException _,
+              MalformedException _ ->
               String.valueOf(failure.getMessage());
           default -> {
             failure.printStackTrace(command.getErr());

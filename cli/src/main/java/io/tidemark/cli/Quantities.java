@@ -1,23 +1,38 @@
 package io.tidemark.cli;
 
+import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.Locale;
 import java.util.Map;
-import java.math.BigDecimal;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Durations and sizes as flags spell them. Every {@link Duration} flag is read so by itself. */
 public final class Quantities {
-  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,15}(?:\\.\\d{1,9})?) ?([a-zA-Z]*)");
+  private static final Pattern QUANTITY =
+      Pattern.compile("(\\d{1,15}(?:\\.\\d{1,9})?) ?([a-zA-Z]*)");
   private static final Map<String, Long> MILLIS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
   private static final Map<String, Long> BYTES =
       Map.of(
-          "", 1L, "b", 1L, "kb", 1000L, "mb", 1_000_000L, "gb", 1_000_000_000L,
-          "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30);
+          "",
+          1L,
+          "b",
+          1L,
+          "kb",
+          1000L,
+          "mb",
+          1_000_000L,
+          "gb",
+          1_000_000_000L,
+          "kib",
+          1L << 10,
+          "mib",
+          1L << 20,
+          "gib",
+          1L << 30);
 
   /** For a flag of bytes: {@code converter = Quantities.Bytes.class}. */
   public static final class Bytes implements ITypeConverter<Long> {

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import java.util.Locale;
+
 /** Text for terminals and logs. */
 public final class Text {
   private Text() {}
@@ -9,14 +10,16 @@ public final class Text {
   public static String printable(String text) {
     var safe = new StringBuilder(text.length());
     text.codePoints()
-        .forEach(
-            point -> {
-              switch (Character.getType(point)) {
-                case Character.CONTROL, Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR ->
-                    safe.append("\\u%04x".formatted(point));
-                default -> safe.appendCodePoint(point);
-              }
-            });
+        .forEach(point -> {
+          switch (Character.getType(point)) {
+            case Character.CONTROL,
+                Character.FORMAT,
+                Character.LINE_SEPARATOR,
+                Character.PARAGRAPH_SEPARATOR ->
+                safe.append("\\u%04x".formatted(point));
+            default -> safe.appendCodePoint(point);
+          }
+        });
     return safe.toString();
   }
 

@@ -1,7 +1,10 @@
 package io.tidemark.client;
 
 import org.jspecify.annotations.Nullable;
-/** No origin gave a definite answer in time. A write that ends so may or may not have been saved. */
+
+/**
+ * No origin gave a definite answer in time. A write that ends so may or may not have been saved.
+ */
 public final class UnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -1,14 +1,5 @@
 package io.tidemark.net;
-import io.netty.util.ReferenceCountUtil;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import io.tidemark.core.io.Link;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.io.Plane;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
@@ -17,8 +8,17 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the hello of each incoming connection, and moves it to the loop that serves its plane. */
 final class Acceptor {
@@ -42,11 +42,10 @@ final class Acceptor {
   void accepted(Channel channel) {
     var deadline = new ReadTimeoutHandler(HELLO_SECONDS);
     var reader =
-        new Hello.Reader(
-            hello -> {
-              channel.pipeline().remove(deadline);
-              greeted(channel, hello);
-            });
+        new Hello.Reader(hello -> {
+          channel.pipeline().remove(deadline);
+          greeted(channel, hello);
+        });
     channel.pipeline().addLast(deadline, reader).addLast("stranger", closeOnAnything());
   }
 
@@ -66,12 +65,11 @@ final class Acceptor {
           .loop()
           .thread()
           .register(channel)
-          .addListener(
-              moved -> {
-                if (moved.isSuccess()) {
-                  service.loop().guard(() -> begin(channel, service, answer));
-                }
-              });
+          .addListener(moved -> {
+            if (moved.isSuccess()) {
+              service.loop().guard(() -> begin(channel, service, answer));
+            }
+          });
     }
   }
 

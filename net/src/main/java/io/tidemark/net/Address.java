@@ -1,10 +1,10 @@
 package io.tidemark.net;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code HOST:PORT}, with an IPv6 address in brackets. */
 public record Address(String host, int port) {

@@ -1,21 +1,21 @@
 package io.tidemark.net;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.io.IOException;
-import io.tidemark.core.io.Link;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.io.Plane;
-import java.io.UncheckedIOException;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens links from one loop: look up, connect, exchange hellos, then TLS. */
 record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helpers) {
@@ -68,14 +68,13 @@ record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helper
                         .addLast("link", link))
             .option(EpollChannelOption.TCP_NOTSENT_LOWAT, PlaneRules.of(plane).unsentBytes())
             .connect(remote);
-    connecting.addListener(
-        _ -> {
-          if (connecting.isSuccess()) {
-            connecting.channel().writeAndFlush(hello.encode());
-          } else {
-            link.fail(Sockets.describe(connecting.cause()));
-          }
-        });
+    connecting.addListener(_ -> {
+      if (connecting.isSuccess()) {
+        connecting.channel().writeAndFlush(hello.encode());
+      } else {
+        link.fail(Sockets.describe(connecting.cause()));
+      }
+    });
   }
 
   private void answered(SocketLink link, Channel channel, Hello hello, Hello answer) {
@@ -96,13 +95,12 @@ record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helper
       SslHandler tls, Credentials credentials, SocketLink link, Consumer<Peer> then) {
     tls.setHandshakeTimeoutMillis(OPEN_WITHIN.toMillis());
     tls.handshakeFuture()
-        .addListener(
-            handshake -> {
-              if (handshake.isSuccess()) {
-                then.accept(new Peer(credentials, tls.engine().getSession()));
-              } else {
-                link.fail("TLS failed: " + Sockets.describe(handshake.cause()));
-              }
-            });
+        .addListener(handshake -> {
+          if (handshake.isSuccess()) {
+            then.accept(new Peer(credentials, tls.engine().getSession()));
+          } else {
+            link.fail("TLS failed: " + Sockets.describe(handshake.cause()));
+          }
+        });
   }
 }

@@ -1,20 +1,21 @@
 package io.tidemark.net;
 
-import io.tidemark.core.io.Disk;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.READ;
+
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 
 /**
- * A folder on the real disk. It uses no {@code FileChannel}, because interrupting any thread that is
- * inside one closes it for all the others.
+ * A folder on the real disk. It uses no {@code FileChannel}, because interrupting any thread that
+ * is inside one closes it for all the others.
  */
 public final class FileDisk implements Disk {
   private final Path path;

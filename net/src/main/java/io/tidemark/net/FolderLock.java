@@ -1,19 +1,22 @@
 package io.tidemark.net;
 
-import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Set;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Keeps a second node out of a folder. The system drops the lock when its process dies. */
 public final class FolderLock implements Closeable {
-  /** Closing any descriptor of a file drops the process's lock, so a second try must not open it. */
+  /**
+   * Closing any descriptor of a file drops the process's lock, so a second try must not open it.
+   */
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
   private final Path folder;

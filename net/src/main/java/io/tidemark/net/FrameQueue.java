@@ -1,9 +1,9 @@
 package io.tidemark.net;
 
-import java.util.ArrayDeque;
-import io.tidemark.core.io.Plane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.core.io.Plane;
+import java.util.ArrayDeque;
 
 /**
  * Frames that wait for a socket. They stay in the sender's arrays, shared between links, and are

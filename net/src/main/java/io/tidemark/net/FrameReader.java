@@ -1,12 +1,12 @@
 package io.tidemark.net;
 
-import java.util.Arrays;
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.io.Plane;
-import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a connection's bytes into frames, each behind its length and checksum, copying them once,

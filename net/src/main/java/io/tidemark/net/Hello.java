@@ -1,14 +1,14 @@
 package io.tidemark.net;
 
-import java.util.function.Consumer;
-import io.tidemark.core.Decoder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.io.Plane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.io.Plane;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first eight bytes each way, sent before TLS so that a mismatch can be told in words. The
@@ -54,7 +54,8 @@ record Hello(int format, Plane plane, boolean tls, boolean open) {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       if (in.readableBytes() >= BYTES) {
         boolean ours = in.readInt() == MAGIC;
-        var rest = new Decoder(new byte[] {in.readByte(), in.readByte(), in.readByte(), in.readByte()});
+        var rest =
+            new Decoder(new byte[] {in.readByte(), in.readByte(), in.readByte(), in.readByte()});
         Decoder.require(ours, "the peer does not speak the protocol between nodes");
         then.accept(new Hello(rest.u8(), rest.constant(Plane.values()), rest.bool(), rest.bool()));
         context.pipeline().remove(this);

@@ -1,21 +1,21 @@
 package io.tidemark.net;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.tidemark.core.io.Loop;
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.tidemark.core.io.Loop;
+import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * A loop on one Netty thread. Netty runs queued tasks for up to a second before it looks at sockets
- * again, so a job that goes by slices would stall the stream. Tasks wait in a queue of ours instead,
- * which gives way every millisecond.
+ * again, so a job that goes by slices would stall the stream. Tasks wait in a queue of ours
+ * instead, which gives way every millisecond.
  */
 final class NettyLoop implements Loop, AutoCloseable {
   private static final long TURN_NANOS = 1_000_000;

@@ -2,8 +2,8 @@ package io.tidemark.net;
 
 import io.tidemark.core.Limits;
 import io.tidemark.core.io.Plane;
-import java.util.Set;
 import io.tidemark.net.tls.Grant;
+import java.util.Set;
 
 /**
  * What the transport enforces on a plane, whatever its protocol does.

@@ -1,22 +1,22 @@
 package io.tidemark.net;
 
-import java.util.Collections;
-import io.tidemark.core.Decoder;
-import java.time.Duration;
-import io.tidemark.core.io.Link;
-import io.tidemark.core.MalformedException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.core.io.Plane;
-import io.tidemark.core.Role;
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A link on a socket: waiting, then open, then closed. Only its loop touches it. */
 final class SocketLink extends ChannelInboundHandlerAdapter implements Link {

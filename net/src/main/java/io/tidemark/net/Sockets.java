@@ -1,10 +1,5 @@
 package io.tidemark.net;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -19,7 +14,12 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** How every socket of the project is made: epoll, daemon threads, small pools, keepalive. */
 public final class Sockets {
@@ -60,15 +60,14 @@ public final class Sockets {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
             .childHandler(
-                initializer(
-                    channel -> {
-                      channel.closeFuture().addListener(_ -> open.decrementAndGet());
-                      if (open.incrementAndGet() > maxConnections) {
-                        channel.close();
-                      } else {
-                        accepted.accept(channel);
-                      }
-                    }))
+                initializer(channel -> {
+                  channel.closeFuture().addListener(_ -> open.decrementAndGet());
+                  if (open.incrementAndGet() > maxConnections) {
+                    channel.close();
+                  } else {
+                    accepted.accept(channel);
+                  }
+                }))
             .bind(address.resolve())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

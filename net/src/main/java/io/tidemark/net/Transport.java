@@ -1,23 +1,23 @@
 package io.tidemark.net;
 
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.tidemark.core.io.Env;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.io.IOException;
-import io.tidemark.core.io.Link;
-import java.util.List;
-import io.tidemark.core.io.Network;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.io.Plane;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import io.netty.channel.Channel;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Network;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Credentials;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's loops, workers and one listening port, shared by all planes. Safe on any thread. */
 public final class Transport implements AutoCloseable {
@@ -77,7 +77,9 @@ public final class Transport implements AutoCloseable {
     return bulkEnv;
   }
 
-  /** Another loop, with workers of its own, so that one loop's work never queues behind another's. */
+  /**
+   * Another loop, with workers of its own, so that one loop's work never queues behind another's.
+   */
   public Env newEnv(String name) {
     var loop = new NettyLoop(name, onFailure);
     loops.add(loop);

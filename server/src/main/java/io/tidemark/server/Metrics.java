@@ -1,20 +1,20 @@
 package io.tidemark.server;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's Prometheus metrics. Names are given without the prefix {@code tidemark_}. Values are
@@ -92,14 +92,16 @@ public final class Metrics {
           .name(PREFIX + metric.name())
           .help(metric.help())
           .labelNames(metric.labels())
-          .callback(to -> metric.samples().accept((value, labels) -> to.call(value.doubleValue(), labels)))
+          .callback(to ->
+              metric.samples().accept((value, labels) -> to.call(value.doubleValue(), labels)))
           .register(registry);
     } else {
       GaugeWithCallback.builder()
           .name(PREFIX + metric.name())
           .help(metric.help())
           .labelNames(metric.labels())
-          .callback(to -> metric.samples().accept((value, labels) -> to.call(value.doubleValue(), labels)))
+          .callback(to ->
+              metric.samples().accept((value, labels) -> to.call(value.doubleValue(), labels)))
           .register(registry);
     }
   }

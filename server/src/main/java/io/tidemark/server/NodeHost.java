@@ -1,16 +1,16 @@
 package io.tidemark.server;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Transport;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What an origin or a relay runs on: its locked folder, its loops and its two ports. */
 public final class NodeHost implements AutoCloseable {
@@ -38,7 +38,9 @@ public final class NodeHost implements AutoCloseable {
     }
   }
 
-  /** Ends the process at once: after a broken invariant, nothing in it is trusted to leave cleanly. */
+  /**
+   * Ends the process at once: after a broken invariant, nothing in it is trusted to leave cleanly.
+   */
   public static void exit(Throwable failure) {
     try {
       LOG.error("stopping, because of a failure that this node cannot recover from", failure);

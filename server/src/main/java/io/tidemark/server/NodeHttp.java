@@ -1,11 +1,6 @@
 package io.tidemark.server;
 
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Role;
-import java.util.function.Supplier;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Permission;
@@ -14,6 +9,11 @@ import io.tidemark.server.http.HttpLimits;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port, with the routes and metrics that every role has. */
 public final class NodeHttp implements AutoCloseable {
@@ -39,9 +39,11 @@ public final class NodeHttp implements AutoCloseable {
     }
     String advertise = options.http().isLoopback() ? null : options.advertise();
     Address known = options.http().advertised(advertise);
-    int threads = role == Role.ORIGIN ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
+    int threads =
+        role == Role.ORIGIN ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
     this.server = new HttpServer(options.http(), credentials, threads, HttpLimits.defaults());
-    this.url = (credentials == null ? "http://" : "https://") + known.withPort(server.address().port());
+    this.url =
+        (credentials == null ? "http://" : "https://") + known.withPort(server.address().port());
     addProcessMetrics();
   }
 
@@ -50,10 +52,13 @@ public final class NodeHttp implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     metrics.gauge("node_info", "Always 1, with the role.", "role", () -> Map.of(role.word(), 1));
     metrics.gauge("start_timestamp_seconds", "When this node started.", () -> startedSeconds);
-    metrics.gauge("heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.gauge(
+        "heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
     metrics.gauge("heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);
-    metrics.gauge("disk_free_bytes", "Free space under --dir.", options.dir().toFile()::getUsableSpace);
-    metrics.gauge("disk_total_bytes", "Size of the disk under --dir.", options.dir().toFile()::getTotalSpace);
+    metrics.gauge(
+        "disk_free_bytes", "Free space under --dir.", options.dir().toFile()::getUsableSpace);
+    metrics.gauge(
+        "disk_total_bytes", "Size of the disk under --dir.", options.dir().toFile()::getTotalSpace);
   }
 
   /** Where a role adds its own routes. */
@@ -96,7 +101,8 @@ public final class NodeHttp implements AutoCloseable {
         "/v1/status",
         Permission.OBSERVE,
         _ -> {
-          var fields = Json.object("name", options.name(), "role", role.word(), "zone", options.zone());
+          var fields =
+              Json.object("name", options.name(), "role", role.word(), "zone", options.zone());
           fields.putAll(status.call());
           return Response.json(fields);
         });

@@ -1,12 +1,13 @@
 package io.tidemark.server;
 
-import io.tidemark.core.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Limits;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every node is told.

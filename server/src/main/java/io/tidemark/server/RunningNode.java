@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import io.tidemark.core.Node;
+
 /** An origin, relay or sidecar that has started. */
 public interface RunningNode extends AutoCloseable {
   /** How others know it, with the ports that it really got. */

@@ -1,10 +1,11 @@
 package io.tidemark.client.http;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.net.http.Body;
 import java.net.URLEncoder;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request. It may be sent more than once, so it must be safe to repeat.

@@ -1,10 +1,5 @@
 package io.tidemark.client.http;
-import java.net.SocketTimeoutException;
 
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.net.URI;
-import java.io.UncheckedIOException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -19,6 +14,11 @@ import io.tidemark.net.http.BodyInput;
 import io.tidemark.net.http.BodyOutput;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.http.HttpConnection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.util.function.Consumer;
 
 /** One attempt at a call, on one connection. */
 record Exchange(HttpCaller caller, URI server, Call call, HttpConnection connection) {
@@ -96,7 +96,9 @@ record Exchange(HttpCaller caller, URI server, Call call, HttpConnection connect
         throw new IOException(e.getMessage(), e);
       }
       // The body's own source failed, which another origin would not cure.
-      throw e instanceof RuntimeException own ? own : new UncheckedIOException(e.getMessage(), new IOException(e));
+      throw e instanceof RuntimeException own
+          ? own
+          : new UncheckedIOException(e.getMessage(), new IOException(e));
     }
   }
 

@@ -1,28 +1,28 @@
 package io.tidemark.client.http;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls whichever origin answers, starting with the last that did. No answer, 408, 429 and 5xx move
- * on to the next; 307 is followed. Any other error is a {@link RefusedException}, and running out of
- * time is an {@link UnavailableException}. Calls block, and any number of threads may make them.
+ * on to the next; 307 is followed. Any other error is a {@link RefusedException}, and running out
+ * of time is an {@link UnavailableException}. Calls block, and any number of threads may make them.
  */
 public final class Origins implements AutoCloseable {
   private static final int MAX_REDIRECTS = 3;

@@ -1,14 +1,14 @@
 package io.tidemark.client.http;
 
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
-import java.net.URI;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tidemark.net.http.BodyInput;
 import io.tidemark.net.http.HttpConnection;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An answer whose body is still to be read. Close it. */
 public final class Reply implements AutoCloseable {

@@ -1,8 +1,9 @@
 package io.tidemark.net.http;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+
 /** The body behind a head that has been read. One that is cut off throws; it never just ends. */
 public class BodyInput extends InputStream {
   private final HttpConnection connection;

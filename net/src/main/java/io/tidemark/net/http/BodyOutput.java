@@ -1,12 +1,12 @@
 package io.tidemark.net.http;
 
-import java.time.Duration;
-import io.tidemark.core.Encoder;
-import java.io.IOException;
-import java.io.OutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.tidemark.core.Encoder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
 
 /**
  * The body behind a head, written at the reader's pace. Only {@link #finish} ends it: closing does

@@ -1,24 +1,24 @@
 package io.tidemark.net.http;
-import io.netty.util.AttributeKey;
 
-import java.util.ArrayDeque;
-import java.time.Duration;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.util.AttributeKey;
 import io.tidemark.net.Address;
 import io.tidemark.net.Sockets;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Opens connections to HTTP servers and keeps idle ones for a while. Safe on any thread. */
 public final class HttpCaller implements AutoCloseable {
@@ -49,7 +49,10 @@ public final class HttpCaller implements AutoCloseable {
     }
     if (!url.getScheme().equals(scheme)) {
       throw new IllegalArgumentException(
-          text + (hasCredentials ? " must be https, as credentials are given" : " needs --credentials"));
+          text
+              + (hasCredentials
+                  ? " must be https, as credentials are given"
+                  : " needs --credentials"));
     }
     int port = url.getPort() >= 0 ? url.getPort() : hasCredentials ? 443 : 80;
     return URI.create(scheme + "://" + Address.parse(url.getHost() + ":" + port));
@@ -79,7 +82,9 @@ public final class HttpCaller implements AutoCloseable {
 
   private void prepare(Channel channel) {
     if (credentials != null) {
-      channel.pipeline().addLast(credentials.connecting(channel.alloc(), serverRoles, channel.eventLoop()));
+      channel
+          .pipeline()
+          .addLast(credentials.connecting(channel.alloc(), serverRoles, channel.eventLoop()));
     }
     var connection = new HttpConnection(channel);
     channel.attr(CONNECTION).set(connection);

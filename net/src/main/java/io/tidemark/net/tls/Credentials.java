@@ -1,18 +1,5 @@
 package io.tidemark.net.tls;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
-import java.util.Set;
-import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -20,12 +7,25 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.ImmediateExecutor;
+import io.tidemark.core.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A folder with the trusted authorities, a certificate and its key. The files are read again when
@@ -147,7 +147,8 @@ public final class Credentials {
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       if (!e.toString().equals(lastProblem)) {
         lastProblem = e.toString();
-        LOG.warn("keeping the old credentials, as those in {} are unusable: {}", folder, lastProblem);
+        LOG.warn(
+            "keeping the old credentials, as those in {} are unusable: {}", folder, lastProblem);
       }
     }
   }

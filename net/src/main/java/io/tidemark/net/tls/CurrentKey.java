@@ -1,12 +1,12 @@
 package io.tidemark.net.tls;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 
@@ -24,7 +24,8 @@ final class CurrentKey extends X509ExtendedKeyManager {
 
   private String alias() {
     Identity identity = credentials.current();
-    String alias = identity.chain().getFirst().getSerialNumber() + "/" + identity.chain().hashCode();
+    String alias =
+        identity.chain().getFirst().getSerialNumber() + "/" + identity.chain().hashCode();
     byAlias.putIfAbsent(alias, identity);
     return alias;
   }

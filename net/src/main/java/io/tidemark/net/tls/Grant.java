@@ -1,13 +1,13 @@
 package io.tidemark.net.tls;
 
-import java.util.Collection;
-import java.util.List;
-import java.util.Locale;
 import io.tidemark.core.Role;
-import java.util.Set;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
 /** A role that a certificate gives, as a URI among its subject alternative names. */
 public enum Grant {

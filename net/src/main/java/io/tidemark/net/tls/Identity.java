@@ -1,13 +1,13 @@
 package io.tidemark.net.tls;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.Set;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 

@@ -1,14 +1,14 @@
 package io.tidemark.net.tls;
 
-import java.util.Arrays;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other end of an open TLS connection. Connections last for months, so it loses its roles when

@@ -1,8 +1,7 @@
 package io.tidemark.net.tls;
 
-import java.util.Base64;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -11,6 +10,8 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Reads certificates and keys from the text of PEM files. */
@@ -40,7 +41,8 @@ public final class Pem {
     }
     PrivateKey key =
         KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
+            .generatePrivate(
+                new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
     var proof = Signature.getInstance(signatureAlgorithm(key));
     proof.initSign(key);
     byte[] signed = proof.sign();

@@ -1,6 +1,7 @@
 package io.tidemark.net.tls;
 
 import java.util.Set;
+
 /** What a caller needs for a request. Without credentials on a node, everyone has them all. */
 public enum Permission {
   /** Needs no certificate: probes of life and readiness. */

@@ -1,10 +1,10 @@
 package io.tidemark.net.tls;
 
-import java.util.Collections;
-import java.util.Set;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 

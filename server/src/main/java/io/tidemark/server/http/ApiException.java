@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+
 /** An error for the caller: {@code {"error": code, "message": ...}} and any further fields. */
 public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1L;

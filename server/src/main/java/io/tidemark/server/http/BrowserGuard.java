@@ -1,8 +1,8 @@
 package io.tidemark.server.http;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps web pages from using a node through a visitor's browser, which can reach loopback and may

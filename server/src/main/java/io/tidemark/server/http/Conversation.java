@@ -1,17 +1,17 @@
 package io.tidemark.server.http;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tidemark.core.MalformedException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tidemark.core.MalformedException;
 import io.tidemark.net.http.HttpConnection;
 import java.net.ProtocolException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /** Serves one connection's requests in turn, on a virtual thread. */
@@ -33,7 +33,9 @@ record Conversation(HttpConnection connection, HttpLimits limits, Semaphore memo
     }
   }
 
-  /** Virtual threads are not preempted: one with a fast caller would keep others off its carrier. */
+  /**
+   * Virtual threads are not preempted: one with a fast caller would keep others off its carrier.
+   */
   @SuppressWarnings("ThreadPriorityCheck")
   static void giveWay() {
     Thread.yield();

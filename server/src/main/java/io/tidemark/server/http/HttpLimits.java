@@ -1,7 +1,8 @@
 package io.tidemark.server.http;
 
-import java.time.Duration;
 import io.tidemark.core.Limits;
+import java.time.Duration;
+
 /**
  * What callers may use of a server.
  *

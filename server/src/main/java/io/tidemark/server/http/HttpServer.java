@@ -1,12 +1,5 @@
 package io.tidemark.server.http;
 
-import java.util.Collections;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
-import java.util.TreeMap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -20,6 +13,13 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP port. It answers 503 until {@link #start}, so that a route that is not there yet is
@@ -41,12 +41,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** With credentials the port speaks only TLS, and callers are held to their roles. */
-  public HttpServer(Address listen, @Nullable Credentials credentials, int threads, HttpLimits limits)
+  public HttpServer(
+      Address listen, @Nullable Credentials credentials, int threads, HttpLimits limits)
       throws IOException {
     this.credentials = credentials;
     this.limits = limits;
     this.bodyMemory = new Semaphore(limits.bodyMemoryBytes());
-    this.guard = new BrowserGuard(credentials == null && listen.isLoopback() ? listen.host() : null);
+    this.guard =
+        new BrowserGuard(credentials == null && listen.isLoopback() ? listen.host() : null);
     this.loops = Sockets.loops("http", threads);
     try {
       Channel listener = Sockets.listen(listen, loops, limits.connections(), this::accepted);
@@ -76,7 +78,9 @@ public final class HttpServer implements AutoCloseable {
   /** The permission of each route, by its method and path. */
   public Map<String, Permission> permissions() {
     var all = new TreeMap<String, Permission>();
-    routes.all().forEach(r -> all.put(r.method() + " " + String.join("/", r.segments()), r.permission()));
+    routes
+        .all()
+        .forEach(r -> all.put(r.method() + " " + String.join("/", r.segments()), r.permission()));
     return all;
   }
 
@@ -95,12 +99,14 @@ public final class HttpServer implements AutoCloseable {
 
   private void accepted(Channel channel) {
     // A probe has no certificate, so the handshake lets it in and the route decides.
-    SslHandler tls = credentials == null ? null : credentials.accepting(channel.alloc(), ClientAuth.OPTIONAL);
+    SslHandler tls =
+        credentials == null ? null : credentials.accepting(channel.alloc(), ClientAuth.OPTIONAL);
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
     var connection = new HttpConnection(channel);
-    var sizes = new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxHeaderSize(16 << 10);
+    var sizes =
+        new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxHeaderSize(16 << 10);
     channel.pipeline().addLast(new HttpServerCodec(sizes.setMaxChunkSize(64 << 10)), connection);
     Thread.startVirtualThread(new Conversation(connection, limits, bodyMemory, new Gate(tls)));
   }

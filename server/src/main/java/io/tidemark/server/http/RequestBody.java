@@ -1,7 +1,5 @@
 package io.tidemark.server.http;
 
-import java.io.IOException;
-import java.util.concurrent.Semaphore;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -9,8 +7,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.net.http.BodyInput;
 import io.tidemark.net.http.HttpConnection;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
 
-/** A request's body under its limits. A caller that waits to be asked for it is asked on first use. */
+/**
+ * A request's body under its limits. A caller that waits to be asked for it is asked on first use.
+ */
 final class RequestBody extends BodyInput {
   private static final int DISCARD_BYTES = 64 << 20;
 
@@ -84,7 +86,8 @@ final class RequestBody extends BodyInput {
     broken = true;
     if (awaitsInvitation) {
       awaitsInvitation = false;
-      var invitation = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+      var invitation =
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
       connection.write(invitation, limits.progress());
     }
     if (readBytes > 0) {
@@ -111,7 +114,9 @@ final class RequestBody extends BodyInput {
   private void checkSize(long bytes) {
     if (bytes > limitBytes) {
       throw new ApiException(
-          413, "too_large", "the body is over the limit of " + limitBytes + " bytes: send less at once");
+          413,
+          "too_large",
+          "the body is over the limit of " + limitBytes + " bytes: send less at once");
     }
   }
 }

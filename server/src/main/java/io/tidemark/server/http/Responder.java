@@ -1,7 +1,5 @@
 package io.tidemark.server.http;
 
-import java.time.Duration;
-import java.io.IOException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -13,6 +11,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.net.http.Body;
 import io.tidemark.net.http.BodyOutput;
 import io.tidemark.net.http.HttpConnection;
+import java.io.IOException;
+import java.time.Duration;
 
 /** Puts one answer on a connection. */
 final class Responder {

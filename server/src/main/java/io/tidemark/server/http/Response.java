@@ -1,9 +1,9 @@
 package io.tidemark.server.http;
 
+import io.tidemark.net.http.Body;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.net.http.Body;
 
 /**
  * An answer.
@@ -13,7 +13,11 @@ import io.tidemark.net.http.Body;
  *     whole. It is run exactly once, so it may own a resource
  */
 public record Response(
-    int status, String contentType, Map<String, String> headers, byte[] bytes, @Nullable Body stream) {
+    int status,
+    String contentType,
+    Map<String, String> headers,
+    byte[] bytes,
+    @Nullable Body stream) {
   public static final String JSON = "application/json";
   public static final String JSON_LINES = "application/jsonl";
   public static final String BINARY = "application/octet-stream";

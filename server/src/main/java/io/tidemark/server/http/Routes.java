@@ -1,14 +1,15 @@
 package io.tidemark.server.http;
 
-import java.util.concurrent.CopyOnWriteArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.net.tls.Permission;
+import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidemark.net.tls.Permission;
-import java.net.URLDecoder;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the handler for a method and a path. Routes may be added from any thread. */
 final class Routes {

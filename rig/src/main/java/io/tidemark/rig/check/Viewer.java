@@ -30,7 +30,7 @@ final class Viewer {
                 other.name().equals(trace.name())
                     && other.started().micros() > trace.started().micros());
     for (Outage outage : history.outages(trace.name())) {
-      if (outage.fromMicros() >= trace.started().micros()) {
+      if (outage.untilMicros() >= trace.started().micros()) {
         outages.add(untilCaughtUp(outage, dueMicros));
       }
     }

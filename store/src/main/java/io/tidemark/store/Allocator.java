@@ -1,0 +1,168 @@
+package io.tidemark.store;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One table's memory: slabs in eight size classes to each doubling. Belongs to the writer. */
+final class Allocator {
+  /** A block past this size has a slab to itself. */
+  private static final int LARGE_BYTES = 256 << 10;
+
+  /** A smaller table stays on small pages: each class's last huge page would be mostly waste. */
+  private static final long HUGE_FROM_BYTES = 128 << 20;
+
+  /** Free cells are left alone while they are under this share of the memory. */
+  private static final int TOLERATED_WASTE_PERCENT = 4;
+
+  private static final class SizeClass {
+    final SequencedSet<Slab> withRoom = new LinkedHashSet<>();
+    int slabs;
+    long freeCells;
+  }
+
+  private final Map<Long, Slab> slabsByUnit = new HashMap<>();
+  private final NavigableMap<Integer, SizeClass> classes = new TreeMap<>();
+  private long residentBytes;
+  private long usedBytes;
+  private long expectedBytes;
+
+  /** Says how large the table is about to be, so that it starts on huge pages if it should. */
+  void expect(long bytes) {
+    expectedBytes = bytes;
+  }
+
+  long allocate(int bytes) {
+    int step = Math.max(8, Integer.highestOneBit(bytes - 1) >>> 3);
+    int cellBytes = bytes > LARGE_BYTES ? bytes : (bytes + step - 1) & -step;
+    usedBytes += cellBytes;
+    if (bytes > LARGE_BYTES) {
+      Slab own = open(cellBytes, 1);
+      long block = own.take();
+      residentBytes += own.residentBytes();
+      return block;
+    }
+    SizeClass sizeClass = classes.computeIfAbsent(cellBytes, _ -> new SizeClass());
+    boolean huge = Math.max(residentBytes, expectedBytes) >= HUGE_FROM_BYTES;
+    if (sizeClass.withRoom.isEmpty()) {
+      Slab fresh = open(cellBytes, Space.UNIT_BYTES / cellBytes);
+      if (huge && sizeClass.slabs > 0) {
+        fresh.makeHuge();
+        residentBytes += fresh.residentBytes();
+      }
+      sizeClass.withRoom.add(fresh);
+      sizeClass.slabs++;
+      sizeClass.freeCells += fresh.cells;
+    }
+    Slab slab = sizeClass.withRoom.getFirst();
+    residentBytes -= slab.residentBytes();
+    long block = slab.take();
+    sizeClass.freeCells--;
+    if (slab.full()) {
+      sizeClass.withRoom.remove(slab);
+      if (huge) {
+        slab.makeHuge();
+      }
+    }
+    residentBytes += slab.residentBytes();
+    return block;
+  }
+
+  private Slab open(int cellBytes, int cells) {
+    var slab = new Slab(cellBytes, cells);
+    slabsByUnit.put(slab.address >>> Space.UNIT_BITS, slab);
+    return slab;
+  }
+
+  /**
+   * Frees a block, and says whether memory went back to the system. An address that is not one of
+   * this table's blocks came from rotted memory, and is ignored.
+   */
+  boolean free(long block) {
+    Slab slab = slabsByUnit.get(block >>> Space.UNIT_BITS);
+    if (slab == null || !slab.holds(block)) {
+      return false;
+    }
+    slab.free(block);
+    usedBytes -= slab.cellBytes;
+    SizeClass sizeClass = slab.draining ? null : classes.get(slab.cellBytes);
+    if (sizeClass != null) {
+      sizeClass.freeCells++;
+      sizeClass.withRoom.add(slab);
+      if (slab.used() == 0) {
+        withdraw(sizeClass, slab);
+      }
+    }
+    if (slab.used() > 0) {
+      return false;
+    }
+    slabsByUnit.remove(block >>> Space.UNIT_BITS);
+    residentBytes -= slab.residentBytes();
+    Space.giveBack(slab.address, slab.units);
+    return true;
+  }
+
+  /** Picks a slab whose blocks should move elsewhere, if that would save memory worth saving. */
+  @Nullable Slab startDraining() {
+    if ((residentBytes - usedBytes) * 100 <= residentBytes * TOLERATED_WASTE_PERCENT) {
+      return null;
+    }
+    SizeClass worst = null;
+    long most = 0;
+    for (var entry : classes.entrySet()) {
+      long gain = gain(entry.getValue());
+      if (gain > most) {
+        most = gain;
+        worst = entry.getValue();
+      }
+    }
+    if (worst == null) {
+      return null;
+    }
+    Slab emptiest = Collections.min(worst.withRoom, Comparator.comparingInt(Slab::used));
+    withdraw(worst, emptiest);
+    emptiest.draining = true;
+    return emptiest;
+  }
+
+  private static long gain(SizeClass sizeClass) {
+    if (sizeClass.withRoom.isEmpty()) {
+      return 0;
+    }
+    Slab first = sizeClass.withRoom.getFirst();
+    if (sizeClass.slabs == 1) {
+      // Its successor starts on small pages, and touches only what it needs.
+      return first.wastedBytes() > Math.max(LARGE_BYTES, first.residentBytes() / 2)
+          ? first.wastedBytes()
+          : 0;
+    }
+    return sizeClass.freeCells > first.cells ? sizeClass.freeCells * first.cellBytes : 0;
+  }
+
+  private static void withdraw(SizeClass sizeClass, Slab slab) {
+    sizeClass.withRoom.remove(slab);
+    sizeClass.slabs--;
+    sizeClass.freeCells -= slab.cells - slab.used();
+  }
+
+  long residentBytes() {
+    return residentBytes;
+  }
+
+  /**
+   * Gives everything back. Also runs on the cleaner's thread, for a table that was never closed.
+   */
+  synchronized void close() {
+    slabsByUnit.values().forEach(slab -> Space.giveBack(slab.address, slab.units));
+    slabsByUnit.clear();
+    classes.clear();
+    residentBytes = 0;
+    usedBytes = 0;
+  }
+}

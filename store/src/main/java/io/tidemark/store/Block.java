@@ -1,0 +1,131 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * The layout of everything allocated: three words of header, then a body.
+ *
+ * <p>The words are the step that made it; for a row's image, the {@link Slot} that it replaced; and
+ * the body's length, the shard and a check over the rest. An image's body is an encoded row, and a
+ * tombstone's is one with no tags.
+ */
+final class Block {
+  static final int HEADER_BYTES = 24;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** Keeps zeroed memory from passing for a header. */
+  private static final int CHECK_SEED = 0x7D3A;
+
+  private Block() {}
+
+  static void writeHeader(long block, long born, long previous, int shard, int length) {
+    long shape = (long) length << 32 | (long) shard << 16;
+    MEMORY.set(JAVA_LONG_UNALIGNED, block, born);
+    MEMORY.set(JAVA_LONG_UNALIGNED, block + 8, previous);
+    MEMORY.set(
+        JAVA_LONG_UNALIGNED, block + 16, shape | (fold(born ^ previous ^ shape) ^ CHECK_SEED));
+  }
+
+  private static int fold(long bits) {
+    int half = (int) (bits ^ bits >>> 32);
+    return (half ^ half >>> 16) & 0xFFFF;
+  }
+
+  /** Whether there is a header of this shard's at the address, with a body that can be read. */
+  static boolean sound(long block, int shard) {
+    long room = MEMORY.byteSize() - body(block);
+    return room > Limits.KEY_BYTES + Long.BYTES
+        && fold(born(block) ^ previous(block) ^ word(block + 16)) == CHECK_SEED
+        && shard(block) == shard
+        && Integer.toUnsignedLong(length(block)) <= Math.min(room, Integer.MAX_VALUE);
+  }
+
+  /** Returns the block, or throws unless it is {@link #sound}. */
+  static long checked(long block, int shard) {
+    if (!sound(block, shard)) {
+      throw damaged(shard);
+    }
+    return block;
+  }
+
+  static DivergedException damaged(int shard) {
+    return new DivergedException("the memory of shard " + shard + " is damaged; it awaits repair");
+  }
+
+  static long word(long address) {
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address);
+  }
+
+  static long born(long block) {
+    return word(block);
+  }
+
+  static long previous(long block) {
+    return word(block + 8);
+  }
+
+  static int shard(long block) {
+    return (int) word(block + 16) >>> 16;
+  }
+
+  static int length(long block) {
+    return (int) (word(block + 16) >>> 32);
+  }
+
+  static long body(long block) {
+    return block + HEADER_BYTES;
+  }
+
+  static boolean hasKey(long block, byte[] key, int offset, int length) {
+    long at = body(block);
+    int first = MEMORY.get(JAVA_BYTE, at);
+    int stored = first >= 0 ? first : (first & 0x7F) | MEMORY.get(JAVA_BYTE, at + 1) << 7;
+    return stored == length && equal(at + prefixBytes(length), key, offset, length);
+  }
+
+  /** The size of a key's length in an encoded row. */
+  static int prefixBytes(int keyLength) {
+    return keyLength < 0x80 ? 1 : 2;
+  }
+
+  /** Compares a word at a time: for short keys and names, faster than wrapping the array. */
+  static boolean equal(long address, byte[] bytes, int offset, int length) {
+    int i = 0;
+    for (; i + Long.BYTES <= length; i += Long.BYTES) {
+      if (word(address + i) != (long) WORDS.get(bytes, offset + i)) {
+        return false;
+      }
+    }
+    for (; i < length; i++) {
+      if (MEMORY.get(JAVA_BYTE, address + i) != bytes[offset + i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static void read(long address, byte[] into, int offset, int length) {
+    MemorySegment.copy(MEMORY, JAVA_BYTE, address, into, offset, length);
+  }
+
+  static void write(long address, byte[] from, int offset, int length) {
+    MemorySegment.copy(from, offset, MEMORY, JAVA_BYTE, address, length);
+  }
+
+  /** Appends a block's body. */
+  static void appendTo(Encoder out, long block, int length) {
+    read(body(block), out.reserve(length), out.length(), length);
+    out.length(out.length() + length);
+  }
+}

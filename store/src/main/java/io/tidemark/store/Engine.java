@@ -1,0 +1,76 @@
+package io.tidemark.store;
+
+import io.tidemark.core.io.Clock;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.TimeUnit;
+
+/** The writer's machinery, which a table and its stage share, and the memory cap over it. */
+final class Engine {
+  /** A stage leaves this share of the cap for the changes that keep arriving. */
+  private static final int STAGE_HEADROOM_PERCENT = 5;
+
+  /** When memory is short, views get this fraction of their lifetime. */
+  private static final int SHORT_LIFETIME_DIVISOR = 10;
+
+  final Allocator allocator = new Allocator();
+  final Pins pins = new Pins();
+  final Reclaimer reclaimer;
+  final ShardWriter shards;
+  final RowWriter rows;
+  final Upkeep upkeep;
+
+  private final long capBytes;
+  private final long viewLifetimeNanos;
+
+  /** Its collection frees a table that was never closed. Views and scans hold the engine for it. */
+  private final Arena lifetime = Arena.ofAuto();
+
+  Engine(TableSettings settings, Clock clock) {
+    capBytes = settings.memoryCapBytes();
+    viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
+    reclaimer = new Reclaimer(allocator, pins, clock);
+    shards = new ShardWriter(allocator, reclaimer);
+    rows = new RowWriter(shards);
+    upkeep = new Upkeep(allocator, reclaimer, shards);
+    Allocator memory = allocator;
+    MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
+  }
+
+  int reclaim(int budget) {
+    return reclaimer.reclaim(budget, viewLifetimeNanos);
+  }
+
+  /** Makes room for changes, at the expense of slow views and then of scans if it must. */
+  void requireRoomToApply(long bytes) {
+    if (!makeRoom(bytes, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR)) {
+      reclaimer.expireScans();
+      require(bytes, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR);
+    }
+  }
+
+  void requireRoomToStage(long bytes) {
+    require(bytes, capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT, viewLifetimeNanos);
+  }
+
+  private void require(long bytes, long limit, long lifetimeNanos) {
+    if (!makeRoom(bytes, limit, lifetimeNanos)) {
+      throw new TableFullException(
+          "the table takes %d bytes, and %d more would not fit under its memory cap of %d"
+              .formatted(allocator.residentBytes(), bytes, capBytes));
+    }
+  }
+
+  private boolean makeRoom(long bytes, long limit, long lifetimeNanos) {
+    boolean more = true;
+    while (more && allocator.residentBytes() + bytes > limit) {
+      more = reclaimer.reclaim(1000, lifetimeNanos) <= 0;
+    }
+    return allocator.residentBytes() + bytes <= limit;
+  }
+
+  void close() {
+    reclaimer.close();
+    allocator.close();
+  }
+}

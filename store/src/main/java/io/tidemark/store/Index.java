@@ -1,0 +1,95 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidemark.core.Shards;
+import java.lang.invoke.VarHandle;
+
+/**
+ * A shard's hash table: a block of {@link Slot}s, probed linearly.
+ *
+ * <p>An index is named by one word, its capacity and address, so that readers load both at once.
+ * Zero names an empty one. Slots are filled or overwritten but never emptied, so a reader needs no
+ * lock; an index loses its tombstones by being rebuilt.
+ */
+final class Index {
+  static final long EMPTY = 0;
+
+  private static final int CAPACITY_SHIFT = Long.SIZE - Slot.HASH_BITS;
+  private static final VarHandle SLOTS = JAVA_LONG.varHandle();
+
+  private Index() {}
+
+  static long of(long block, int capacity) {
+    return Slot.withImage((long) capacity << CAPACITY_SHIFT, block, false);
+  }
+
+  static long block(long index) {
+    return Slot.address(index);
+  }
+
+  static int capacity(long index) {
+    return (int) (index >>> CAPACITY_SHIFT);
+  }
+
+  static long get(long index, int position) {
+    return (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position);
+  }
+
+  static void set(long index, int position, long slot) {
+    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, slot);
+  }
+
+  private static int home(long slot, int capacity) {
+    return (int) ((long) Slot.hash(slot) * capacity >>> Slot.HASH_BITS);
+  }
+
+  /**
+   * The key's slot, whose image has a sound header, or 0.
+   *
+   * @throws DivergedException if the search meets damage
+   */
+  static long find(long index, long keyHash, byte[] key, int offset, int length) {
+    long wanted = Slot.ofHash(keyHash);
+    int capacity = capacity(index);
+    int position = home(wanted, capacity);
+    for (int left = capacity; left > 0; left--) {
+      long slot = get(index, position);
+      if (slot == 0) {
+        break;
+      }
+      if (Slot.hash(slot) == Slot.hash(wanted)
+          && Block.hasKey(
+              Block.checked(Slot.address(slot), Shards.of(keyHash)), key, offset, length)) {
+        return slot;
+      }
+      position = position + 1 == capacity ? 0 : position + 1;
+    }
+    return 0;
+  }
+
+  /**
+   * Where the slot with this hash and address is, or for address 0 where a new one would go; -1 if
+   * there is none. Touches no row.
+   */
+  static int positionOf(long index, long hashed, long address) {
+    int capacity = capacity(index);
+    int position = home(hashed, capacity);
+    for (int left = capacity; left > 0; left--) {
+      long slot = get(index, position);
+      if (slot == 0) {
+        return address == 0 ? position : -1;
+      }
+      if (address != 0 && Slot.address(slot) == address) {
+        return position;
+      }
+      position = position + 1 == capacity ? 0 : position + 1;
+    }
+    return -1;
+  }
+
+  static boolean holds(long index, long slot) {
+    return positionOf(index, slot, Slot.address(slot)) >= 0;
+  }
+}

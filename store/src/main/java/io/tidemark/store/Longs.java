@@ -1,0 +1,24 @@
+package io.tidemark.store;
+
+import java.util.Arrays;
+
+/** A stack of unboxed longs. */
+final class Longs {
+  private long[] values = new long[8];
+  private int size;
+
+  void push(long value) {
+    if (size == values.length) {
+      values = Arrays.copyOf(values, size * 2);
+    }
+    values[size++] = value;
+  }
+
+  long pop() {
+    return values[--size];
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+}

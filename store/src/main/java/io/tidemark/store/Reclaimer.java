@@ -1,0 +1,158 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Counts the writer's steps, and frees what each one retired once nothing can read it.
+ *
+ * <p>A view holds everything retired since its step, and expires if it holds it too long. A scan
+ * holds only the blocks of its own state, and only in the shards that it has yet to read.
+ */
+final class Reclaimer {
+  /** Returning a slab to the system takes about as long as freeing this many blocks. */
+  private static final int SLAB_COST = 200;
+
+  private record Retired(long step, long atNanos, Longs blocks) {}
+
+  /** For each shard, pairs of a block that waits for the scan and the step that retired it. */
+  private record Hold(Scan scan, NavigableMap<Integer, Longs> parked) {}
+
+  private final Allocator allocator;
+  private final Pins pins;
+  private final Clock clock;
+  private final Deque<Retired> queue = new ArrayDeque<>();
+  private final List<Hold> holds = new ArrayList<>();
+  private Longs retiring = new Longs();
+  private long step = 1;
+  private long horizon;
+
+  Reclaimer(Allocator allocator, Pins pins, Clock clock) {
+    this.allocator = allocator;
+    this.pins = pins;
+    this.clock = clock;
+  }
+
+  /** The step being written. Views have only earlier ones. */
+  long step() {
+    return step;
+  }
+
+  /** No valid view reads a step before this one. */
+  long horizon() {
+    return horizon;
+  }
+
+  /** Takes a block that views of this step and later ones cannot reach. */
+  void retire(long block) {
+    retiring.push(block);
+  }
+
+  boolean hasRetired() {
+    return !retiring.isEmpty();
+  }
+
+  /** Ends the step, once its state is published. */
+  void endStep() {
+    if (hasRetired()) {
+      queue.add(new Retired(step, clock.nanos(), retiring));
+      retiring = new Longs();
+    }
+    step++;
+  }
+
+  void hold(Scan scan) {
+    holds.add(new Hold(scan, new TreeMap<>()));
+  }
+
+  /** Whether a scan has yet to read the shard's index, which must then stay as it is. */
+  boolean frozen(Shard shard) {
+    for (Hold hold : holds) {
+      if (hold.scan.needsIndex(shard.number, shard.index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Ends the scans that keep memory from being freed. */
+  void expireScans() {
+    holds.stream().filter(hold -> !hold.parked.isEmpty()).forEach(hold -> hold.scan.close());
+  }
+
+  /** Frees what it can, expiring views that have held memory too long. Returns the budget left. */
+  int reclaim(int budget, long viewLifetimeNanos) {
+    int left = holds.isEmpty() ? budget : unpark(budget);
+    boolean looked = false;
+    while (left > 0 && !queue.isEmpty()) {
+      Retired oldest = queue.element();
+      if (oldest.step > horizon && !looked) {
+        horizon = Math.max(horizon, pins.oldest(step - 1));
+        looked = true;
+      }
+      if (oldest.step > horizon) {
+        if (clock.nanos() - oldest.atNanos < viewLifetimeNanos) {
+          break;
+        }
+        pins.expireBelow(oldest.step);
+        horizon = oldest.step;
+        looked = false;
+      }
+      left -= release(oldest.blocks.pop(), oldest.step);
+      if (oldest.blocks.isEmpty()) {
+        queue.remove();
+      }
+    }
+    return left;
+  }
+
+  private int unpark(int budget) {
+    int left = budget;
+    for (Hold hold : holds) {
+      for (var shards = hold.parked.entrySet().iterator(); left > 0 && shards.hasNext(); ) {
+        var shard = shards.next();
+        if (!hold.scan.needs(shard.getKey())) {
+          Longs pairs = shard.getValue();
+          while (left > 0 && !pairs.isEmpty()) {
+            left -= release(pairs.pop(), pairs.pop());
+          }
+          if (pairs.isEmpty()) {
+            shards.remove();
+          }
+        }
+      }
+    }
+    holds.removeIf(hold -> hold.parked.isEmpty() && hold.scan.finished());
+    return left;
+  }
+
+  /** Frees a block that no view can read, or parks it with a scan that can. Returns the cost. */
+  private int release(long block, long retiredStep) {
+    for (Hold hold : holds) {
+      long scanned = hold.scan.step();
+      if (scanned < retiredStep
+          && Block.born(block) <= scanned
+          && hold.scan.needs(Block.shard(block) % Shards.COUNT)) {
+        Longs pairs =
+            hold.parked.computeIfAbsent(Block.shard(block) % Shards.COUNT, _ -> new Longs());
+        pairs.push(retiredStep);
+        pairs.push(block);
+        return 1;
+      }
+    }
+    return allocator.free(block) ? SLAB_COST : 1;
+  }
+
+  void close() {
+    pins.expireBelow(Long.MAX_VALUE);
+    holds.forEach(hold -> hold.scan.close());
+    holds.clear();
+    queue.clear();
+  }
+}

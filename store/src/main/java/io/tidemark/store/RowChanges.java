@@ -1,0 +1,66 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one call that are for the same row, in order. The row is written once for all. */
+final class RowChanges implements Comparable<RowChanges> {
+  final byte[] key;
+  final long keyHash;
+  final List<Change> changes = new ArrayList<>(2);
+
+  private RowChanges(byte[] key) {
+    this.key = key;
+    keyHash = Shards.hash(key, 0, key.length);
+  }
+
+  static Collection<RowChanges> group(List<Change> changes) {
+    Map<RowChanges, RowChanges> rows = LinkedHashMap.newLinkedHashMap(changes.size());
+    for (Change change : changes) {
+      rows.computeIfAbsent(new RowChanges(change.key()), row -> row).changes.add(change);
+    }
+    return rows.values();
+  }
+
+  int shard() {
+    return Shards.of(keyHash);
+  }
+
+  /** An upper bound on the size of the row's next image in this shard. */
+  long bytesAfter(Shard shard) {
+    long bytes = Block.HEADER_BYTES;
+    try {
+      long slot = shard.find(keyHash, key);
+      bytes += slot == 0 ? 0 : Block.length(Slot.address(slot));
+    } catch (DivergedException e) {
+      return 0;
+    }
+    for (Change change : changes) {
+      boolean replaces = change.op() == Change.Op.PUT || change.op() == Change.Op.DELETE;
+      bytes = (replaces ? Block.HEADER_BYTES : bytes) + change.size() + 4;
+    }
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(RowChanges other) {
+    return Arrays.compare(key, other.key);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RowChanges row && Arrays.equals(key, row.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) keyHash;
+  }
+}

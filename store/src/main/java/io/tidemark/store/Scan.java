@@ -1,0 +1,148 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One exact state of a table, read out as chunks while the table moves on, across switches too.
+ *
+ * <p>Any number of threads may take chunks at once. Each shard can be read once, and from then on
+ * the scan holds none of its memory. A scan has no lifetime, but expires if the table needs its
+ * memory to apply changes.
+ */
+public final class Scan implements AutoCloseable {
+  private static final int UNREAD = 0;
+  private static final int READING = 1;
+  private static final int PASSED = 2;
+
+  /** A generous share of each entry's framing, so that the buffer need not grow. */
+  private static final int ENTRY_BYTES = 6;
+
+  private final Engine engine;
+  private final State state;
+  private final Totals totals;
+  private final long[] indexes = new long[Shards.COUNT];
+  private final long[] sizes = new long[Shards.COUNT];
+  private final Digest[] digests = new Digest[Shards.COUNT];
+  private final BitSet refused = new BitSet();
+  private final AtomicIntegerArray progress = new AtomicIntegerArray(Shards.COUNT);
+  private final AtomicInteger unpassed = new AtomicInteger(Shards.COUNT);
+  private volatile boolean closed;
+  private int nextShard;
+
+  Scan(Engine engine, State state, Totals totals) {
+    this.engine = engine;
+    this.state = state;
+    this.totals = totals;
+    for (Shard shard : state.shards()) {
+      indexes[shard.number] = shard.index;
+      sizes[shard.number] = shard.rowBytes + (long) shard.rows * ENTRY_BYTES;
+      digests[shard.number] = shard.digest;
+      refused.set(shard.number, shard.refusesReads());
+    }
+  }
+
+  public long version() {
+    return state.version();
+  }
+
+  public long position() {
+    return state.position();
+  }
+
+  /** When the state was known to be the head, or {@link Table#UNKNOWN}. */
+  public long freshAsOfNanos() {
+    return state.freshAsOfNanos();
+  }
+
+  public Digest digest() {
+    return totals.digest();
+  }
+
+  public List<Digest> shardDigests() {
+    return List.of(digests);
+  }
+
+  public long rows() {
+    return totals.rows();
+  }
+
+  public long rowBytes() {
+    return totals.rowBytes();
+  }
+
+  /**
+   * The next whole shards, about {@link RowChunk#TARGET_BYTES} of them, or null after the last.
+   * Throws as {@link #read} does.
+   */
+  public @Nullable RowChunk next() {
+    int first;
+    int end;
+    synchronized (this) {
+      first = nextShard;
+      for (long bytes = 0; nextShard < Shards.COUNT && bytes < RowChunk.TARGET_BYTES; ) {
+        bytes += sizes[nextShard++];
+      }
+      end = nextShard;
+    }
+    return first == end ? null : read(first, end);
+  }
+
+  /**
+   * The rows of these shards, for callers that choose their own ranges instead of {@link #next}.
+   *
+   * @throws DivergedException if a shard is distrusted, or its memory fails its digest
+   * @throws ViewExpiredException if the scan is closed or has expired
+   */
+  public RowChunk read(int firstShard, int endShard) {
+    var out = new Encoder(Math.toIntExact(Arrays.stream(sizes, firstShard, endShard).sum()));
+    for (int shard = firstShard; shard < endShard; shard++) {
+      requireOpen();
+      Table.require(progress.compareAndSet(shard, UNREAD, READING), "a shard is scanned twice");
+      boolean sound =
+          !refused.get(shard) && ShardReader.read(shard, indexes[shard], digests[shard], out, true);
+      requireOpen();
+      if (!sound) {
+        throw new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");
+      }
+      progress.set(shard, PASSED);
+      unpassed.decrementAndGet();
+    }
+    return new RowChunk(firstShard, endShard, out.toBytes());
+  }
+
+  private void requireOpen() {
+    if (!engine.pins.stillValid(Long.MAX_VALUE - 1) || closed) {
+      throw new ViewExpiredException("the scan was closed, or the table needed its memory");
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  long step() {
+    return state.step();
+  }
+
+  boolean needs(int shard) {
+    return !closed && progress.get(shard) != PASSED;
+  }
+
+  boolean needsIndex(int shard, long index) {
+    return indexes[shard] == index && needs(shard);
+  }
+
+  boolean finished() {
+    return closed || unpassed.get() == 0;
+  }
+}

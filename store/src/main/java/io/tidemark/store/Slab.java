@@ -1,0 +1,82 @@
+package io.tidemark.store;
+
+import java.util.BitSet;
+
+/** A run of memory cut into equal cells. Which cells are taken is kept here, on the heap. */
+final class Slab {
+  private static final int PAGE_BYTES = 4096;
+
+  final long address;
+  final int units;
+  final int cellBytes;
+  final int cells;
+  private final BitSet taken = new BitSet();
+  private int firstFree;
+  private int used;
+  private long residentBytes;
+  private boolean huge;
+
+  /** Set once its blocks are being moved out. It gets no new ones. */
+  boolean draining;
+
+  Slab(int cellBytes, int cells) {
+    this.cellBytes = cellBytes;
+    this.cells = cells;
+    units = Math.ceilDiv(cellBytes * cells, Space.UNIT_BYTES);
+    address = Space.take(units);
+  }
+
+  /** Makes the slab one huge page, all of it resident. */
+  void makeHuge() {
+    if (!huge) {
+      huge = true;
+      residentBytes = Space.UNIT_BYTES;
+      Space.preferHuge(address);
+    }
+  }
+
+  /** Takes the lowest free cell, so that a slab on small pages touches as few as it can. */
+  long take() {
+    int cell = taken.nextClearBit(firstFree);
+    taken.set(cell);
+    firstFree = cell + 1;
+    used++;
+    residentBytes =
+        Math.max(residentBytes, ((long) firstFree * cellBytes + PAGE_BYTES - 1) & -PAGE_BYTES);
+    return address + (long) cell * cellBytes;
+  }
+
+  boolean holds(long block) {
+    int offset = (int) (block - address);
+    return offset % cellBytes == 0 && taken.get(offset / cellBytes);
+  }
+
+  void free(long block) {
+    int cell = (int) (block - address) / cellBytes;
+    taken.clear(cell);
+    firstFree = Math.min(firstFree, cell);
+    used--;
+  }
+
+  /** The first block that starts at or after the address, or 0. */
+  long blockFrom(long from) {
+    int cell = taken.nextSetBit(Math.ceilDiv((int) (from - address), cellBytes));
+    return cell < 0 ? 0 : address + (long) cell * cellBytes;
+  }
+
+  int used() {
+    return used;
+  }
+
+  boolean full() {
+    return used == cells;
+  }
+
+  long residentBytes() {
+    return residentBytes;
+  }
+
+  long wastedBytes() {
+    return residentBytes - (long) used * cellBytes;
+  }
+}

@@ -1,0 +1,348 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Table.require;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Digest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A version being built beside the served one. Belongs to the table's writer.
+ *
+ * <p>First come its chunks, all as of one position. Then it is sealed, and {@link #replay} brings
+ * it level with the table, from where {@link Table#apply} advances both. It ends in {@link
+ * #switchOver} or {@link #abandon}. After any exception from a chunk or from {@link #work}, it must
+ * be abandoned.
+ *
+ * <p>A shard that no chunk touched is the served one itself. A <em>replaced</em> shard stands
+ * wholly at the stage's position. In an <em>overlaid</em> one, only the keys whose images differ
+ * from the served ones do, and all others follow the table.
+ */
+public final class Stage {
+  private enum Phase {
+    LOADING,
+    SEALED,
+    SPOILED,
+    ENDED
+  }
+
+  private final Table table;
+  private final Engine engine;
+  private final Shard[] served;
+  private final Shard[] shards;
+  private final BitSet replaced = new BitSet();
+  private final Edits edits;
+  private final State.Source published = new State.Source();
+  private final long version;
+  private long position;
+  private boolean overlaid;
+  private Phase phase = Phase.LOADING;
+
+  Stage(Table table, Engine engine, Shard[] served, long version, long position) {
+    this.table = table;
+    this.engine = engine;
+    this.served = served;
+    this.version = version;
+    this.position = position;
+    shards = served.clone();
+    edits = new Edits(engine);
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public void replace(RowChunk chunk) {
+    replace(PreparedChunk.of(chunk));
+  }
+
+  /**
+   * Takes a snapshot's chunk: its shards hold exactly these rows. One that equals the served row
+   * costs no memory.
+   *
+   * @throws TableFullException if the rows do not fit
+   * @throws MalformedException if the chunk holds anything but rows, or a key twice
+   */
+  public void replace(PreparedChunk prepared) {
+    RowChunk chunk = prepared.chunk();
+    alter(
+        Phase.LOADING,
+        () -> {
+          int covered = Math.max(1, chunk.endShard() - chunk.firstShard());
+          engine.allocator.expect((long) chunk.entries().length * Shards.COUNT / covered);
+          for (int i = chunk.firstShard(); i < chunk.endShard(); i++) {
+            replaceShard(i, prepared.entries(i), chunk.entries());
+          }
+        });
+  }
+
+  private void replaceShard(int number, List<PreparedChunk.Entry> entries, byte[] bytes) {
+    Decoder.require(!forked(number), "a shard is staged twice");
+    Shard shard = engine.shards.emptyTwin(served[number]);
+    shards[number] = shard;
+    replaced.set(number);
+    engine.shards.rebuild(shard, entries.size());
+    for (var entry : entries) {
+      Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
+      Decoder.require(entry.findIn(shard, bytes) == 0, "a key is staged twice");
+      long equal = equalServedRow(served[number], entry, bytes);
+      if (equal == 0) {
+        put(shard, entry, 0, bytes);
+      } else {
+        engine.shards.link(shard, 0, equal);
+        shard.count(entry.totals());
+      }
+    }
+  }
+
+  private static long equalServedRow(Shard live, PreparedChunk.Entry entry, byte[] bytes) {
+    try {
+      long slot = entry.findIn(live, bytes);
+      boolean equal =
+          Slot.live(slot)
+              && Block.length(Slot.address(slot)) == entry.rowLength()
+              && Block.equal(
+                  Block.body(Slot.address(slot)), bytes, entry.rowOffset(), entry.rowLength());
+      return equal ? slot : 0;
+    } catch (DivergedException e) {
+      return 0;
+    }
+  }
+
+  private void put(Shard shard, PreparedChunk.Entry entry, long previous, byte[] bytes) {
+    engine.requireRoomToStage(entry.rowLength());
+    engine.rows.put(
+        shard,
+        entry.keyHash(),
+        previous,
+        entry.totals(),
+        bytes,
+        entry.rowOffset(),
+        entry.rowLength());
+  }
+
+  public void overlay(RowChunk chunk) {
+    overlay(PreparedChunk.of(chunk));
+  }
+
+  /**
+   * Takes a delta's chunk. The table must serve the delta's base, at or past the stage's position.
+   *
+   * @throws TableFullException if the rows do not fit
+   * @throws MalformedException if the chunk holds a key twice
+   */
+  public void overlay(PreparedChunk prepared) {
+    require(table.loaded() && table.position() >= position, "the table has not reached the delta");
+    RowChunk chunk = prepared.chunk();
+    alter(
+        Phase.LOADING,
+        () -> {
+          overlaid = true;
+          for (int i = chunk.firstShard(); i < chunk.endShard(); i++) {
+            if (!prepared.entries(i).isEmpty()) {
+              overlayShard(i, prepared.entries(i), chunk.entries());
+            }
+          }
+          edits.add(prepared.edits());
+        });
+  }
+
+  private void overlayShard(int number, List<PreparedChunk.Entry> entries, byte[] bytes) {
+    Decoder.require(!forked(number), "a shard is staged twice");
+    Shard shard = engine.shards.equalTwin(served[number]);
+    shards[number] = shard;
+    try {
+      for (var entry : entries) {
+        long previous = entry.findIn(shard, bytes);
+        Decoder.require(previous == entry.findIn(served[number], bytes), "a key is staged twice");
+        put(shard, entry, previous, bytes);
+      }
+    } catch (DivergedException e) {
+      shard.damaged = true;
+    }
+  }
+
+  /** Says that the last chunk has come. Every call below does so too. */
+  public void seal() {
+    if (phase != Phase.SEALED) {
+      alter(Phase.LOADING, () -> {});
+      phase = Phase.SEALED;
+      table.publish();
+    }
+  }
+
+  /**
+   * Applies the changes after the stage's position to the stage alone. A stage with a delta must
+   * not pass the table.
+   *
+   * @throws TableFullException if they might not fit; the stage has then not changed
+   */
+  public void replay(List<Change> changes, long through) {
+    seal();
+    require(through >= position, "the position would go back");
+    require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
+    var rows = new ArrayList<>(RowChanges.group(changes));
+    rows.removeIf(row -> !staged(row));
+    engine.requireRoomToStage(
+        rows.stream().mapToLong(row -> row.bytesAfter(shards[row.shard()])).sum());
+    rows.forEach(row -> engine.rows.apply(row, shards[row.shard()], null));
+    position = through;
+    table.publish();
+    engine.reclaim(2 * rows.size());
+  }
+
+  /**
+   * Merges about {@code budget} of a delta's edits, if the stage is level with the table.
+   *
+   * @return whether more could be merged at once
+   * @throws TableFullException if the merged rows do not fit
+   */
+  public boolean work(int budget) {
+    seal();
+    if (!followsTable() || edits.isEmpty()) {
+      return false;
+    }
+    alter(Phase.SEALED, () -> edits.merge(shards, served, budget));
+    engine.reclaim(2 * budget);
+    return !edits.isEmpty();
+  }
+
+  /** Whether it holds one whole state: level with the table with no work left, or all replaced. */
+  public boolean whole() {
+    return phase == Phase.SEALED
+        && edits.isEmpty()
+        && (followsTable() || replaced.cardinality() == Shards.COUNT);
+  }
+
+  /** The digest of the staged state, which must be {@link #whole}. */
+  public Digest digest() {
+    requireWhole();
+    return Totals.of(shards).digest();
+  }
+
+  /** A view of the staged state, which opens only while the stage is {@link #whole}. */
+  public TableView newView() {
+    seal();
+    return new TableView(engine, published);
+  }
+
+  /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */
+  public void switchOver() {
+    requireWhole();
+    end(served);
+    table.switchTo(shards, version, position);
+  }
+
+  /** Drops the stage. Does nothing once it has ended. */
+  public void abandon() {
+    if (phase != Phase.ENDED) {
+      edits.discard();
+      end(shards);
+      table.dropStage();
+    }
+  }
+
+  private void end(Shard[] losers) {
+    phase = Phase.ENDED;
+    published.current = null;
+    engine.allocator.expect(0);
+    for (int i = 0; i < Shards.COUNT; i++) {
+      if (forked(i)) {
+        engine.upkeep.discardLater(losers[i]);
+      }
+    }
+  }
+
+  private void requireWhole() {
+    seal();
+    require(whole(), "the stage is not level with the table, or has work left");
+  }
+
+  /** Runs one step, which spoils the stage if it fails half way. */
+  private void alter(Phase expected, Runnable step) {
+    if (phase != expected) {
+      throw new IllegalStateException("the stage is " + phase.name().toLowerCase(Locale.ROOT));
+    }
+    phase = Phase.SPOILED;
+    try {
+      step.run();
+      phase = expected;
+    } finally {
+      table.publish();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean forked(int shard) {
+    return shards[shard] != served[shard];
+  }
+
+  /** Whether the stage and the table have one image of the row between them, or neither has any. */
+  private boolean shared(RowChanges row) {
+    try {
+      return shards[row.shard()].find(row.keyHash, row.key)
+          == served[row.shard()].find(row.keyHash, row.key);
+    } catch (DivergedException e) {
+      // A replacement does not depend on the served shard; an overlay is as damaged as its base.
+      if (!replaced.get(row.shard())) {
+        shards[row.shard()].damaged = true;
+      }
+      return false;
+    }
+  }
+
+  /** Whether the row stands at the stage's position rather than following the table. */
+  private boolean staged(RowChanges row) {
+    return replaced.get(row.shard()) || (forked(row.shard()) && !shared(row));
+  }
+
+  boolean followsTable() {
+    return phase == Phase.SEALED && table.loaded() && position == table.position();
+  }
+
+  /** The memory that the row's changes need in a level stage, beyond what the table needs. */
+  long ownBytesAfter(RowChanges row) {
+    return forked(row.shard()) && !shared(row) ? row.bytesAfter(shards[row.shard()]) : 0;
+  }
+
+  /**
+   * Does the stage's part of changes that the table is about to apply. Returns the staged shard if
+   * it is to share the table's new image.
+   */
+  @Nullable Shard takeOrShare(RowChanges row, boolean level) {
+    int number = row.shard();
+    if (!forked(number) || (replaced.get(number) && !level)) {
+      return null;
+    }
+    if (shared(row)) {
+      return shards[number];
+    }
+    if (level) {
+      engine.rows.apply(row, shards[number], null);
+    }
+    return null;
+  }
+
+  void advanceTo(long through) {
+    position = through;
+  }
+
+  void publish(long step, long freshAsOfNanos) {
+    published.current =
+        whole()
+            ? new State(
+                step, shards, version, position, followsTable() ? freshAsOfNanos : Table.UNKNOWN)
+            : null;
+  }
+}

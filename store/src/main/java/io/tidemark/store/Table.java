@@ -1,0 +1,267 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Clock;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed table off the heap, which one thread writes and any number read without locks.
+ *
+ * <p>{@link #newView} is safe on any thread; everything else belongs to the writer. A table gets
+ * its rows from a {@link Stage}. The writer must call {@link #work} now and then, also when idle.
+ */
+public final class Table implements AutoCloseable {
+  /** The freshness of a state that has never been known to be the head. */
+  public static final long UNKNOWN = Long.MIN_VALUE;
+
+  private final Engine engine;
+  private final State.Source published = new State.Source();
+  private final Encoder scrubbed = new Encoder(0);
+  private Shard[] shards = new Shard[Shards.COUNT];
+  private Totals totals = Totals.NONE;
+  private BitSet distrusted = new BitSet();
+  private @Nullable Stage stage;
+  private boolean loaded;
+  private boolean closed;
+  private long version;
+  private long position;
+  private long freshAsOfNanos = UNKNOWN;
+  private long anomalies;
+
+  public Table(TableSettings settings, Clock clock) {
+    engine = new Engine(settings, clock);
+    Arrays.setAll(shards, Shard::new);
+  }
+
+  /** Whether a stage has switched in. Until then the numbers below are 0. */
+  public boolean loaded() {
+    return loaded;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long rows() {
+    return totals.rows();
+  }
+
+  /** The encoded size of all served rows. */
+  public long rowBytes() {
+    return totals.rowBytes();
+  }
+
+  /** All that is resident off the heap: also indexes, staged rows and what is yet to be freed. */
+  public long memoryBytes() {
+    return engine.allocator.residentBytes();
+  }
+
+  public Digest digest() {
+    return totals.digest();
+  }
+
+  public List<Digest> shardDigests() {
+    return Arrays.stream(shards).map(shard -> shard.digest).toList();
+  }
+
+  /** How many changes to served rows have met a non-number, an overflow or the row limit. */
+  public long anomalies() {
+    return anomalies;
+  }
+
+  /** The shards in which a scrub or a change found damage. They refuse reads until replaced. */
+  public BitSet damagedShards() {
+    var damaged = new BitSet();
+    for (Shard shard : shards) {
+      damaged.set(shard.number, shard.damaged);
+    }
+    return damaged;
+  }
+
+  /** A closed view, to open and close any number of times. Cheap to make, and needs no disposal. */
+  public TableView newView() {
+    return new TableView(engine, published);
+  }
+
+  /**
+   * Shows all the changes at once. A sealed stage at the table's position takes them too.
+   *
+   * @throws TableFullException if they might not fit; neither table nor stage has then changed
+   */
+  public void apply(List<Change> changes, long through) {
+    require(loaded, "the table is not loaded");
+    require(through >= position, "the position would go back");
+    Collection<RowChanges> rows = RowChanges.group(changes);
+    Stage level = stage != null && stage.followsTable() ? stage : null;
+    long bytes = 0;
+    for (RowChanges row : rows) {
+      bytes += row.bytesAfter(shards[row.shard()]) + (level == null ? 0 : level.ownBytesAfter(row));
+    }
+    engine.requireRoomToApply(bytes);
+    for (RowChanges row : rows) {
+      Shard shard = shards[row.shard()];
+      Shard sharer = stage == null ? null : stage.takeOrShare(row, level != null);
+      Totals before = shard.totals();
+      long anomaliesBefore = engine.rows.anomalies();
+      engine.rows.apply(row, shard, sharer);
+      anomalies += engine.rows.anomalies() - anomaliesBefore;
+      totals = totals.plus(shard.totals().minus(before));
+    }
+    position = through;
+    if (level != null) {
+      level.advanceTo(through);
+    }
+    publish();
+    engine.reclaim(2 * rows.size() + 16);
+  }
+
+  /** Notes that the served state was the head at this time. Later states inherit it. */
+  public void freshAsOf(long nanos) {
+    freshAsOfNanos = nanos;
+    publish();
+  }
+
+  /** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
+  public void distrust(BitSet which) {
+    distrusted = (BitSet) which.clone();
+    markDistrusted();
+  }
+
+  private void markDistrusted() {
+    for (Shard shard : shards) {
+      if (shard.distrusted != distrusted.get(shard.number)) {
+        shard.distrusted = !shard.distrusted;
+      }
+    }
+  }
+
+  /** Starts to stage a version, which may be the served one, from chunks as of a position. */
+  public Stage stage(long stagedVersion, long stagedPosition) {
+    require(!closed, "the table is closed");
+    require(stage == null, "another version is being staged");
+    stage = new Stage(this, engine, shards, stagedVersion, stagedPosition);
+    return stage;
+  }
+
+  /** Captures the served state, to be read at leisure on other threads. */
+  public Scan scan() {
+    State state = published.current;
+    if (state == null) {
+      throw new NotReadyException("no version is loaded");
+    }
+    var scan = new Scan(engine, state, totals);
+    engine.reclaimer.hold(scan);
+    return scan;
+  }
+
+  /** Re-hashes a shard's memory. If that fails, returns false and refuses the shard's reads. */
+  public boolean scrub(int number) {
+    Shard shard = shards[number];
+    if (!closed
+        && !shard.damaged
+        && !ShardReader.read(number, shard.index, shard.digest, scrubbed, false)) {
+      shard.damaged = true;
+    }
+    return !shard.damaged;
+  }
+
+  /**
+   * Folds away old versions, frees and compacts memory, and expires views.
+   *
+   * @param budget roughly how many rows to handle, at under a microsecond each
+   * @return whether more could be done at once
+   */
+  public boolean work(int budget) {
+    if (closed) {
+      return false;
+    }
+    int left = engine.upkeep.work(shards, engine.reclaim(budget));
+    if (engine.reclaimer.hasRetired()) {
+      publish();
+      return true;
+    }
+    return left <= 0;
+  }
+
+  /**
+   * Injects a fault: changes the last byte of a row in memory, behind the digest's back.
+   *
+   * @throws IllegalArgumentException if there is no such row
+   */
+  public void flipByte(byte[] key) {
+    long slot = shards[Shards.of(key)].find(Shards.hash(key, 0, key.length), key);
+    if (closed || !Slot.live(slot)) {
+      throw new IllegalArgumentException("no such row");
+    }
+    long last = Block.body(Slot.address(slot)) + Block.length(Slot.address(slot)) - 1;
+    var value = new byte[1];
+    Block.read(last, value, 0, 1);
+    value[0] ^= 1;
+    Block.write(last, value, 0, 1);
+  }
+
+  /** Frees all memory. Open views and scans expire. */
+  @Override
+  public void close() {
+    if (stage != null) {
+      stage.abandon();
+    }
+    closed = true;
+    loaded = false;
+    published.current = null;
+    engine.close();
+  }
+
+  /** The served shards. */
+  Shard[] shards() {
+    return shards;
+  }
+
+  /** Ends the stage, leaving the served state as it is. */
+  void dropStage() {
+    stage = null;
+    publish();
+  }
+
+  void switchTo(Shard[] staged, long stagedVersion, long stagedPosition) {
+    if (stagedPosition < position) {
+      freshAsOfNanos = UNKNOWN;
+    }
+    shards = staged;
+    markDistrusted();
+    totals = Totals.of(staged);
+    version = stagedVersion;
+    position = stagedPosition;
+    loaded = true;
+    dropStage();
+  }
+
+  /** Ends a step. The one write of the new state is what readers see of all that the step did. */
+  void publish() {
+    long step = engine.reclaimer.step();
+    if (loaded) {
+      published.current = new State(step, shards, version, position, freshAsOfNanos);
+    }
+    if (stage != null) {
+      stage.publish(step, freshAsOfNanos);
+    }
+    engine.reclaimer.endStep();
+  }
+
+  static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new IllegalStateException(problem);
+    }
+  }
+}

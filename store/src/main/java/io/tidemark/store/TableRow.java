@@ -1,0 +1,183 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.RowEditor;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row as a view shows it, read in place. Text stands for its UTF-8 bytes.
+ *
+ * <p>It belongs to its view's thread. Once the view is closed or expired, every method throws
+ * {@link ViewExpiredException}; on damaged memory, {@link DivergedException}.
+ */
+public final class TableRow {
+  /** The length of a tag that the row does not have. */
+  public static final int ABSENT = -1;
+
+  /** A view keeps no larger buffer than this between visits. */
+  private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+  private @Nullable TableView view;
+  private long opening;
+  private long body;
+  private int length;
+  private int tagsOffset;
+
+  /** A row that points nowhere, for {@link TableView#get(byte[], int, int, TableRow)} to fill. */
+  public TableRow() {}
+
+  TableRow point(TableView owner, long ownerOpening, long block, int keyLength) {
+    view = owner;
+    opening = ownerOpening;
+    body = Block.body(block);
+    length = Block.length(block);
+    tagsOffset = Block.prefixBytes(keyLength) + keyLength;
+    return this;
+  }
+
+  void clear() {
+    view = null;
+  }
+
+  private TableView validView() {
+    if (view == null) {
+      throw new ViewExpiredException("the row was not found");
+    }
+    view.requireValid(opening);
+    return view;
+  }
+
+  public boolean has(byte[] name) {
+    boolean found = findValue(name) != ABSENT;
+    validView();
+    return found;
+  }
+
+  /** Returns the length of a tag's value or {@link #ABSENT}, and copies the value if it fits. */
+  public int tag(byte[] name, byte[] into) {
+    long value = findValue(name);
+    if (value != ABSENT && (int) value <= into.length) {
+      Block.read(body + (value >>> 32), into, 0, (int) value);
+    }
+    validView();
+    return (int) value;
+  }
+
+  /** A copy of a tag's value, or null. */
+  public byte @Nullable [] tag(byte[] name) {
+    long value = findValue(name);
+    validView();
+    return value == ABSENT ? null : copy((int) (value >>> 32), new byte[(int) value], (int) value);
+  }
+
+  public @Nullable String tag(String name) {
+    byte[] value = tag(name.getBytes(UTF_8));
+    return value == null ? null : new String(value, UTF_8);
+  }
+
+  /** The size of the encoded tags. */
+  public int tagsLength() {
+    validView();
+    return length - tagsOffset;
+  }
+
+  /** Returns {@link #tagsLength}, and copies the encoded tags if they fit. */
+  public int copyTags(byte[] into) {
+    int size = tagsLength();
+    if (size <= into.length) {
+      copy(tagsOffset, into, size);
+    }
+    return size;
+  }
+
+  /** A copy of all tags, which outlives the view. */
+  public Tags tags() {
+    int size = tagsLength();
+    try {
+      return Tags.fromEncoded(copy(tagsOffset, new byte[size], size));
+    } catch (MalformedException e) {
+      throw damaged();
+    }
+  }
+
+  /** Visits each tag in order, making no garbage. The cursor is valid only during the call. */
+  public void forEach(Consumer<TagCursor> visitor) {
+    TableView owner = validView();
+    int size = length - tagsOffset;
+    TagCursor cursor = owner.borrowCursor();
+    byte[] buffer = cursor.array().length >= size ? cursor.array() : new byte[size + size / 4];
+    cursor.reset(copy(tagsOffset, buffer, size), 0, size);
+    while (advance(cursor)) {
+      visitor.accept(cursor);
+    }
+    if (buffer.length <= KEPT_BUFFER_BYTES) {
+      owner.returnCursor(cursor);
+    }
+  }
+
+  private boolean advance(TagCursor cursor) {
+    try {
+      return cursor.next();
+    } catch (MalformedException e) {
+      throw damaged();
+    }
+  }
+
+  /** Loads the editor with a copy of the row. */
+  public RowEditor copyTo(RowEditor editor) {
+    validView();
+    copy(0, editor.buffer(length), length);
+    return editor.loaded(length);
+  }
+
+  private byte[] copy(int offset, byte[] into, int count) {
+    Block.read(body + offset, into, 0, count);
+    validView();
+    return into;
+  }
+
+  /** The value's offset in the row above its length, or {@link #ABSENT}. Callers then validate. */
+  private long findValue(byte[] name) {
+    validView();
+    for (long field = (long) tagsOffset << 32; end(field) < length; ) {
+      field = fieldAt(end(field));
+      boolean match =
+          (int) field == name.length && Block.equal(body + (field >>> 32), name, 0, name.length);
+      field = fieldAt(end(field));
+      if (match) {
+        return field;
+      }
+    }
+    return ABSENT;
+  }
+
+  private static int end(long field) {
+    return (int) (field >>> 32) + (int) field;
+  }
+
+  /** Reads the length at an offset. Returns where the bytes behind it start, above their count. */
+  private long fieldAt(int offset) {
+    int at = offset;
+    int count = 0;
+    for (int shift = 0; shift < 31 && at < length; shift += 7) {
+      byte next = MEMORY.get(JAVA_BYTE, body + at++);
+      count |= (next & 0x7F) << shift;
+      if (next >= 0 && count >= 0 && count <= length - at) {
+        return (long) at << 32 | count;
+      }
+    }
+    throw damaged();
+  }
+
+  private DivergedException damaged() {
+    validView();
+    return new DivergedException("the row's memory is damaged; it awaits repair");
+  }
+}

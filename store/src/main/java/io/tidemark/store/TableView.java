@@ -1,0 +1,171 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One whole state of a table, for any number of reads. Takes no lock and makes no garbage.
+ *
+ * <p>A view belongs to one thread at a time, and may be opened again after it is closed. One that
+ * keeps replaced rows from being freed for longer than {@link TableSettings#viewLifetime} expires.
+ * Every read checks for that <em>after</em> touching memory, so it never returns reused bytes.
+ */
+public final class TableView implements AutoCloseable {
+  private final Engine engine;
+  private final State.Source source;
+  private int place = Pins.firstPlace();
+  private @Nullable State state;
+
+  /** Counts openings and closings, so that a row can tell whether its own opening still lasts. */
+  private long opening;
+
+  private @Nullable TagCursor spareCursor;
+
+  TableView(Engine engine, State.Source source) {
+    this.engine = engine;
+    this.source = source;
+  }
+
+  /**
+   * Pins the newest state, letting go of any that the view has.
+   *
+   * @throws NotReadyException if no version is loaded
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public TableView open() {
+    close();
+    while (true) {
+      State newest = source.current;
+      if (newest == null) {
+        throw new NotReadyException("no version of the table is loaded");
+      }
+      place = engine.pins.pin(place, newest.step());
+      // The writer publishes and then looks for pins, so it has seen this one or not moved on.
+      if (source.current == newest) {
+        state = newest;
+        return this;
+      }
+      engine.pins.unpin(place, newest.step());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (state != null) {
+      engine.pins.unpin(place, state.step());
+      state = null;
+      opening++;
+    }
+  }
+
+  public boolean isOpen() {
+    return state != null;
+  }
+
+  public long version() {
+    return state().version();
+  }
+
+  public long position() {
+    return state().position();
+  }
+
+  /** When this state was known to be the head, on the table's clock, or {@link Table#UNKNOWN}. */
+  public long freshAsOfNanos() {
+    return state().freshAsOfNanos();
+  }
+
+  public @Nullable TableRow get(byte[] key) {
+    return get(key, 0, key.length);
+  }
+
+  /**
+   * The key's row, valid until the view closes, or null if there is none. The row is a small handle
+   * that the optimising compiler does not allocate unless it is kept.
+   *
+   * @throws DivergedException if the key's shard cannot be vouched for
+   * @throws ViewExpiredException if the view is closed or has expired
+   */
+  public @Nullable TableRow get(byte[] key, int offset, int length) {
+    long found = find(key, offset, length);
+    return found == 0 ? null : new TableRow().point(this, opening, found, length);
+  }
+
+  /**
+   * As {@link #get}, but points the caller's own row at the result, and says whether there is one.
+   */
+  public boolean get(byte[] key, int offset, int length, TableRow into) {
+    into.clear();
+    long found = find(key, offset, length);
+    if (found != 0) {
+      into.point(this, opening, found, length);
+    }
+    return found != 0;
+  }
+
+  /** The block of the key's image in this state, or 0. */
+  private long find(byte[] key, int offset, int length) {
+    State pinned = state();
+    long keyHash = Shards.hash(key, offset, length);
+    Shard shard = pinned.shards()[Shards.of(keyHash)];
+    if (shard.refusesReads()) {
+      throw new DivergedException("this copy of the row cannot be vouched for; it awaits repair");
+    }
+    try {
+      long slot = Index.find(shard.index, keyHash, key, offset, length);
+      if (slot != 0 && Block.born(Slot.address(slot)) > pinned.step()) {
+        slot = imageAt(pinned.step(), slot, shard.number);
+      }
+      return Slot.live(slot) ? Slot.address(slot) : 0;
+    } finally {
+      requireValid(opening);
+    }
+  }
+
+  /** Walks back from a row's newest image to the one that a step saw. */
+  private static long imageAt(long step, long newest, int shard) {
+    long slot = newest;
+    for (long later = Long.MAX_VALUE; Slot.address(slot) != 0; ) {
+      long block = Block.checked(Slot.address(slot), shard);
+      long born = Block.born(block);
+      if (born <= step) {
+        break;
+      }
+      if (born >= later) {
+        throw Block.damaged(shard);
+      }
+      later = born;
+      slot = Block.previous(block);
+    }
+    return slot;
+  }
+
+  private State state() {
+    if (state == null) {
+      throw new ViewExpiredException("the view is closed");
+    }
+    return state;
+  }
+
+  /** Throws unless all that was read so far was the state's, in this opening of the view. */
+  void requireValid(long rowOpening) {
+    if (rowOpening != opening) {
+      throw new ViewExpiredException("the row's view is closed");
+    }
+    if (!engine.pins.stillValid(state().step())) {
+      throw new ViewExpiredException("the view was held too long, or its table was closed");
+    }
+  }
+
+  /** Lends the cursor, with its buffer, that rows use to visit their tags. Visits may nest. */
+  TagCursor borrowCursor() {
+    TagCursor cursor = spareCursor == null ? new TagCursor() : spareCursor;
+    spareCursor = null;
+    return cursor;
+  }
+
+  void returnCursor(TagCursor cursor) {
+    spareCursor = cursor;
+  }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Shards;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's background work: folding away old versions, dropping tombstones, draining slabs. */
+final class Upkeep {
+  /** An index is rebuilt once one slot in this many is a tombstone. */
+  private static final int TOMBSTONE_SHARE = 8;
+
+  private final Allocator allocator;
+  private final Reclaimer reclaimer;
+  private final ShardWriter writer;
+  private final Deque<Shard> unwanted = new ArrayDeque<>();
+  private @Nullable Slab draining;
+  private long drainedTo;
+
+  Upkeep(Allocator allocator, Reclaimer reclaimer, ShardWriter writer) {
+    this.allocator = allocator;
+    this.reclaimer = reclaimer;
+    this.writer = writer;
+  }
+
+  /** Takes a shard that a switch replaced, or that an abandoned stage made. */
+  void discardLater(Shard shard) {
+    unwanted.add(shard);
+  }
+
+  /** Folds away unwanted shards, and returns the budget left. */
+  int fold(int budget) {
+    int left = budget;
+    while (left > 0 && !unwanted.isEmpty()) {
+      Shard shard = unwanted.remove();
+      left -= cost(shard);
+      writer.discard(shard);
+    }
+    return left;
+  }
+
+  /** Does the most useful work first, and returns the budget left. */
+  int work(Shard[] served, int budget) {
+    return drain(served, dropTombstones(served, fold(budget)));
+  }
+
+  private static int cost(Shard shard) {
+    return 1 + shard.slots / 4;
+  }
+
+  private int dropTombstones(Shard[] served, int budget) {
+    int left = budget;
+    BitSet untidy = writer.untidy;
+    for (int i = untidy.nextSetBit(0); i >= 0 && left > 0; i = untidy.nextSetBit(i + 1)) {
+      Shard shard = served[i];
+      if (shard.twin != null) {
+        continue;
+      }
+      if ((shard.slots - shard.rows) * TOMBSTONE_SHARE <= shard.slots) {
+        untidy.clear(i);
+      } else if (shard.lastTombstoneStep <= reclaimer.horizon()) {
+        untidy.clear(i);
+        left -= cost(shard);
+        writer.rebuild(shard, 0);
+      }
+    }
+    return left;
+  }
+
+  private int drain(Shard[] served, int budget) {
+    int left = budget;
+    while (left > 0) {
+      if (draining == null) {
+        draining = allocator.startDraining();
+        if (draining == null) {
+          break;
+        }
+        drainedTo = draining.address;
+      }
+      long block = draining.blockFrom(drainedTo);
+      if (block == 0) {
+        draining = null;
+        left--;
+        continue;
+      }
+      drainedTo = block + 1;
+      left -= 1 + draining.cellBytes / 2048;
+      int shard = Block.shard(block) % Shards.COUNT;
+      if (Block.sound(block, shard)) {
+        writer.move(served[shard], block);
+      }
+    }
+    return left;
+  }
+}

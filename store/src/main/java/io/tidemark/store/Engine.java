@@ -24,6 +24,7 @@ final class Engine {
   private final long viewLifetimeNanos;
 
   /** Its collection frees a table that was never closed. Views and scans hold the engine for it. */
+  @SuppressWarnings("FieldCanBeLocal")
   private final Arena lifetime = Arena.ofAuto();
 
   Engine(TableSettings settings, Clock clock) {

@@ -4,6 +4,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +27,10 @@ public final class Scan implements AutoCloseable {
   /** A generous share of each entry's framing, so that the buffer need not grow. */
   private static final int ENTRY_BYTES = 6;
 
+  /** Keeps the memory of a table that its owner dropped without closing it. */
+  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
   private final Engine engine;
+
   private final State state;
   private final Totals totals;
   private final long[] indexes = new long[Shards.COUNT];
@@ -120,7 +124,8 @@ public final class Scan implements AutoCloseable {
   }
 
   private void requireOpen() {
-    if (!engine.pins.stillValid(Long.MAX_VALUE - 1) || closed) {
+    VarHandle.loadLoadFence();
+    if (closed) {
       throw new ViewExpiredException("the scan was closed, or the table needed its memory");
     }
   }

@@ -239,9 +239,19 @@ public final class Stage {
 
   /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */
   public void switchOver() {
+    switchOver(false);
+  }
+
+  /**
+   * As {@link #switchOver()}.
+   *
+   * @param otherLog whether the state is of another log, so that the table's freshness says nothing
+   *     of it
+   */
+  public void switchOver(boolean otherLog) {
     requireWhole();
     end(served);
-    table.switchTo(shards, version, position);
+    table.switchTo(shards, version, position, otherLog);
   }
 
   /** Drops the stage. Does nothing once it has ended. */

@@ -234,8 +234,8 @@ public final class Table implements AutoCloseable {
     publish();
   }
 
-  void switchTo(Shard[] staged, long stagedVersion, long stagedPosition) {
-    if (stagedPosition < position) {
+  void switchTo(Shard[] staged, long stagedVersion, long stagedPosition, boolean otherLog) {
+    if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
     shards = staged;

@@ -42,7 +42,7 @@ final class Index {
   }
 
   private static int home(long slot, int capacity) {
-    return (int) ((long) Slot.hash(slot) * capacity >>> Slot.HASH_BITS);
+    return (int) (((long) Slot.hash(slot) * capacity) >>> Slot.HASH_BITS);
   }
 
   /**

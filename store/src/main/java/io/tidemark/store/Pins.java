@@ -3,6 +3,7 @@ package io.tidemark.store;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The steps that open views are reading, each on a cache line of its own.
@@ -19,6 +20,9 @@ final class Pins {
 
   private static final int GROUP_PLACES = 64;
 
+  /** After this many taken places in a row, most must be taken, and their number is doubled. */
+  private static final int TRIES = 32;
+
   private volatile long[][] groups = {newGroup()};
   private volatile long expiredBelow;
 
@@ -30,23 +34,21 @@ final class Pins {
     return (place % GROUP_PLACES + 1) * STRIDE;
   }
 
-  /** Pins a step at the first free place from {@code hint}, and returns that place. */
+  /** Pins a step at the hinted place or else at any free one, and returns the place. */
   int pin(int hint, long step) {
     long[][] known = groups;
     int group = hint / GROUP_PLACES;
     return group < known.length && PLACES.compareAndSet(known[group], cell(hint), 0L, step)
         ? hint
-        : pinElsewhere(hint, step);
+        : pinElsewhere(step);
   }
 
-  private int pinElsewhere(int hint, long step) {
+  private int pinElsewhere(long step) {
     while (true) {
       long[][] known = groups;
       int places = known.length * GROUP_PLACES;
-      // Starting from the thread spreads out the views that have just collided.
-      int start = (int) ((hint + Thread.currentThread().threadId()) % places);
-      for (int i = 0; i < GROUP_PLACES; i++) {
-        int place = (start + i * 7) % places;
+      for (int i = 0; i < TRIES; i++) {
+        int place = ThreadLocalRandom.current().nextInt(places);
         long[] group = known[place / GROUP_PLACES];
         if ((long) PLACES.getOpaque(group, cell(place)) == 0
             && PLACES.compareAndSet(group, cell(place), 0L, step)) {

@@ -1,0 +1,145 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Fixtures.apply;
+import static io.tidemark.store.Fixtures.put;
+import static io.tidemark.store.Fixtures.settle;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class MemoryTest {
+  private static final long CAP_BYTES = 64 << 20;
+  private static final int ROWS = 30_000;
+
+  private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
+  private final Table table =
+      Fixtures.emptyTable(Fixtures.SETTINGS.withMemoryCapBytes(CAP_BYTES), clock);
+  private final SplittableRandom random = new SplittableRandom(Fixtures.seed());
+
+  @AfterEach
+  void close() {
+    table.close();
+  }
+
+  private void writeAll(int bytes) {
+    for (int i = 0; i < ROWS; i++) {
+      apply(table, put("user-" + i, bytes));
+    }
+  }
+
+  private static Model model(int rows, int bytes) {
+    var model = new Model();
+    var tags = Map.of("v", "x".repeat(bytes));
+    for (int i = 0; i < rows; i++) {
+      model.rows.put("user-" + i, tags);
+    }
+    return model;
+  }
+
+  @Test
+  void aTinyTableTakesLittleMemory() {
+    for (int i = 0; i < 100; i++) {
+      apply(table, put("user-" + i, random.nextInt(2000)));
+    }
+    assertThat(table.memoryBytes()).isLessThan(512 << 10);
+  }
+
+  @Test
+  void memoryFollowsTheRowsAsTheirSizesDrift() {
+    writeAll(1500);
+    for (int bytes = 1400; bytes >= 800; bytes -= 150) {
+      for (int i = 0; i < ROWS; i++) {
+        apply(table, put("user-" + random.nextInt(ROWS), bytes));
+        table.work(2);
+      }
+      settle(table);
+      // Each size in use may leave a slab's worth of cells free, which only a small table notices.
+      assertThat(table.memoryBytes()).isLessThan(table.rowBytes() * 5 / 4 + 4L * Space.UNIT_BYTES);
+    }
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      assertThat(table.scrub(shard)).isTrue();
+    }
+  }
+
+  @Test
+  void aSnapshotCostsOnlyTheRowsThatDiffer() {
+    Model model = model(ROWS, 1000);
+    Fixtures.load(table, model);
+    settle(table);
+    long before = table.memoryBytes();
+    for (int i = 0; i < ROWS; i += 10) {
+      model.rows.put("user-" + i, Map.of("v", "y".repeat(1000)));
+    }
+    table.stage(3, 0).replace(model.snapshot(0, Shards.COUNT));
+    assertThat(table.memoryBytes()).isLessThan(before * 115 / 100);
+  }
+
+  @Test
+  void aScanHoldsOneImageOfEachRowAndNoneOfShardsItHasPassed() {
+    writeAll(500);
+    long before = table.memoryBytes();
+    try (Scan scan = table.scan()) {
+      var found = new Model();
+      found.add(scan.read(0, Shards.COUNT * 3 / 4));
+      for (int round = 0; round < 4; round++) {
+        writeAll(501);
+      }
+      assertThat(table.memoryBytes()).isLessThan(before * 14 / 10);
+      found.add(scan.read(Shards.COUNT * 3 / 4, Shards.COUNT));
+      assertThat(found.rows).isEqualTo(model(ROWS, 500).rows);
+    }
+  }
+
+  @Test
+  void changesPastTheCapAreRefusedWhole() {
+    writeAll(1500);
+    Digest digest = table.digest();
+    var changes = new ArrayList<Change>(List.of(Change.delete("user-1")));
+    for (int i = 0; i < 10; i++) {
+      changes.add(put("large-" + i, 3 << 20));
+    }
+    assertThatThrownBy(() -> table.apply(changes, ROWS + 11))
+        .isInstanceOf(TableFullException.class);
+    assertThat(table.digest()).isEqualTo(digest);
+    assertThat(table.position()).isEqualTo(ROWS);
+    assertThat(Model.read(table.newView().open(), "user-1")).isNotNull();
+  }
+
+  @Test
+  void aVersionThatWillNotFitLeavesRoomForChanges() {
+    writeAll(1200);
+    long before = table.memoryBytes();
+    Stage stage = table.stage(2, table.position());
+    RowChunk chunk = model(ROWS, 1201).snapshot(0, Shards.COUNT);
+    assertThatThrownBy(() -> stage.replace(chunk)).isInstanceOf(TableFullException.class);
+    assertThat(table.memoryBytes()).isLessThan(CAP_BYTES);
+    apply(table, put("user-1", 1));
+    stage.abandon();
+    settle(table);
+    assertThat(table.memoryBytes()).isLessThan(before + 2L * Space.UNIT_BYTES);
+  }
+
+  @Test
+  void aForgottenScanAndASlowViewGiveWayToChanges() {
+    writeAll(1300);
+    Scan scan = table.scan();
+    TableView view = table.newView().open();
+    apply(table, put("user-0", 1300));
+    clock.advance(Duration.ofSeconds(2));
+    writeAll(1301);
+    assertThat(table.memoryBytes()).isLessThanOrEqualTo(CAP_BYTES);
+    assertThatThrownBy(scan::next).isInstanceOf(ViewExpiredException.class);
+    assertThatThrownBy(() -> Model.read(view, "user-0")).isInstanceOf(ViewExpiredException.class);
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Fixtures.apply;
+import static io.tidemark.store.Model.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RotTest {
+  private static final List<String> KEYS = Fixtures.crowdedKeys(60, 2);
+
+  private static Model model() {
+    var model = new Model();
+    KEYS.forEach(key -> model.rows.put(key, Map.of("n", "1", "name", key)));
+    return model;
+  }
+
+  private static Table table() {
+    return Fixtures.load(new Table(Fixtures.SETTINGS, new Fixtures.ManualClock()), model());
+  }
+
+  private static void repair(Table table, Model truth, int shard) {
+    Stage stage = table.stage(table.version(), table.position());
+    stage.replace(truth.snapshot(shard, shard + 1));
+    stage.switchOver();
+    Fixtures.settle(table);
+  }
+
+  @Test
+  void theScrubFindsAFlippedByteAndOnlyThatShardIsRefusedUntilRepaired() {
+    try (Table table = table()) {
+      String key = KEYS.getFirst();
+      int shard = Model.shard(key);
+      table.flipByte(bytes(key));
+      assertThatThrownBy(table.scan()::next).isInstanceOf(DivergedException.class);
+      assertThat(table.scrub(1 - shard)).isTrue();
+      assertThat(table.scrub(shard)).isFalse();
+      assertThat(table.damagedShards().stream()).containsExactly(shard);
+      TableView view = table.newView().open();
+      assertThatThrownBy(() -> view.get(bytes(key))).isInstanceOf(DivergedException.class);
+      assertThat(view.get(bytes("in another shard"))).isNull();
+
+      repair(table, model(), shard);
+      assertThat(table.scrub(shard)).isTrue();
+      assertThat(Model.read(view.open(), key)).isEqualTo(model().rows.get(key));
+    }
+  }
+
+  @Test
+  void changingARottedRowDoesNotLaunderIt() {
+    try (Table table = table()) {
+      Change change = Change.increment(KEYS.getFirst(), "n", 1);
+      table.flipByte(change.key());
+      apply(table, change);
+      assertThat(table.digest()).isNotEqualTo(model().apply(List.of(change)).digest());
+      assertThat(table.scrub(Shards.of(change.key()))).isFalse();
+    }
+  }
+
+  @Test
+  void distrustLastsAcrossASwitchUntilItIsCleared() {
+    try (Table table = table()) {
+      byte[] key = bytes(KEYS.getFirst());
+      var shards = new BitSet();
+      shards.set(Shards.of(key));
+      table.distrust(shards);
+      repair(table, model(), Shards.of(key));
+      TableView view = table.newView().open();
+      assertThatThrownBy(() -> view.get(key)).isInstanceOf(DivergedException.class);
+      table.distrust(new BitSet());
+      assertThat(view.get(key)).isNotNull();
+    }
+  }
+
+  @Test
+  void anyRottedByteOfARowHeaderOrIndexIsFoundAndRepairedWithoutACrash() {
+    var random = new SplittableRandom(Fixtures.seed());
+    try (Table table = table()) {
+      Model truth = model();
+      for (int round = 0; round < 1500; round++) {
+        int shard = random.nextInt(2);
+        rot(table.shards()[shard].index, random);
+        readEverything(table);
+        var changes = new ArrayList<Change>();
+        for (int i = random.nextInt(3) * 20; i > 0; i--) {
+          String key = KEYS.get(random.nextInt(KEYS.size()));
+          changes.add(i % 9 == 0 ? Change.delete(key) : Change.increment(key, "n", 1));
+        }
+        table.apply(changes, table.position() + changes.size());
+        truth.apply(changes);
+        Fixtures.settle(table);
+        readEverything(table);
+        if (!table.scrub(shard) || !table.digest().equals(truth.digest())) {
+          repair(table, truth, shard);
+        }
+        assertThat(table.scrub(0) && table.scrub(1)).isTrue();
+        try (TableView view = table.newView().open()) {
+          KEYS.forEach(key -> assertThat(Model.read(view, key)).isEqualTo(truth.rows.get(key)));
+        }
+      }
+    }
+  }
+
+  private static void rot(long index, SplittableRandom random) {
+    int position = random.nextInt(Index.capacity(index));
+    long block = Slot.address(Index.get(index, position));
+    long address =
+        block == 0 || random.nextBoolean()
+            ? Block.body(Index.block(index)) + 8L * position + random.nextInt(8)
+            : block + random.nextInt(Block.HEADER_BYTES + Block.length(block));
+    var value = new byte[1];
+    Block.read(address, value, 0, 1);
+    value[0] ^= (byte) (random.nextBoolean() ? 1 << random.nextInt(8) : random.nextInt(1, 256));
+    Block.write(address, value, 0, 1);
+  }
+
+  /** Until the scrub comes by, a read may be wrong or refused; nothing else may happen. */
+  private static void readEverything(Table table) {
+    try (TableView view = table.newView().open()) {
+      for (String key : KEYS) {
+        try {
+          TableRow row = view.get(bytes(key));
+          if (row != null) {
+            row.tag("name");
+            row.forEach(TagCursor::value);
+            row.tags();
+          }
+        } catch (DivergedException e) {
+          assertThat(e).hasMessageContaining("awaits repair");
+        }
+      }
+    }
+  }
+}

@@ -1,7 +1,9 @@
 package io.tidemark.core;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,18 @@ public record Catalog(
 
   public Optional<Version> version(long number) {
     return versions.stream().filter(version -> version.number() == number).findFirst();
+  }
+
+  /** The manifests of every snapshot and delta on offer. */
+  public Set<ChunkId> manifests() {
+    var manifests = new HashSet<ChunkId>();
+    for (Version version : versions) {
+      if (version.snapshot() != null) {
+        manifests.add(version.snapshot().manifest());
+      }
+      version.deltas().forEach(delta -> manifests.add(delta.manifest()));
+    }
+    return manifests;
   }
 
   public List<Node> nodes(Role role) {

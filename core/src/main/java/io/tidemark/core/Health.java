@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param downloaded the newest version whose chunks it holds
  * @param rejected the newest version that it vetoed or whose digest did not match when staged
  * @param reason in words, whatever is not as it should be; otherwise empty
+ * @param loadingAt the position of the snapshot or delta that it is loading, which the origins keep
  */
 public record Health(
     State state,
@@ -25,8 +26,35 @@ public record Health(
     boolean outdated,
     long downloaded,
     long rejected,
-    String reason) {
+    String reason,
+    long loadingAt) {
   public static final long NONE = -1;
+
+  /** The health of a node that is loading nothing. */
+  public Health(
+      State state,
+      @Nullable UUID logId,
+      long version,
+      long position,
+      long stalenessMillis,
+      long verifiedPosition,
+      boolean outdated,
+      long downloaded,
+      long rejected,
+      String reason) {
+    this(
+        state,
+        logId,
+        version,
+        position,
+        stalenessMillis,
+        verifiedPosition,
+        outdated,
+        downloaded,
+        rejected,
+        reason,
+        NONE);
+  }
 
   /** The one-word verdict. */
   public enum State {
@@ -42,11 +70,28 @@ public record Health(
     }
   }
 
+  /** The same, with one more reason if there is one. */
+  public Health withReason(@Nullable String more) {
+    String all = more == null ? reason : reason.isEmpty() ? more : reason + "; " + more;
+    return new Health(
+        state,
+        logId,
+        version,
+        position,
+        stalenessMillis,
+        verifiedPosition,
+        outdated,
+        downloaded,
+        rejected,
+        all,
+        loadingAt);
+  }
+
   public void encode(Encoder out) {
     out.constant(state).optional(logId, (id, to) -> to.uuid(id));
     out.varint(version + 1).varint(position + 1).varint(stalenessMillis + 1);
     out.varint(verifiedPosition + 1).bool(outdated).varint(downloaded + 1).varint(rejected + 1);
-    out.string(reason);
+    out.string(reason).varint(loadingAt + 1);
   }
 
   public static Health decode(Decoder in) {
@@ -60,6 +105,7 @@ public record Health(
         in.bool(),
         in.varint() - 1,
         in.varint() - 1,
-        in.string());
+        in.string(),
+        in.varint() - 1);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * A node as others know it.
  *
@@ -7,6 +9,17 @@ package io.tidemark.core;
  * @param http the URL of its HTTP interface, or empty
  */
 public record Node(String name, Role role, String zone, String address, String http) {
+  private static final int NAME_BYTES = 200;
+
+  /** Throws {@link IllegalArgumentException} unless these can be a node's name and zone. */
+  public static void checkNames(String name, String zone) {
+    if (name.isBlank() || zone.isBlank()) {
+      throw new IllegalArgumentException("a node's name and zone must not be empty");
+    }
+    Limits.check("a name", name.getBytes(UTF_8).length, NAME_BYTES);
+    Limits.check("a zone", zone.getBytes(UTF_8).length, NAME_BYTES);
+  }
+
   public void encode(Encoder out) {
     out.string(name).constant(role).string(zone).string(address).string(http);
   }

@@ -11,11 +11,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,12 +55,32 @@ public final class Sockets {
   public static Channel listen(
       Address address, EventLoopGroup loops, int maxConnections, Consumer<Channel> accepted)
       throws IOException {
+    var tcp =
+        new ServerBootstrap()
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true);
+    return bind(
+        tcp.group(loops).localAddress(address.resolve()), address, maxConnections, accepted);
+  }
+
+  /** The same on a Unix socket, which replaces any file at the path. */
+  public static Channel listen(
+      Path socket, EventLoopGroup loops, int maxConnections, Consumer<Channel> accepted)
+      throws IOException {
+    var unix = new ServerBootstrap().channel(EpollServerDomainSocketChannel.class);
+    return bind(
+        unix.group(loops).localAddress(new DomainSocketAddress(socket.toString())),
+        socket,
+        maxConnections,
+        accepted);
+  }
+
+  private static Channel bind(
+      ServerBootstrap server, Object address, int maxConnections, Consumer<Channel> accepted)
+      throws IOException {
     var open = new AtomicInteger();
     var bound =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(EpollServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
+        server
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
             .childHandler(
                 initializer(channel -> {
@@ -68,7 +91,7 @@ public final class Sockets {
                     accepted.accept(channel);
                   }
                 }))
-            .bind(address.resolve())
+            .bind()
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(

@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.Address;
@@ -67,12 +68,6 @@ public final class NodeHost implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    while (!opened.isEmpty()) {
-      try {
-        opened.pop().close();
-      } catch (Exception e) {
-        LOG.warn("could not close cleanly", e);
-      }
-    }
+    Failures.closeAll(opened);
   }
 }

@@ -1,8 +1,6 @@
 package io.tidemark.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.core.Limits;
+import io.tidemark.core.Node;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import java.nio.file.Path;
@@ -27,14 +25,9 @@ public record NodeOptions(
     List<String> origins,
     @Nullable Credentials credentials,
     boolean insecure) {
-  private static final int NAME_BYTES = 200;
 
   public NodeOptions {
-    if (name.isBlank() || zone.isBlank()) {
-      throw new IllegalArgumentException("a node's name and zone must not be empty");
-    }
-    Limits.check("a name", name.getBytes(UTF_8).length, NAME_BYTES);
-    Limits.check("a zone", zone.getBytes(UTF_8).length, NAME_BYTES);
+    Node.checkNames(name, zone);
   }
 
   /** A node on free loopback ports, without credentials. */

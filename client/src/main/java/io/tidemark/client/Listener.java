@@ -1,0 +1,28 @@
+package io.tidemark.client;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
+import java.util.List;
+
+/**
+ * Hears what happens to a subscriber, in order, on a thread of its own.
+ *
+ * <p>A listener that throws or blocks delays only itself. If it falls 200,000 changes or 64 MB
+ * behind, events are dropped until it has caught up, and {@link #onGap} says so.
+ */
+public interface Listener {
+  /** Views now show these changes, the last of which is at {@code position}. */
+  default void onChanges(long version, long position, List<Change> changes) {}
+
+  /**
+   * Views now show a new version, or a table that was loaded afresh. Any row may have changed
+   * without a call to {@link #onChanges}.
+   */
+  default void onSwitch(long version, long position) {}
+
+  /** The state, the version or the reason has changed. */
+  default void onHealth(Health health) {}
+
+  /** Events were dropped because this listener was too slow. Any row may have changed. */
+  default void onGap() {}
+}

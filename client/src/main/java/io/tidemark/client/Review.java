@@ -1,0 +1,20 @@
+package io.tidemark.client;
+
+import java.util.Optional;
+
+/**
+ * Looks at a new version before this subscriber switches to it. A veto by a canary halts the
+ * rollout and returns the fleet to the table it had.
+ *
+ * <p>It runs on a thread of its own while the old version is served. Throwing, or taking longer
+ * than a minute, is a veto.
+ */
+@FunctionalInterface
+public interface Review {
+  /**
+   * Returns the reason to refuse the version, or empty to accept it.
+   *
+   * @param staged the new version at a recent position; closed once this returns
+   */
+  Optional<String> veto(View staged);
+}

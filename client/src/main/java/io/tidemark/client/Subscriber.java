@@ -1,0 +1,73 @@
+package io.tidemark.client;
+
+import io.tidemark.store.Scan;
+import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * A copy of the table in this process's memory, kept current by background threads.
+ *
+ * {@snippet :
+ * try (var table = Subscriber.builder().origins(origins).directory(dir).zone("east-1a").start()) {
+ *   table.awaitReady(Duration.ofMinutes(10));
+ *   try (View view = table.view()) {
+ *     Row row = view.get(userId);
+ *   }
+ * }
+ * }
+ *
+ * <p>Every method is safe on any thread. Keep one subscriber for the life of the process: it moves
+ * from version to version by itself. It never exits or stalls its host. When it is cut off it goes
+ * on serving its last state, and {@link View#staleness()} says how old that is.
+ */
+public sealed interface Subscriber extends AutoCloseable permits TableSubscriber {
+  static SubscriberBuilder builder() {
+    return new SubscriberBuilder();
+  }
+
+  /**
+   * Pins the current state, for any number of reads on one thread. Takes no lock, and makes no
+   * garbage once there are as many views as are ever open at once.
+   *
+   * @throws io.tidemark.store.NotReadyException before it is {@linkplain #isReady ready} and after
+   *     it is closed
+   */
+  View view();
+
+  /**
+   * Whether it serves. It becomes ready when it has a whole version and has caught up, or has one
+   * and could reach no fresh source for 30 seconds. It then stays ready, however stale.
+   */
+  boolean isReady();
+
+  /**
+   * Waits until it is ready.
+   *
+   * @throws TimeoutException saying what it is still waiting for
+   */
+  void awaitReady(Duration timeout) throws InterruptedException, TimeoutException;
+
+  /**
+   * Waits until it is ready and views show the change at this position, such as one that a {@link
+   * Writer} has just saved.
+   *
+   * @throws TimeoutException saying how far it has come
+   */
+  void awaitPosition(long position, Duration timeout) throws InterruptedException, TimeoutException;
+
+  /**
+   * Captures the current state, to go through every row at leisure. Unlike a view it has no
+   * lifetime, and holds only the rows that it has yet to pass. It waits a moment for the table's
+   * writer, and must be closed.
+   *
+   * @throws io.tidemark.store.NotReadyException as {@link #view} does
+   * @throws io.tidemark.store.DivergedException while any part of the table awaits repair
+   */
+  Scan scan();
+
+  Status status();
+
+  /** Leaves the fleet and frees the table's memory. Open views expire. */
+  @Override
+  void close();
+}

@@ -1,0 +1,194 @@
+package io.tidemark.client;
+
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.net.Address;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.Subscription;
+import io.tidemark.store.TableSettings;
+import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Configures a {@link Subscriber}. Only the origins and the directory are required. */
+public final class SubscriberBuilder {
+  private final List<Listener> listeners = new ArrayList<>();
+  private List<String> origins = List.of();
+  private @Nullable Path directory;
+  private @Nullable String name;
+  private String zone = "default";
+  private @Nullable Address listen;
+  private @Nullable String advertise;
+  private String statusUrl = "";
+  private @Nullable Path credentials;
+  private boolean insecure;
+  private @Nullable Review review;
+  private TableSettings table = TableSettings.defaults();
+  private BulkSettings bulk = BulkSettings.defaults();
+  private ReplicaSettings replica = ReplicaSettings.defaults();
+
+  SubscriberBuilder() {}
+
+  /** The origins' HTTP URLs. A relay's URL among them lets it start with every origin down. */
+  public SubscriberBuilder origins(List<String> urls) {
+    origins = List.copyOf(urls);
+    return this;
+  }
+
+  public SubscriberBuilder origins(String... urls) {
+    return origins(List.of(urls));
+  }
+
+  /** A folder for its checkpoint and log, locked while it runs. All of it can be lost. */
+  public SubscriberBuilder directory(Path path) {
+    directory = path.toAbsolutePath().normalize();
+    return this;
+  }
+
+  /** Its name in the fleet, which must be unique. By default made from the host and directory. */
+  public SubscriberBuilder name(String value) {
+    name = value;
+    return this;
+  }
+
+  /** Its failure domain. It prefers the relays and peers of its own zone. */
+  public SubscriberBuilder zone(String value) {
+    zone = value;
+    return this;
+  }
+
+  /**
+   * Where peers fetch chunks from it, as {@code HOST:PORT}. By default a free port: on loopback if
+   * the origins are there, and otherwise on every interface.
+   */
+  public SubscriberBuilder listen(String address) {
+    listen = Address.parse(address);
+    return this;
+  }
+
+  /** The {@code HOST} or {@code HOST:PORT} at which peers reach it, where that differs. */
+  public SubscriberBuilder advertise(@Nullable String address) {
+    advertise = address;
+    return this;
+  }
+
+  /** A URL for operators, shown beside its name in the fleet's status. */
+  public SubscriberBuilder statusUrl(String url) {
+    statusUrl = url;
+    return this;
+  }
+
+  /** A folder with {@code ca.crt}, {@code tls.crt} and {@code tls.key}, reloaded on change. */
+  public SubscriberBuilder credentials(@Nullable Path folder) {
+    credentials = folder;
+    return this;
+  }
+
+  /** Lets it listen beyond loopback without credentials, where anyone can then read the table. */
+  public SubscriberBuilder insecure(boolean value) {
+    insecure = value;
+    return this;
+  }
+
+  /** The most memory outside the heap for the table. By default from the container's limit. */
+  public SubscriberBuilder memoryCapBytes(long bytes) {
+    table = table.withMemoryCapBytes(bytes);
+    return this;
+  }
+
+  /** How long a view may keep replaced rows alive before it expires. 10 seconds by default. */
+  public SubscriberBuilder viewLifetime(Duration lifetime) {
+    table = table.withViewLifetime(lifetime);
+    return this;
+  }
+
+  /** The most that it sends to peers, and the most that it fetches. No limit by default. */
+  public SubscriberBuilder bulkBytesPerSecond(long bytes) {
+    bulk = bulk.withBudget(bytes);
+    return this;
+  }
+
+  /** The share of one core that staging a version may use. A half by default. */
+  public SubscriberBuilder stagingCores(double cores) {
+    replica = replica.withStagingCores(cores);
+    return this;
+  }
+
+  /** The staleness past which it reports {@code behind}. 5 seconds by default. */
+  public SubscriberBuilder behindAfter(Duration staleness) {
+    replica = replica.withBehindAfter(staleness);
+    return this;
+  }
+
+  /** Adds a listener. */
+  public SubscriberBuilder listener(Listener listener) {
+    listeners.add(listener);
+    return this;
+  }
+
+  /** Has each new version reviewed before the switch. */
+  public SubscriberBuilder review(Review value) {
+    review = value;
+    return this;
+  }
+
+  /**
+   * Starts the subscriber, which loads in the background.
+   *
+   * @throws IllegalArgumentException if a setting is missing or wrong
+   * @throws UncheckedIOException if the directory or the port is in use, the credentials cannot be
+   *     read, or it would listen beyond loopback without them
+   */
+  public Subscriber start() {
+    if (directory == null) {
+      throw new IllegalArgumentException("a subscriber needs a directory");
+    }
+    try {
+      Credentials loaded = credentials == null ? null : Credentials.load(credentials);
+      if (loaded != null) {
+        loaded.requireRole(Role.SUBSCRIBER);
+      }
+      List<URI> urls = Origins.parse(origins, loaded != null);
+      Address address = listen == null ? defaultListen(urls.getFirst()) : listen;
+      address.requireSafeToListen(loaded != null, insecure);
+      String ownName = name == null ? defaultName(directory) : name;
+      Node.checkNames(ownName, zone);
+      return new FleetSubscriber(
+          new FleetSubscriber.Options(
+              origins,
+              directory,
+              ownName,
+              zone,
+              address,
+              advertise,
+              statusUrl,
+              loaded,
+              new Subscription.Settings(table, bulk, StreamSettings.defaults(), replica)),
+          List.copyOf(listeners),
+          review);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private static Address defaultListen(URI origin) throws IOException {
+    boolean local = InetAddress.getAllByName(origin.getHost())[0].isLoopbackAddress();
+    return local ? Address.ANY_LOOPBACK_PORT : new Address("0.0.0.0", 0);
+  }
+
+  private static String defaultName(Path directory) throws IOException {
+    String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    return "%s-%08x".formatted(host, directory.toString().hashCode());
+  }
+}

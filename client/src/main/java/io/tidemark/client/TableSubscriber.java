@@ -1,0 +1,83 @@
+package io.tidemark.client;
+
+import io.tidemark.core.Health;
+import io.tidemark.core.io.Clock;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Table;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+
+/** Views and waits over a table, whoever writes it. */
+abstract sealed class TableSubscriber implements Subscriber
+    permits FleetSubscriber, FakeSubscriber {
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+
+  abstract Table table();
+
+  abstract Clock clock();
+
+  @Override
+  public View view() {
+    requireReady();
+    return new View(table().newView().open(), clock());
+  }
+
+  final void requireReady() {
+    if (!isReady()) {
+      throw new NotReadyException("the subscriber is not ready: " + status().health().reason());
+    }
+  }
+
+  @Override
+  public void awaitReady(Duration timeout) throws InterruptedException, TimeoutException {
+    await(this::isReady, timeout, "ready");
+  }
+
+  @Override
+  public void awaitPosition(long position, Duration timeout)
+      throws InterruptedException, TimeoutException {
+    await(
+        () -> isReady() && status().health().position() >= position,
+        timeout,
+        "at position " + position);
+  }
+
+  private void await(BooleanSupplier done, Duration timeout, String goal)
+      throws InterruptedException, TimeoutException {
+    long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    lock.lock();
+    try {
+      while (!done.getAsBoolean()) {
+        if (leftNanos <= 0) {
+          Health health = status().health();
+          throw new TimeoutException(
+              "not %s after %d ms: %s at position %d. %s"
+                  .formatted(
+                      goal,
+                      timeout.toMillis(),
+                      health.state().word(),
+                      health.position(),
+                      health.reason()));
+        }
+        leftNanos = changed.awaitNanos(leftNanos);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Has whoever waits look again. */
+  final void signal() {
+    lock.lock();
+    try {
+      changed.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.io.Clock;
+import io.tidemark.replica.Staleness;
+import io.tidemark.store.TableRow;
+import io.tidemark.store.TableView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One whole state of the table: one version at one position, for any number of reads.
+ *
+ * <p>A view and its rows belong to one thread at a time. Reads take no lock and touch no network.
+ * They throw {@link io.tidemark.store.ViewExpiredException} once the view is closed, or has kept
+ * replaced rows alive for longer than its lifetime, and {@link io.tidemark.store.DivergedException}
+ * for a row that the subscriber cannot vouch for until it has repaired itself.
+ *
+ * <p>Views and rows are small handles that the optimising compiler usually does not allocate. To be
+ * sure of no garbage, keep one of each a thread, and use {@link #reopen} and {@link #get(byte[],
+ * int, int, TableRow)}.
+ */
+public final class View implements AutoCloseable {
+  private final TableView view;
+  private final Clock clock;
+
+  View(TableView view, Clock clock) {
+    this.view = view;
+    this.clock = clock;
+  }
+
+  /** The key's row, valid until the view closes, or null if there is none. */
+  public @Nullable TableRow get(byte[] key) {
+    return view.get(key);
+  }
+
+  /** As {@link #get(byte[])}, for the key's UTF-8 bytes. */
+  public @Nullable TableRow get(String key) {
+    return view.get(key.getBytes(UTF_8));
+  }
+
+  /** Points the caller's own row at the key's, and says whether there is one. */
+  public boolean get(byte[] key, int offset, int length, TableRow into) {
+    return view.get(key, offset, length, into);
+  }
+
+  public long version() {
+    return view.version();
+  }
+
+  /** The position of the last change that it shows. */
+  public long position() {
+    return view.position();
+  }
+
+  /** How old this view's state may be, as of this call. */
+  public Staleness staleness() {
+    return Staleness.of(view.freshAsOfNanos(), clock);
+  }
+
+  /** Moves to the current state, whether it was open or closed. Its earlier rows expire. */
+  public View reopen() {
+    view.open();
+    return this;
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+}

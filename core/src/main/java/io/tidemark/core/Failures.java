@@ -1,0 +1,35 @@
+package io.tidemark.core;
+
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.LoggerFactory;
+
+/** What every module does with exceptions that it cannot act on. */
+public final class Failures {
+  private Failures() {}
+
+  /** The exception inside the wrappers that futures put around it. */
+  public static Throwable cause(Throwable error) {
+    boolean wrapper = error instanceof CompletionException || error instanceof ExecutionException;
+    return wrapper && error.getCause() != null ? cause(error.getCause()) : error;
+  }
+
+  /** Closes and removes each in turn, going on past any that fails. */
+  public static void closeAll(Deque<AutoCloseable> opened) {
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(Failures.class).warn("could not close cleanly: {}", describe(e));
+      }
+    }
+  }
+
+  /** Its message, or its class if it has none. */
+  public static String describe(Throwable error) {
+    Throwable cause = cause(error);
+    return Objects.requireNonNullElseGet(cause.getMessage(), cause::toString);
+  }
+}

@@ -1,0 +1,197 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Health;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.io.Disk;
+import io.tidemark.store.Table;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a subscriber's disk ready for a restart.
+ *
+ * <p>A checkpoint is a snapshot: the one that was downloaded, or one written here once the version
+ * has changed or the log since has grown. One small file names its manifest, and is written only
+ * after the chunks are durable, so data and position become durable together.
+ */
+final class Checkpoints implements Keeper {
+  private static final Logger log = LoggerFactory.getLogger(Checkpoints.class);
+  private static final String FILE = "checkpoint";
+  private static final int FORMAT = 1;
+
+  /** Replaying a log of this share of the table takes about as long as loading the table. */
+  private static final double LOG_SHARE = 0.1;
+
+  private static final double CORES = 0.1;
+
+  /** Lets a refresh finish, and spreads the fleet's writing out, before a checkpoint starts. */
+  private static final Duration SETTLE = Duration.ofSeconds(10);
+
+  private final Parts parts;
+  private final Table table;
+  private final Disk disk;
+  private final LongConsumer keepLogAfter;
+
+  /** Downloads that peers may want for as long as the catalog names them. */
+  private final Set<ChunkId> fetched = new HashSet<>();
+
+  private Set<ChunkId> retained = Set.of();
+  private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
+  private @Nullable ChunkId manifest;
+  private long position = Health.NONE;
+  private boolean obsolete;
+  private boolean busy = true;
+  private long notBeforeNanos;
+  private String problem = "";
+
+  Checkpoints(Parts parts, Disk disk, LongConsumer keepLogAfter) {
+    this.parts = parts;
+    this.table = parts.table();
+    this.disk = disk;
+    this.keepLogAfter = keepLogAfter;
+  }
+
+  @Override
+  public CompletableFuture<Optional<ChunkId>> find() {
+    return parts
+        .env()
+        .offload(() -> Optional.ofNullable(disk.load(FILE)).map(Checkpoints::decode))
+        .exceptionally(error -> {
+          log.warn("ignoring the checkpoint: {}", error.getMessage());
+          return Optional.empty();
+        })
+        .thenApply(found -> {
+          manifest = found.orElse(null);
+          busy = false;
+          return found;
+        });
+  }
+
+  private static ChunkId decode(byte[] bytes) {
+    return Decoder.whole(bytes, in -> ChunkId.decode(in.format(FILE, FORMAT)));
+  }
+
+  @Override
+  public void fetching(Step step, Download download) {
+    lastDownload = download.stored();
+    fetched.add(step.transfer().manifest());
+    retain();
+  }
+
+  @Override
+  public void switched(Step step, Manifest.Table loaded) {
+    obsolete = step.kind() != Step.Kind.CHECKPOINT;
+    postpone();
+    if (step.kind() == Step.Kind.CHECKPOINT) {
+      position = loaded.position();
+      keepLogAfter.accept(position);
+    } else if (step.kind() == Step.Kind.SNAPSHOT && !busy) {
+      ChunkId snapshot = step.transfer().manifest();
+      keep(lastDownload.thenApply(_ -> snapshot), loaded.position(), () -> {});
+    }
+  }
+
+  @Override
+  public void housekeep() {
+    if (busy) {
+      return;
+    }
+    retain();
+    UUID logId = parts.served().logId();
+    if (logId != null && due()) {
+      var writer = parts.chunks().write();
+      var state = new ExactState(table.scan(), logId, parts.served().chain());
+      var written = SnapshotWriter.write(parts.env(), state, writer, CORES);
+      keep(written.thenApply(Catalog.Transfer::manifest), table.position(), writer::close);
+    }
+  }
+
+  private boolean due() {
+    if (parts.integrity().diverged() || parts.env().clock().nanos() < notBeforeNanos) {
+      return false;
+    }
+    long logBytes = parts.served().logBytes(position, table.position());
+    // Once another history is on offer, the log since the checkpoint is no longer to be had.
+    long worthwhile =
+        parts.served().foreign()
+            ? 0
+            : Math.max(
+                parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
+    return obsolete || logBytes > worthwhile;
+  }
+
+  /** Makes a manifest the checkpoint once it is durable. */
+  private void keep(CompletableFuture<ChunkId> durable, long at, Runnable finished) {
+    busy = true;
+    obsolete = false;
+    durable
+        .thenCompose(id -> parts.env().offload(() -> save(id)))
+        .whenCompleteAsync(
+            (id, error) -> {
+              busy = false;
+              if (error == null) {
+                manifest = id;
+                position = at;
+                problem = "";
+                retain();
+                keepLogAfter.accept(at);
+              } else {
+                obsolete = true;
+                problem = "could not write a checkpoint: " + Failures.describe(error);
+                postpone();
+                keepLogAfter.accept(table.position());
+              }
+              parts.env().workers().execute(finished);
+            },
+            parts.env().loop());
+  }
+
+  private ChunkId save(ChunkId id) throws IOException {
+    var out = new Encoder().u8(FORMAT);
+    id.encode(out);
+    disk.save(FILE, out.toBytes());
+    return id;
+  }
+
+  private void postpone() {
+    notBeforeNanos = parts.env().clock().nanos() + parts.env().jitter(SETTLE).toNanos();
+  }
+
+  private void retain() {
+    Catalog catalog = parts.feed().catalog();
+    if (catalog == null) {
+      return;
+    }
+    if (!busy) {
+      fetched.retainAll(catalog.manifests());
+    }
+    var wanted = new HashSet<>(fetched);
+    if (manifest != null) {
+      wanted.add(manifest);
+    }
+    if (!wanted.equals(retained)) {
+      retained = Set.copyOf(wanted);
+      parts.chunks().retain("replica", retained);
+    }
+  }
+
+  @Override
+  public String problem() {
+    return problem;
+  }
+}

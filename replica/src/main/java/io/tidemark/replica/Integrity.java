@@ -1,0 +1,201 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Digest;
+import io.tidemark.core.Health;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Env;
+import io.tidemark.store.Table;
+import io.tidemark.stream.Feed;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the served table is right, and if not, which shards are wrong. It has the table
+ * refuse reads in every shard that it cannot vouch for.
+ *
+ * <p>The scrub names a rotten shard directly. A digest that differs from the agreed one names none,
+ * so the table is held still, an origin is asked for its shard digests, and the table is let on to
+ * exactly their position.
+ */
+final class Integrity {
+  private static final Duration ASK_AGAIN = Duration.ofMillis(300);
+
+  /** After this many searches that led to no repair, the whole table is replaced. */
+  private static final int MAX_SEARCHES = 4;
+
+  /** Keeps the scrub of a tiny table from spinning. */
+  private static final int MIN_SHARD_BYTES = 32 << 10;
+
+  private final Env env;
+  private final Feed feed;
+  private final Table table;
+  private final Served served;
+  private final Runnable wake;
+
+  private final BitSet damaged = new BitSet();
+  private BitSet distrusted = new BitSet();
+  private boolean mismatch;
+  private boolean located;
+  private boolean asking;
+  private @Nullable ShardDigests answer;
+  private int searches;
+  private long verifiedPosition = Health.NONE;
+  private long verifiedAtNanos;
+  private int nextShard;
+  private long scrubCreditBytes;
+
+  Integrity(Env env, Feed feed, Table table, Served served, Runnable wake) {
+    this.env = env;
+    this.feed = feed;
+    this.table = table;
+    this.served = served;
+    this.wake = wake;
+  }
+
+  /** Compares with the newest agreed digest, and goes on with any search. */
+  void check() {
+    var comparison = served.trail().compare(table.version(), feed.agreedDigests());
+    if (comparison != null && !served.foreign()) {
+      if (comparison.matches()) {
+        verified(comparison.position());
+        endSearch();
+        searches = 0;
+      } else {
+        mismatch = true;
+      }
+    }
+    if (searching()) {
+      search();
+    }
+    distrust();
+  }
+
+  private void search() {
+    ShardDigests theirs = answer;
+    if (theirs != null && theirs.position() <= table.position()) {
+      answer = null;
+      if (theirs.position() == table.position() && theirs.version() == table.version()) {
+        locate(theirs.shards());
+      }
+    } else if (theirs == null && !asking) {
+      asking = true;
+      served.holdAt(table.position());
+      feed.shardDigests(table.version()).whenComplete((digests, error) -> answered(digests));
+    }
+  }
+
+  private void answered(@Nullable ShardDigests digests) {
+    if (searching()) {
+      answer = digests;
+      served.holdAt(digests == null ? Long.MAX_VALUE : digests.position());
+    }
+    wake.run();
+    env.loop()
+        .schedule(
+            env.jitter(ASK_AGAIN),
+            () -> {
+              asking = false;
+              wake.run();
+            });
+  }
+
+  private void locate(List<Digest> theirs) {
+    List<Digest> ours = table.shardDigests();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (!ours.get(shard).equals(theirs.get(shard))) {
+        damaged.set(shard);
+        located = true;
+      }
+    }
+    if (++searches >= MAX_SEARCHES) {
+      damaged.set(0, Shards.COUNT);
+      located = true;
+    }
+    served.holdAt(Long.MAX_VALUE);
+    wake.run();
+  }
+
+  private void endSearch() {
+    if (mismatch) {
+      mismatch = false;
+      located = false;
+      answer = null;
+      served.holdAt(Long.MAX_VALUE);
+      wake.run();
+    }
+  }
+
+  /** Re-hashes about this many bytes of memory, going round the shards. */
+  void scrub(long bytes) {
+    long shardBytes = Math.max(MIN_SHARD_BYTES, table.rowBytes() / Shards.COUNT);
+    for (scrubCreditBytes += bytes;
+        scrubCreditBytes >= shardBytes;
+        scrubCreditBytes -= shardBytes) {
+      table.scrub(nextShard);
+      nextShard = (nextShard + 1) % Shards.COUNT;
+    }
+    damaged.or(table.damagedShards());
+    distrust();
+  }
+
+  /** The table has switched to a state in which these shards were loaded afresh. */
+  void replaced(BitSet shards, long verifiedAt) {
+    damaged.andNot(shards);
+    endSearch();
+    verified(verifiedAt);
+    distrust();
+  }
+
+  /** A repair did not lead to the agreed digest, so other shards are wrong too. */
+  void repairFellShort() {
+    mismatch = true;
+    located = false;
+    distrust();
+  }
+
+  private void verified(long position) {
+    if (position != verifiedPosition || position == table.position()) {
+      verifiedAtNanos = env.clock().nanos();
+    }
+    verifiedPosition = position;
+  }
+
+  private void distrust() {
+    BitSet doubtful = searching() ? Step.allShards() : damaged;
+    if (!doubtful.equals(distrusted)) {
+      distrusted = (BitSet) doubtful.clone();
+      table.distrust(distrusted);
+    }
+  }
+
+  boolean diverged() {
+    return mismatch || !damaged.isEmpty();
+  }
+
+  /** Whether the table is known to be wrong, but not yet where. */
+  boolean searching() {
+    return mismatch && !located;
+  }
+
+  /** Whether the kept digests are right, so that only memory has rotted. */
+  boolean digestsHold() {
+    return !mismatch;
+  }
+
+  BitSet damaged() {
+    return (BitSet) damaged.clone();
+  }
+
+  long verifiedPosition() {
+    return verifiedPosition;
+  }
+
+  /** How long changes have been served that no agreed digest covers. */
+  Duration unverifiedFor() {
+    boolean covered = verifiedPosition == table.position();
+    return covered ? Duration.ZERO : Duration.ofNanos(env.clock().nanos() - verifiedAtNanos);
+  }
+}

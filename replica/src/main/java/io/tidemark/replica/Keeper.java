@@ -1,0 +1,30 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Download;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Hears what a replica loads, so as to keep what a restart or a peer will need. */
+interface Keeper {
+  /** An origin's: the origin itself retains each version's snapshot and the log since. */
+  Keeper NONE = new Keeper() {};
+
+  /** The manifest of the checkpoint on disk, if there is one that can be read. */
+  default CompletableFuture<Optional<ChunkId>> find() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  default void fetching(Step step, Download download) {}
+
+  default void switched(Step step, Manifest.Table loaded) {}
+
+  /** Called a few times a second. */
+  default void housekeep() {}
+
+  /** What is wrong with the disk; empty if nothing is. */
+  default String problem() {
+    return "";
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
+import io.tidemark.store.TableView;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What a replica tells and asks its host. Called on the loop, so no method may block. */
+public interface Observer {
+  /** Hears nothing and accepts every version. */
+  Observer NONE = new Observer() {};
+
+  /** Reads now show these changes, the last of which is at {@code position}. */
+  default void onApplied(long version, long position, List<Change> changes) {}
+
+  /** Reads now show a state that was staged: a first load, a new version or a reload. */
+  default void onSwitched(long version, long position) {}
+
+  /** The state, the version or the reason has changed. */
+  default void onHealth(Health health) {}
+
+  /** Completes with a reason not to switch to the staged version, or with none. */
+  default CompletableFuture<Optional<String>> review(TableView staged) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.io.Env;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Holds background work, on the loop and on workers together, to a share of one core. */
+final class Pacer {
+  /** Timers are too coarse to wait out less. */
+  private static final long SLACK_NANOS = Duration.ofMillis(2).toNanos();
+
+  private final Env env;
+  private final double cores;
+  private final AtomicLong paidUpAtNanos = new AtomicLong();
+
+  /** With infinitely many cores, nothing ever waits. */
+  Pacer(Env env, double cores) {
+    this.env = env;
+    this.cores = cores;
+  }
+
+  boolean unlimited() {
+    return Double.isInfinite(cores);
+  }
+
+  /** Charges the time since {@code startNanos} to the budget. Safe on any thread. */
+  void charge(long startNanos) {
+    long cost = (long) ((env.clock().nanos() - startNanos) / cores);
+    paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, startNanos) + cost);
+  }
+
+  /** Runs the work on a worker and charges it. */
+  <T> CompletableFuture<T> offload(Callable<T> work) {
+    return env.offload(() -> {
+      long start = env.clock().nanos();
+      try {
+        return work.call();
+      } finally {
+        charge(start);
+      }
+    });
+  }
+
+  /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */
+  void later(Runnable task) {
+    long wait = paidUpAtNanos.get() - env.clock().nanos();
+    // A timer, even of no delay, lets the loop read its sockets first.
+    env.loop().schedule(Duration.ofNanos(wait > SLACK_NANOS ? wait : 0), task);
+  }
+}

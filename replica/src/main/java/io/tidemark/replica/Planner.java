@@ -1,0 +1,267 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Health;
+import io.tidemark.core.Shards;
+import io.tidemark.store.Table;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides which {@link Step} the table needs next, and keeps one {@link Staging} going for it. */
+final class Planner {
+  private static final Logger log = LoggerFactory.getLogger(Planner.class);
+  private static final Duration RETRY = Duration.ofSeconds(10);
+  private static final Duration RETRY_MISMATCH = Duration.ofMinutes(10);
+
+  /** How long a transfer that the catalog has replaced may make no progress. */
+  private static final Duration STALL = Duration.ofSeconds(15);
+
+  private final Parts parts;
+  private final Table table;
+  private final Target target;
+  private final Keeper keeper;
+  private final Set<ChunkId> shunned = new HashSet<>();
+
+  private @Nullable Staging staging;
+  private double progress;
+  private long progressAtNanos;
+  private long vetoed = Health.NONE;
+  private long rejected = Health.NONE;
+  private long downloaded = Health.NONE;
+  private long snapshotLoads;
+  private long repairs;
+  private String problem = "";
+
+  Planner(Parts parts, Target target, Keeper keeper) {
+    this.parts = parts;
+    this.table = parts.table();
+    this.target = target;
+    this.keeper = keeper;
+  }
+
+  /** Loads the checkpoint before anything else is planned. */
+  void restore(ChunkId manifest) {
+    start(Step.checkpoint(manifest)).begin(new Pacer(parts.env(), Double.POSITIVE_INFINITY));
+  }
+
+  /**
+   * Starts, keeps or drops the staging.
+   *
+   * @param serving whether there are reads to protect from the cost of staging
+   */
+  void plan(Catalog catalog, boolean serving) {
+    if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
+      return;
+    }
+    var routes =
+        new Routes(catalog, it -> !shunned.contains(it.manifest()), parts.served()::logBytes);
+    Step needed = needed(catalog, routes);
+    Step next = needed == null ? ahead(catalog, routes) : needed;
+    if (staging != null
+        && (!suits(staging, next, serving) || (staging.begun() && needed == null))) {
+      log.info(
+          "dropped {} at position {}: no longer needed",
+          describe(staging.step()),
+          table.position());
+      close();
+    }
+    if (next != null) {
+      Staging current = staging == null ? start(next) : staging;
+      if (needed != null) {
+        double cores =
+            serving && !parts.integrity().diverged()
+                ? parts.settings().stagingCores()
+                : Double.POSITIVE_INFINITY;
+        current.begin(new Pacer(parts.env(), cores));
+      }
+    }
+  }
+
+  private @Nullable Step needed(Catalog catalog, Routes routes) {
+    Served served = parts.served();
+    if (!table.loaded() || served.foreign()) {
+      return !table.loaded() || target.adopts(catalog)
+          ? routes.snapshot(target.wanted(catalog))
+          : null;
+    }
+    long wanted = Math.max(table.version(), target.wanted(catalog));
+    long version = wanted == vetoed ? table.version() : wanted;
+    if (parts.integrity().diverged()) {
+      return repair(catalog, routes, version);
+    }
+    if (served.logIsGone(catalog)) {
+      return routes.snapshot(version);
+    }
+    // Staging would take the very memory that the log is waiting for.
+    return served.block() == Served.Block.MEMORY_FULL ? null : route(routes, version);
+  }
+
+  private @Nullable Step repair(Catalog catalog, Routes routes, long wanted) {
+    Step own = routes.snapshot(table.version());
+    BitSet damaged = parts.integrity().damaged();
+    if (own == null || parts.served().logIsGone(catalog) || damaged.cardinality() == Shards.COUNT) {
+      return routes.snapshot(wanted);
+    }
+    return parts.integrity().searching()
+        ? null
+        : Step.repair(table.version(), own.transfer(), damaged);
+  }
+
+  /** What can be downloaded now for a version whose wave has not come. */
+  private @Nullable Step ahead(Catalog catalog, Routes routes) {
+    long coming = target.coming(catalog);
+    boolean sound = table.loaded() && !parts.served().foreign() && !parts.integrity().diverged();
+    return sound && coming > table.version() && coming != vetoed ? route(routes, coming) : null;
+  }
+
+  private @Nullable Step route(Routes routes, long version) {
+    return routes.from(
+        table.version(), table.position(), version, parts.settings().reloadSavesBytes());
+  }
+
+  /** Work under way is kept while it leads somewhere, or a moving catalog would starve it. */
+  private boolean suits(Staging current, @Nullable Step next, boolean serving) {
+    if (next == null) {
+      return false;
+    }
+    Step step = current.step();
+    if (step.kind() == next.kind() && step.transfer().equals(next.transfer())) {
+      return true;
+    }
+    boolean leadsThere =
+        step.version() == next.version()
+            ? step.whole() || step.kind() == next.kind()
+            : step.whole() && !serving && step.version() < next.version();
+    return leadsThere && !stalled(current);
+  }
+
+  private boolean stalled(Staging current) {
+    long now = parts.env().clock().nanos();
+    double share = current.download().progress();
+    if (share > progress || (share == 1 && !current.lacksLog())) {
+      progress = share;
+      progressAtNanos = now;
+    }
+    return now - progressAtNanos > STALL.toNanos();
+  }
+
+  private Staging start(Step step) {
+    log.info("fetching {}", describe(step));
+    var started = new Staging(parts, step, end -> ended(step, end));
+    staging = started;
+    progress = 0;
+    progressAtNanos = parts.env().clock().nanos();
+    keeper.fetching(step, started.download());
+    return started;
+  }
+
+  private void ended(Step step, Staging.End end) {
+    staging = null;
+    switch (end) {
+      case Staging.Switched switched -> switched(step, switched);
+      case Staging.Vetoed veto -> {
+        vetoed = step.version();
+        rejected = step.version();
+        trouble("version " + step.version() + " was vetoed: " + veto.reason());
+      }
+      case Staging.Mismatched _ when step.kind() == Step.Kind.REPAIR ->
+          parts.integrity().repairFellShort();
+      case Staging.Mismatched _ -> {
+        rejected = step.version() > table.version() ? step.version() : rejected;
+        shun(step, RETRY_MISMATCH, "its digest does not match the origins'");
+      }
+      case Staging.Failed failed -> shun(step, RETRY, failed.reason());
+    }
+    parts.wake().run();
+  }
+
+  private void switched(Step step, Staging.Switched switched) {
+    log.info(
+        "switched to {}: now version {} at position {}",
+        describe(step),
+        table.version(),
+        table.position());
+    parts.integrity().replaced(step.shards(), switched.verifiedPosition());
+    keeper.switched(step, switched.loaded());
+    problem = "";
+    if (!switched.sameHistory()) {
+      vetoed = Health.NONE;
+      rejected = Health.NONE;
+      downloaded = Health.NONE;
+    }
+    snapshotLoads += step.kind() == Step.Kind.SNAPSHOT ? 1 : 0;
+    repairs += step.kind() == Step.Kind.REPAIR ? 1 : 0;
+    parts.observer().onSwitched(table.version(), table.position());
+  }
+
+  private void shun(Step step, Duration time, String reason) {
+    trouble("could not load " + describe(step) + ": " + reason);
+    // The same manifest may still be had from the network.
+    if (step.kind() != Step.Kind.CHECKPOINT) {
+      ChunkId manifest = step.transfer().manifest();
+      shunned.add(manifest);
+      parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(manifest));
+    }
+  }
+
+  private void trouble(String what) {
+    log.warn(what);
+    problem = what;
+  }
+
+  private static String describe(Step step) {
+    return switch (step.kind()) {
+      case CHECKPOINT -> "the checkpoint";
+      case SNAPSHOT -> "the snapshot of version " + step.version();
+      case DELTA -> "the delta to version " + step.version();
+      case REPAIR -> "a repair of " + step.shards().cardinality() + " shards";
+    };
+  }
+
+  void close() {
+    if (staging != null) {
+      staging.close();
+      staging = null;
+    }
+  }
+
+  @Nullable Staging staging() {
+    return staging;
+  }
+
+  /** What is being loaded, in words; empty if nothing is. */
+  String activity() {
+    return staging == null || !staging.begun() ? "" : "loading " + describe(staging.step());
+  }
+
+  /** Why the last step did not lead to a switch; empty if it did. */
+  String problem() {
+    return problem;
+  }
+
+  long rejected() {
+    return rejected;
+  }
+
+  /** The newest version whose chunks have all arrived. */
+  long downloaded() {
+    if (staging != null && staging.download().progress() == 1) {
+      downloaded = Math.max(downloaded, staging.step().version());
+    }
+    return table.loaded() ? Math.max(downloaded, table.version()) : downloaded;
+  }
+
+  long snapshotLoads() {
+    return snapshotLoads;
+  }
+
+  long repairs() {
+    return repairs;
+  }
+}

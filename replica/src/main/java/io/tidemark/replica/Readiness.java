@@ -1,0 +1,53 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Tick;
+import java.time.Duration;
+
+/**
+ * Decides when a loaded table starts to serve: once it has caught up, or once no fresh source has
+ * been in reach for a while. It then stays ready, or an outage would take every host out at once.
+ */
+final class Readiness {
+  /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
+  private static final long CAUGHT_UP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Parts parts;
+  private long sourceSeenAtNanos;
+  private boolean ready;
+
+  Readiness(Parts parts) {
+    this.parts = parts;
+    this.sourceSeenAtNanos = parts.env().clock().nanos();
+  }
+
+  /**
+   * Looks again.
+   *
+   * @param refreshing whether the version of its wave is still being staged
+   */
+  void update(boolean refreshing) {
+    if (ready) {
+      return;
+    }
+    long now = parts.env().clock().nanos();
+    Served served = parts.served();
+    Tick newest = parts.feed().tickAt(Long.MAX_VALUE);
+    boolean blocked = served.foreign() || served.block() == Served.Block.MEMORY_FULL;
+    boolean source =
+        newest != null && now - newest.atNanos() < parts.settings().behindAfter().toNanos();
+    if (source && !blocked) {
+      sourceSeenAtNanos = now;
+    }
+    // On a slow path, reaching the newest tick is as caught up as it gets.
+    boolean caughtUp =
+        served.freshAsOfNanos() > now - CAUGHT_UP_NANOS
+            || (source && newest != null && served.freshAsOfNanos() >= newest.atNanos());
+    boolean waitedOut =
+        now - sourceSeenAtNanos >= parts.settings().readyWithoutSourceAfter().toNanos();
+    ready = parts.table().loaded() && ((caughtUp && !refreshing) || waitedOut);
+  }
+
+  boolean ready() {
+    return ready;
+  }
+}

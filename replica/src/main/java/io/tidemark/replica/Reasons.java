@@ -1,0 +1,53 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.store.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Puts into words whatever keeps a replica from being simply live, the gravest first. */
+final class Reasons {
+  private static final Duration UNVERIFIED = Duration.ofSeconds(10);
+
+  private Reasons() {}
+
+  static String of(Parts parts, Planner planner, Keeper keeper) {
+    var reasons =
+        new ArrayList<>(
+            List.of(trouble(parts), planner.activity(), planner.problem(), keeper.problem()));
+    reasons.removeIf(String::isEmpty);
+    return String.join("; ", reasons);
+  }
+
+  private static String trouble(Parts parts) {
+    Catalog catalog = parts.feed().catalog();
+    Integrity integrity = parts.integrity();
+    Served served = parts.served();
+    Table table = parts.table();
+    if (integrity.diverged()) {
+      return integrity.searching()
+          ? "its digest differs from the origins', so it refuses reads while it finds the shards"
+          : "it refuses reads in %d shards that differ from the origins'"
+              .formatted(integrity.damaged().cardinality());
+    }
+    if (catalog == null) {
+      return "no origin or relay has answered yet";
+    }
+    if (!table.loaded()) {
+      return catalog.versions().isEmpty() ? "no table has been published yet" : "";
+    }
+    if (served.foreign()) {
+      return "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";
+    }
+    if (served.block() == Served.Block.MEMORY_FULL) {
+      return "the table has reached its memory cap, so changes are not applied";
+    }
+    if (served.logIsGone(catalog)) {
+      return "the origins have dropped the log after its position";
+    }
+    return integrity.unverifiedFor().compareTo(UNVERIFIED) > 0
+        ? "could not verify: no agreed digest covers its latest changes"
+        : "";
+  }
+}

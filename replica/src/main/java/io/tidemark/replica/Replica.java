@@ -1,0 +1,330 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Health;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Table;
+import io.tidemark.stream.Feed;
+import io.tidemark.stream.Follower;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link Table} equal to the origins', from a {@link Feed} and the bulk plane.
+ *
+ * <p>The factories and every method are safe on any thread, except where one says otherwise. The
+ * table's writer is the loop of the given {@link Env}, which must be the feed's.
+ */
+public final class Replica {
+  private static final Logger log = LoggerFactory.getLogger(Replica.class);
+  private static final Duration HOUSEKEEPING = Duration.ofMillis(100);
+  private static final int WORK_SLICE = 500;
+
+  /** What metrics count. Loads and repairs are since the start. */
+  public record Counts(
+      long snapshotLoads,
+      long repairs,
+      long anomalies,
+      long rows,
+      long rowBytes,
+      long memoryBytes) {}
+
+  private final Parts parts;
+  private final Table table;
+  private final Target target;
+  private final Keeper keeper;
+  private final Planner planner;
+  private final Readiness readiness;
+  private final Standing standing;
+  private final Pacer tidying;
+  private Runnable stopListening = () -> {};
+  private @Nullable Health told;
+  private boolean toldReady;
+  private boolean stepScheduled;
+  private boolean tidyScheduled;
+  private boolean running;
+  private String broken = "";
+
+  private Replica(
+      Env env,
+      Feed feed,
+      Chunks chunks,
+      Table table,
+      ReplicaSettings settings,
+      Observer observer,
+      Target target,
+      Function<Parts, Keeper> keeper) {
+    var served = new Served(env, feed, table, this::wake);
+    var integrity = new Integrity(env, feed, table, served, this::wake);
+    this.parts =
+        new Parts(env, feed, chunks, table, settings, observer, served, integrity, this::wake);
+    this.table = table;
+    this.target = target;
+    this.keeper = keeper.apply(parts);
+    this.planner = new Planner(parts, target, this.keeper);
+    this.readiness = new Readiness(parts);
+    this.standing = new Standing(env.clock(), table, settings.behindAfter());
+    this.tidying = new Pacer(env, settings.stagingCores());
+    env.loop().execute(() -> this.keeper.find().thenAccept(this::start));
+  }
+
+  /** An origin's replica, which holds one version for good. */
+  public static Replica pinned(Env env, Feed feed, Chunks chunks, Table table, long version) {
+    return new Replica(
+        env,
+        feed,
+        chunks,
+        table,
+        ReplicaSettings.defaults(),
+        Observer.NONE,
+        new Target.Pinned(version),
+        _ -> Keeper.NONE);
+  }
+
+  /** A subscriber's replica, which follows rollouts and keeps a checkpoint on its disk. */
+  static Replica subscribing(
+      Env env,
+      Follower feed,
+      Chunks chunks,
+      Table table,
+      Disk disk,
+      String name,
+      ReplicaSettings settings,
+      Observer observer) {
+    return new Replica(
+        env,
+        feed,
+        chunks,
+        table,
+        settings,
+        observer,
+        new Target.ByRollout(name),
+        parts -> new Checkpoints(parts, disk, feed::keepLogAfter));
+  }
+
+  private void start(Optional<ChunkId> checkpoint) {
+    running = broken.isEmpty();
+    if (running) {
+      checkpoint.ifPresent(planner::restore);
+      stopListening = parts.feed().listen(this::wake);
+      housekeep();
+    }
+  }
+
+  private void wake() {
+    if (!stepScheduled) {
+      stepScheduled = true;
+      parts.env().loop().execute(() -> guarded(this::step));
+    }
+  }
+
+  private void step() {
+    stepScheduled = false;
+    if (table.loaded()) {
+      if (parts.served().follow(this::onApplied)) {
+        parts.env().loop().schedule(Duration.ZERO, this::wake);
+      }
+      parts.integrity().check();
+      tidy();
+    }
+    Catalog catalog = parts.feed().catalog();
+    if (catalog != null) {
+      planner.plan(catalog, readiness.ready());
+    }
+    Staging staging = planner.staging();
+    readiness.update(staging != null && staging.begun());
+    post();
+  }
+
+  private void onApplied(List<Change> changes) {
+    Staging staging = planner.staging();
+    if (staging != null) {
+      staging.onApplied();
+    }
+    parts.observer().onApplied(table.version(), table.position(), changes);
+  }
+
+  /** Lets the table fold, compact and reclaim, within the budget. */
+  private void tidy() {
+    if (tidyScheduled) {
+      return;
+    }
+    long start = parts.env().clock().nanos();
+    if (table.work(WORK_SLICE)) {
+      tidying.charge(start);
+      tidyScheduled = true;
+      tidying.later(() -> {
+        tidyScheduled = false;
+        guarded(this::tidy);
+      });
+    }
+  }
+
+  private void housekeep() {
+    guarded(() -> {
+      parts.env().loop().schedule(HOUSEKEEPING, this::housekeep);
+      if (table.loaded()) {
+        parts
+            .integrity()
+            .scrub(parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000);
+      }
+      keeper.housekeep();
+      tidy();
+      step();
+    });
+  }
+
+  /** On a broken invariant it stops applying and says so; its staleness then grows by itself. */
+  private void guarded(Runnable task) {
+    if (!running) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      stop("stopped applying after an internal error: " + e);
+      post();
+      throw e;
+    }
+  }
+
+  private void stop(String why) {
+    running = false;
+    broken = why;
+    stopListening.run();
+    planner.close();
+  }
+
+  private void post() {
+    Catalog catalog = parts.feed().catalog();
+    Served served = parts.served();
+    Staging staging = planner.staging();
+    standing.post(
+        new Standing.Facts(
+            served.logId(),
+            readiness.ready(),
+            parts.integrity().diverged(),
+            served.foreign(),
+            parts.feed().upstream(),
+            catalog == null || served.foreign() ? 0 : target.wanted(catalog),
+            parts.integrity().verifiedPosition(),
+            planner.downloaded(),
+            planner.rejected(),
+            staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
+                ? Health.NONE
+                : staging.step().transfer().position(),
+            broken.isEmpty() ? Reasons.of(parts, planner, keeper) : broken,
+            new Counts(
+                planner.snapshotLoads(),
+                planner.repairs(),
+                table.anomalies(),
+                table.rows(),
+                table.rowBytes(),
+                table.memoryBytes())));
+    tell(standing.health());
+  }
+
+  private void tell(Health health) {
+    Health before = told;
+    if (before != null
+        && toldReady == readiness.ready()
+        && before.state() == health.state()
+        && before.reason().equals(health.reason())
+        && before.version() == health.version()) {
+      return;
+    }
+    told = health;
+    toldReady = readiness.ready();
+    if (before != null && before.state() != health.state()) {
+      log.info(
+          "{} -> {} at position {} {}",
+          before.state().word(),
+          health.state().word(),
+          health.position(),
+          health.reason());
+    }
+    parts.observer().onHealth(health);
+  }
+
+  public Health health() {
+    return standing.health();
+  }
+
+  /** Whether it has caught up once, or has given up waiting for a source. */
+  public boolean ready() {
+    return standing.facts().ready();
+  }
+
+  /** The name of its primary parent; null when it has none. */
+  public @Nullable String upstream() {
+    return standing.facts().upstream();
+  }
+
+  public Counts counts() {
+    return standing.facts().counts();
+  }
+
+  /** For views; the other methods of the table belong to the loop. */
+  public Table table() {
+    return table;
+  }
+
+  /** Its digest at a recent batch end; null if it has not been there. */
+  public @Nullable StateDigest digestAt(long position) {
+    Trail.Point point = parts.served().trail().at(position);
+    return point == null ? null : new StateDigest(point.version(), position, point.digest());
+  }
+
+  /** On the loop only: its shard digests now; null unless it is loaded and believed right. */
+  public @Nullable ShardDigests shardDigests() {
+    return sound()
+        ? new ShardDigests(table.version(), table.position(), table.shardDigests())
+        : null;
+  }
+
+  /** Pins the current state. Fails unless the table is loaded and believed right. */
+  public CompletableFuture<ExactState> scan() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          UUID logId = parts.served().logId();
+          if (logId == null || !sound()) {
+            String reason = "the table cannot be read: " + health().reason();
+            throw parts.integrity().diverged()
+                ? new DivergedException(reason)
+                : new NotReadyException(reason);
+          }
+          return new ExactState(table.scan(), logId, parts.served().chain());
+        },
+        parts.env().loop());
+  }
+
+  private boolean sound() {
+    return running && table.loaded() && !parts.integrity().diverged();
+  }
+
+  /** Stops, and closes the table. */
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.runAsync(
+        () -> {
+          stop("closed");
+          standing.close();
+          table.close();
+        },
+        parts.env().loop());
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.replica;
+
+import java.time.Duration;
+
+/**
+ * What can be tuned in a {@link Replica}.
+ *
+ * @param behindAfter the staleness past which the state is {@code behind}
+ * @param readyWithoutSourceAfter how long a loaded table waits for a fresh source before it serves
+ * @param stagingCores the share of one core that staging may use while reads are served
+ * @param scrubBytesPerSecond how fast memory is re-hashed
+ * @param checkpointAfterBytes the least log that makes a new checkpoint worthwhile
+ * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
+ */
+public record ReplicaSettings(
+    Duration behindAfter,
+    Duration readyWithoutSourceAfter,
+    double stagingCores,
+    long scrubBytesPerSecond,
+    long checkpointAfterBytes,
+    long reloadSavesBytes) {
+  public ReplicaSettings {
+    if (!behindAfter.isPositive() || !(stagingCores > 0)) {
+      throw new IllegalArgumentException(
+          "the staleness limit and the staging budget must be positive");
+    }
+  }
+
+  public ReplicaSettings withBehindAfter(Duration staleness) {
+    return new ReplicaSettings(
+        staleness,
+        readyWithoutSourceAfter,
+        stagingCores,
+        scrubBytesPerSecond,
+        checkpointAfterBytes,
+        reloadSavesBytes);
+  }
+
+  public ReplicaSettings withStagingCores(double cores) {
+    return new ReplicaSettings(
+        behindAfter,
+        readyWithoutSourceAfter,
+        cores,
+        scrubBytesPerSecond,
+        checkpointAfterBytes,
+        reloadSavesBytes);
+  }
+
+  public static ReplicaSettings defaults() {
+    return new ReplicaSettings(
+        Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 8L << 20, 256L << 20);
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.io.Env;
+import io.tidemark.store.Scan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes a state as a snapshot, chunk by chunk on workers, while the table moves on. */
+public final class SnapshotWriter {
+  private final ExactState state;
+  private final Chunks.Writer writer;
+  private final Pacer pacer;
+  private final List<Manifest.Chunk> chunks = new ArrayList<>();
+  private final CompletableFuture<Catalog.Transfer> result = new CompletableFuture<>();
+
+  private SnapshotWriter(ExactState state, Chunks.Writer writer, Pacer pacer) {
+    this.state = state;
+    this.writer = writer;
+    this.pacer = pacer;
+  }
+
+  /**
+   * Writes the snapshot and closes the scan. The future completes on the loop once it is durable,
+   * and fails if memory does not match the kept digests. The caller closes the writer, after it has
+   * retained the manifest.
+   *
+   * @param cores the share of one core to use
+   */
+  public static CompletableFuture<Catalog.Transfer> write(
+      Env env, ExactState state, Chunks.Writer writer, double cores) {
+    var snapshot = new SnapshotWriter(state, writer, new Pacer(env, cores));
+    snapshot.proceed();
+    return snapshot.result.whenComplete((transfer, error) -> state.scan().close());
+  }
+
+  private void proceed() {
+    pacer
+        .offload(this::writeNext)
+        .whenComplete((finished, error) -> {
+          if (error != null) {
+            result.completeExceptionally(error);
+          } else {
+            finished.ifPresentOrElse(result::complete, () -> pacer.later(this::proceed));
+          }
+        });
+  }
+
+  private Optional<Catalog.Transfer> writeNext() throws IOException {
+    Scan scan = state.scan();
+    RowChunk rows = scan.next();
+    if (rows != null) {
+      byte[] packed = rows.pack();
+      Manifest.Chunk chunk = rows.describe(packed);
+      writer.add(chunk, packed);
+      chunks.add(chunk);
+      return Optional.empty();
+    }
+    var table =
+        new Manifest.Table(
+            state.logId(),
+            scan.version(),
+            0,
+            scan.position(),
+            state.chain(),
+            scan.digest(),
+            scan.rows(),
+            scan.rowBytes());
+    var manifest = new Manifest(table, chunks);
+    return Optional.of(
+        new Catalog.Transfer(writer.finish(manifest), 0, scan.position(), manifest.bytes()));
+  }
+}

@@ -1,0 +1,292 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.bulk.Download;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Health;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Manifest;
+import io.tidemark.store.PreparedChunk;
+import io.tidemark.store.Stage;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableFullException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out one {@link Step}: download, stage, replay, check the digest, ask the host, switch.
+ *
+ * <p>It downloads from the start, and stages once it has been {@linkplain #begin begun}, in slices
+ * that a {@link Pacer} spaces out. It ends in one {@link End}, unless it is closed first.
+ */
+final class Staging {
+  /** How a staging ends. */
+  sealed interface End {}
+
+  /** Reads now show the staged state, which was verified at this position. */
+  record Switched(Manifest.Table loaded, long verifiedPosition, boolean sameHistory)
+      implements End {}
+
+  /** The staged rows do not add up to the digest that they should. */
+  record Mismatched() implements End {}
+
+  record Vetoed(String reason) implements End {}
+
+  /** Something that may pass got in the way. */
+  record Failed(String reason) implements End {}
+
+  private static final int WORK_SLICE = 500;
+
+  private final Parts parts;
+  private final Table table;
+  private final Step step;
+  private final Download download;
+  private final Consumer<End> onEnd;
+  private final LogReader reader;
+  private final Trail trail = new Trail();
+
+  private Manifest.@Nullable Table target;
+  private @Nullable Pacer pacer;
+  private @Nullable Intake intake;
+  private @Nullable Stage stage;
+  private @Nullable CompletableFuture<Optional<String>> review;
+  private boolean loaded;
+  private boolean merged;
+  private boolean scheduled;
+  private boolean closed;
+  private long chain;
+  private long verifiedPosition = Health.NONE;
+  private long mismatchPosition = Long.MAX_VALUE;
+
+  Staging(Parts parts, Step step, Consumer<End> onEnd) {
+    this.parts = parts;
+    this.table = parts.table();
+    this.step = step;
+    this.onEnd = onEnd;
+    this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
+    var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
+    download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
+    download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
+  }
+
+  private void onManifest(Manifest manifest, @Nullable Throwable error) {
+    if (error != null) {
+      fail(error);
+    } else if (manifest.table() == null || manifest.table().base() != step.transfer().base()) {
+      end(new Failed("its manifest describes something else"));
+    } else {
+      target = manifest.table();
+      chain = target.chain();
+      wake();
+    }
+  }
+
+  /** Lets staging start, at this pace. */
+  void begin(Pacer pace) {
+    if (pacer == null) {
+      pacer = pace;
+      intake = new Intake(parts.env(), download, pace, this::wake, this::fail);
+    }
+    wake();
+  }
+
+  /** The table has applied a batch, and so has the stage if it was level. */
+  void onApplied() {
+    if (merged && stage != null && stage.position() == table.position()) {
+      trail.add(
+          new Trail.Point(
+              stage.version(), stage.position(), parts.served().chain(), stage.digest(), 0));
+    }
+  }
+
+  private void wake() {
+    Pacer pace = pacer;
+    if (pace != null && !scheduled) {
+      scheduled = true;
+      pace.later(() -> slice(pace));
+    }
+  }
+
+  private void slice(Pacer pace) {
+    scheduled = false;
+    if (closed || target == null || intake == null) {
+      return;
+    }
+    long start = parts.env().clock().nanos();
+    try {
+      boolean more = advance(target, intake);
+      pace.charge(start);
+      if (more) {
+        wake();
+      }
+    } catch (TableFullException | MalformedException e) {
+      fail(e);
+    }
+  }
+
+  /** Does one slice, and tells whether another can follow at once. */
+  private boolean advance(Manifest.Table to, Intake chunks) {
+    if (stage == null) {
+      if (!step.whole() && table.position() < to.position()) {
+        return false;
+      }
+      stage = table.stage(to.version(), to.position());
+    }
+    Stage staged = stage;
+    if (!loaded) {
+      return load(to, chunks, staged);
+    }
+    boolean sameHistory = table.loaded() && !parts.served().foreign();
+    if (sameHistory && staged.position() < table.position()) {
+      return replay(staged);
+    }
+    if (!merged) {
+      merged = !staged.work(WORK_SLICE);
+      onApplied();
+      return true;
+    }
+    if (verified(to, staged) && accepted(to, staged, sameHistory)) {
+      boolean level = sameHistory && staged.position() == table.position();
+      staged.switchOver(!sameHistory);
+      stage = null;
+      parts.served().switched(to.logId(), level ? parts.served().chain() : chain, sameHistory);
+      end(new Switched(to, verifiedPosition, sameHistory));
+    }
+    return false;
+  }
+
+  private boolean load(Manifest.Table to, Intake chunks, Stage staged) {
+    PreparedChunk chunk = chunks.poll();
+    if (chunk != null) {
+      if (step.kind() == Step.Kind.DELTA) {
+        staged.overlay(chunk);
+      } else {
+        staged.replace(chunk);
+      }
+      return true;
+    }
+    loaded = chunks.exhausted();
+    if (loaded && step.whole()) {
+      if (staged.digest().equals(to.digest())) {
+        verifiedPosition = to.position();
+      } else {
+        end(new Mismatched());
+      }
+    }
+    return loaded;
+  }
+
+  private boolean replay(Stage staged) {
+    for (int changes = 0;
+        changes < Served.SLICE_CHANGES && staged.position() < table.position(); ) {
+      Batch batch = reader.next(staged.position());
+      if (batch == null) {
+        return false;
+      }
+      Decoder.require(batch.chainBefore() == chain, "the log does not continue its snapshot");
+      staged.replay(batch.changes(), batch.through());
+      chain = batch.chain();
+      changes += batch.count();
+    }
+    return true;
+  }
+
+  /** Whether the stage may be served. It waits for a digest, and ends on a wrong one. */
+  private boolean verified(Manifest.Table to, Stage staged) {
+    if (step.whole()) {
+      return true;
+    }
+    Integrity integrity = parts.integrity();
+    if (step.kind() == Step.Kind.REPAIR
+        && integrity.digestsHold()
+        && staged.digest().equals(table.digest())) {
+      verifiedPosition = integrity.verifiedPosition();
+      return true;
+    }
+    var comparison = trail.compare(to.version(), parts.feed().agreedDigests());
+    if (comparison == null) {
+      // The origins state no digests for a version that is only a link in a chain of deltas.
+      verifiedPosition = integrity.verifiedPosition();
+      return !inService(to.version());
+    }
+    if (comparison.matches()) {
+      verifiedPosition = comparison.position();
+      return true;
+    }
+    // A delta is to blame only once the table under it is known to be right.
+    mismatchPosition = Math.min(mismatchPosition, comparison.position());
+    if (step.kind() == Step.Kind.REPAIR
+        || integrity.verifiedPosition() >= mismatchPosition
+        || !inService(table.version())) {
+      end(new Mismatched());
+    }
+    return false;
+  }
+
+  private boolean inService(long version) {
+    Catalog catalog = parts.feed().catalog();
+    return catalog == null
+        || version == catalog.live()
+        || (catalog.rollout() != null && version == catalog.rollout().version());
+  }
+
+  /** Whether the host has no objection. It is asked about each new version, once. */
+  private boolean accepted(Manifest.Table to, Stage staged, boolean sameHistory) {
+    if (!sameHistory || to.version() == table.version()) {
+      return true;
+    }
+    if (review == null) {
+      review = parts.observer().review(staged.newView());
+      review.whenCompleteAsync((veto, error) -> wake(), parts.env().loop());
+    }
+    if (!review.isDone()) {
+      return false;
+    }
+    Optional<String> veto =
+        review.exceptionally(e -> Optional.of("the review failed: " + e)).join();
+    veto.ifPresent(reason -> end(new Vetoed(reason)));
+    return veto.isEmpty();
+  }
+
+  private void fail(Throwable error) {
+    end(new Failed(Failures.describe(error)));
+  }
+
+  private void end(End how) {
+    if (!closed) {
+      onEnd.accept(how);
+      close();
+    }
+  }
+
+  void close() {
+    closed = true;
+    download.close();
+    if (stage != null) {
+      stage.abandon();
+      stage = null;
+    }
+  }
+
+  Step step() {
+    return step;
+  }
+
+  boolean begun() {
+    return pacer != null;
+  }
+
+  Download download() {
+    return download;
+  }
+
+  /** Whether it waits for log that cannot be had. */
+  boolean lacksLog() {
+    return reader.failing();
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Shards;
+import java.util.BitSet;
+
+/**
+ * One staging and switch on the way to the right state.
+ *
+ * @param version the version that it leads to
+ * @param shards those that it replaces from a snapshot; none for a delta
+ */
+record Step(Kind kind, long version, Transfer transfer, BitSet shards) {
+  /** Where the rows come from. */
+  enum Kind {
+    /** The snapshot on this node's own disk, of whichever version it is. */
+    CHECKPOINT,
+    SNAPSHOT,
+    DELTA,
+    /** Some shards of the served version's snapshot. */
+    REPAIR
+  }
+
+  static Step checkpoint(ChunkId manifest) {
+    return new Step(Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards());
+  }
+
+  static Step snapshot(long version, Transfer snapshot) {
+    return new Step(Kind.SNAPSHOT, version, snapshot, allShards());
+  }
+
+  static Step delta(long version, Transfer delta) {
+    return new Step(Kind.DELTA, version, delta, new BitSet());
+  }
+
+  static Step repair(long version, Transfer snapshot, BitSet shards) {
+    return new Step(Kind.REPAIR, version, snapshot, shards);
+  }
+
+  static BitSet allShards() {
+    var all = new BitSet();
+    all.set(0, Shards.COUNT);
+    return all;
+  }
+
+  /** Whether it owes nothing to the served state. */
+  boolean whole() {
+    return kind == Kind.CHECKPOINT || kind == Kind.SNAPSHOT;
+  }
+
+  boolean wants(Manifest.Chunk chunk) {
+    int shard = shards.nextSetBit((int) chunk.from());
+    return kind == Kind.DELTA || (shard >= 0 && shard < chunk.to());
+  }
+}

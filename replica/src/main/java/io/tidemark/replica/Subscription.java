@@ -1,0 +1,62 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.Follower;
+import io.tidemark.stream.StreamSettings;
+import java.util.concurrent.CompletableFuture;
+
+/** A whole subscriber, short of real sockets: what the library and the simulator both run. */
+public final class Subscription {
+  /** The settings of each part. */
+  public record Settings(
+      TableSettings table, BulkSettings bulk, StreamSettings stream, ReplicaSettings replica) {}
+
+  private final Bulk bulk;
+  private final Follower follower;
+  private final Replica replica;
+
+  /** Starts it. The stream's loop becomes the table's writer. */
+  public Subscription(
+      Env streamEnv,
+      Env bulkEnv,
+      Disk disk,
+      Node self,
+      Directory directory,
+      Settings settings,
+      Observer observer) {
+    bulk = new Bulk(bulkEnv, disk.folder("chunks"), self, settings.bulk());
+    follower =
+        new Follower(streamEnv, disk.folder("log"), self, directory, bulk, settings.stream());
+    var table = new Table(settings.table(), streamEnv.clock());
+    replica =
+        Replica.subscribing(
+            streamEnv, follower, bulk, table, disk, self.name(), settings.replica(), observer);
+    follower.report(this::health);
+  }
+
+  /** The replica's health, with any trouble on the disk added to its reason. */
+  public Health health() {
+    return replica.health().withReason(bulk.problem()).withReason(follower.problem());
+  }
+
+  public Replica replica() {
+    return replica;
+  }
+
+  public Bulk bulk() {
+    return bulk;
+  }
+
+  /** Leaves the fleet's count, and stops. */
+  public CompletableFuture<Void> leave() {
+    return follower.leave().thenCompose(_ -> replica.close()).whenComplete((_, _) -> bulk.close());
+  }
+}

@@ -1,0 +1,185 @@
+package io.tidemark.server.redis;
+
+import io.tidemark.client.Status;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.View;
+import io.tidemark.core.TagCursor;
+import io.tidemark.store.TableRow;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one connection's commands, all from one view until it is {@linkplain #release}d. */
+final class Answers {
+  /** The most that one command or transaction may return. */
+  private static final int MAX_REPLY_BYTES = 64 << 20;
+
+  private final Subscriber subscriber;
+  private final Replies out;
+  private final TableRow row = new TableRow();
+  private final TagCursor tags = new TagCursor();
+  private final byte[] scratch = new byte[4096];
+  private @Nullable View view;
+
+  Answers(Subscriber subscriber, Replies out) {
+    this.subscriber = subscriber;
+    this.out = out;
+  }
+
+  void answer(Command command, List<byte[]> words) {
+    switch (command) {
+      case HGET -> value(find(words.get(1)), words.get(2));
+      case HMGET -> {
+        boolean found = find(words.get(1));
+        out.array(words.size() - 2);
+        words.subList(2, words.size()).forEach(name -> value(found, name));
+      }
+      case HGETALL, HKEYS, HVALS, HLEN -> allTags(command, find(words.get(1)));
+      case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
+      case EXISTS -> out.integer(words.stream().skip(1).filter(this::find).count());
+      case TYPE -> out.status(find(words.get(1)) ? "hash" : "none");
+      case DBSIZE -> {
+        view();
+        out.integer(subscriber.status().rows());
+      }
+      case INFO -> out.bulk(info());
+      case PING, ECHO -> {
+        if (words.size() == 1) {
+          out.status("PONG");
+        } else {
+          out.bulk(words.get(1));
+        }
+      }
+      case HELLO -> hello(words);
+      case SELECT -> okIf(Command.text(words.get(1)).equals("0"), "ERR DB index is out of range");
+      case CLIENT ->
+          okIf(Command.text(words.get(1)).matches("SETNAME|SETINFO"), "ERR unknown subcommand");
+      case COMMAND -> out.array(0);
+      case CONFIG -> {
+        require(Command.text(words.get(1)).equals("GET"), "ERR unknown subcommand");
+        out.map(0);
+      }
+      case READONLY, QUIT -> out.status("OK");
+      case MULTI -> throw new Refusal("ERR MULTI calls can not be nested");
+      case EXEC, DISCARD -> throw new Refusal("ERR " + command + " without MULTI");
+    }
+    requireRoom();
+  }
+
+  private View view() {
+    if (view == null) {
+      view = subscriber.view();
+    }
+    return view;
+  }
+
+  /** Closes the view, so that the next command reads the newest state. */
+  void release() {
+    if (view != null) {
+      view.close();
+      view = null;
+    }
+  }
+
+  private boolean find(byte[] key) {
+    return view().get(key, 0, key.length, row);
+  }
+
+  private void value(boolean found, byte[] name) {
+    int length = found ? row.tag(name, scratch) : TableRow.ABSENT;
+    if (length == TableRow.ABSENT) {
+      out.nil();
+    } else if (length <= scratch.length) {
+      out.bulk(scratch, 0, length);
+    } else {
+      out.bulk(Objects.requireNonNull(row.tag(name)));
+      requireRoom();
+    }
+  }
+
+  private void allTags(Command command, boolean found) {
+    int length = found ? row.copyTags(scratch) : 0;
+    byte[] encoded = length <= scratch.length ? scratch : row.tags().encoded();
+    int count = 0;
+    for (tags.reset(encoded, 0, length); tags.next(); ) {
+      count++;
+    }
+    switch (command) {
+      case HLEN -> out.integer(count);
+      case HGETALL -> out.map(count);
+      default -> out.array(count);
+    }
+    for (tags.reset(encoded, 0, length); tags.next(); ) {
+      if (command == Command.HGETALL || command == Command.HKEYS) {
+        out.bulk(encoded, tags.nameOffset(), tags.nameLength());
+      }
+      if (command == Command.HGETALL || command == Command.HVALS) {
+        out.bulk(encoded, tags.valueOffset(), tags.valueLength());
+      }
+    }
+  }
+
+  /** In a transaction, the version, position and staleness are those of its other reads. */
+  private String info() {
+    Status status = subscriber.status();
+    boolean ready = status.ready();
+    return String.join(
+        "\r\n",
+        "# Tidemark",
+        "state:" + status.health().state().word(),
+        "version:" + (ready ? String.valueOf(view().version()) : "unknown"),
+        "position:" + (ready ? String.valueOf(view().position()) : "unknown"),
+        "staleness_ms:"
+            + (ready && view().staleness().known()
+                ? String.valueOf(view().staleness().millis())
+                : "unknown"),
+        "outdated:" + (status.health().outdated() ? 1 : 0),
+        "",
+        "# Persistence",
+        "loading:" + (ready ? 0 : 1),
+        "");
+  }
+
+  private void hello(List<byte[]> words) {
+    if (words.size() > 1) {
+      String version = Command.text(words.get(1));
+      require(version.matches("[23]"), "NOPROTO unsupported protocol version");
+      out.protocol(Integer.parseInt(version));
+    }
+    out.map(7);
+    // Clients read this version to decide which parts of the protocol to use.
+    List.of(
+            "server",
+            "tidemark",
+            "version",
+            "7.0.0",
+            "mode",
+            "standalone",
+            "role",
+            "replica",
+            "proto")
+        .forEach(out::bulk);
+    out.integer(out.protocol());
+    out.bulk("id");
+    out.integer(1);
+    out.bulk("modules");
+    out.array(0);
+  }
+
+  private void okIf(boolean condition, String refusal) {
+    require(condition, refusal);
+    out.status("OK");
+  }
+
+  private void requireRoom() {
+    require(
+        out.size() <= MAX_REPLY_BYTES,
+        "ERR the reply would be over 64 MiB; ask for less at a time");
+  }
+
+  private static void require(boolean condition, String refusal) {
+    if (!condition) {
+      throw new Refusal(refusal);
+    }
+  }
+}

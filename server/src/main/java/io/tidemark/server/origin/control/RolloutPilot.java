@@ -1,0 +1,122 @@
+package io.tidemark.server.origin.control;
+
+import java.util.Comparator;
+import java.time.Duration;
+import io.tidemark.core.Health;
+import java.util.List;
+import io.tidemark.core.Node;
+import java.util.Optional;
+import io.tidemark.core.Rendezvous;
+import io.tidemark.core.Role;
+import java.util.UUID;
+import io.tidemark.server.origin.fleet.Survey;
+import io.tidemark.stream.Report;
+
+/** Picks canaries, starts each wave when the last has gone well, and halts on a rejection. */
+final class RolloutPilot implements Decider {
+  private static final int SUBSCRIBERS_PER_CANARY = 100;
+
+  /** A wave this far along lets the next begin, so that a few slow nodes do not set the pace. */
+  private static final double ENOUGH = 0.9;
+
+  private final ControlSettings settings;
+  private final Stopwatch inWave = new Stopwatch();
+  private final Stopwatch soak = new Stopwatch();
+
+  RolloutPilot(ControlSettings settings) {
+    this.settings = settings;
+  }
+
+  @Override
+  public Optional<Command> decide(Control control, UUID logId, Survey survey) {
+    Wave wave = control.releases().wave();
+    if (wave == null) {
+      return Optional.empty();
+    }
+    Duration elapsed = inWave.unchanged(wave, survey.nowNanos());
+    if (!control.releases().restoresLive(control.releases().rolling().orElseThrow())) {
+      Optional<Command> halt = rejection(wave, logId, survey);
+      if (halt.isPresent()) {
+        return halt;
+      }
+    }
+    List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
+    if (wave.paused() || !survey.settled(counted)) {
+      return Optional.empty();
+    }
+    Audience audience = Audience.of(survey, logId);
+    boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
+    boolean done;
+    if (counted.isEmpty() && audience.size() == 0) {
+      done = true;
+    } else if (wave.step() == 0) {
+      List<String> recruits = recruits(wave, audience, impatient);
+      if (!recruits.isEmpty()) {
+        return Optional.of(new Command.Draft(wave.version(), recruits));
+      }
+      done = canariesPassed(wave, audience, impatient, survey.nowNanos());
+    } else {
+      done = impatient || wavePassed(wave, audience, elapsed);
+    }
+    return done && !wave.held()
+        ? Optional.of(new Command.Advance(wave.version(), wave.step()))
+        : Optional.empty();
+  }
+
+  /** A node's last word counts even if it has since gone silent or left. */
+  private static Optional<Command> rejection(Wave wave, UUID logId, Survey survey) {
+    return survey.sightings().values().stream()
+        .map(sighting -> sighting.report())
+        .filter(report -> report.health().rejected() == wave.version())
+        .filter(report -> !Audience.foreign(report.health(), logId))
+        .filter(report -> wave.rollout().reaches(report.node().name()))
+        .min(Comparator.comparing(report -> report.node().name()))
+        .map(
+            report ->
+                new Command.Halt(
+                    wave.version(),
+                    "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
+  }
+
+  /** Fills the places of canaries that went silent, and adds one if none gets anywhere. */
+  private static List<String> recruits(Wave wave, Audience audience, boolean impatient) {
+    Audience canaries = audience.reachedBy(wave.rollout());
+    int missing = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY) - canaries.size();
+    Audience candidates = audience.serving(1);
+    if (missing <= 0 && impatient && canaries.serving(wave.version()).size() == 0) {
+      missing = 1;
+      candidates = candidates.where(report -> report.health().downloaded() >= wave.version());
+    }
+    if (missing <= 0) {
+      return List.of();
+    }
+    String salt = "canary" + wave.version();
+    return candidates.members().stream()
+        .filter(report -> !wave.canaries().contains(report.node().name()))
+        .sorted(
+            Comparator.comparing((Report report) -> report.health().state() != Health.State.LIVE)
+                .thenComparingDouble(report -> Rendezvous.draw(report.node().name(), salt)))
+        .limit(missing)
+        .map(report -> report.node().name())
+        .toList();
+  }
+
+  /** However long it takes, no wave starts until a canary has served the version for a while. */
+  private boolean canariesPassed(Wave wave, Audience audience, boolean impatient, long nowNanos) {
+    Audience canaries = audience.reachedBy(wave.rollout());
+    int serving = canaries.serving(wave.version()).size();
+    boolean well = serving > 0 && (serving == canaries.size() || impatient);
+    return soak.lasted(List.of(wave.version(), well), settings.waveInterval(), nowNanos) && well;
+  }
+
+  private boolean wavePassed(Wave wave, Audience audience, Duration elapsed) {
+    Audience reached = audience.reachedBy(wave.rollout());
+    int serving = reached.serving(wave.version()).size();
+    if (wave.step() == Wave.LAST_STEP) {
+      return serving == reached.size();
+    }
+    boolean empty = reached.size() == audience.reachedBy(wave.at(wave.step() - 1).rollout()).size();
+    return serving >= ENOUGH * reached.size()
+        && (empty || elapsed.compareTo(settings.waveInterval()) >= 0);
+  }
+}

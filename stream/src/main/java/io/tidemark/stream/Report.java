@@ -46,7 +46,8 @@ public record Report(
             was.outdated(),
             was.downloaded(),
             was.rejected(),
-            was.reason());
+            was.reason(),
+            was.loadingAt());
     return new Report(node, incarnation, sequence, now, upstream, children, leaving);
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.server.origin.control;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Role;
+import io.tidemark.server.origin.fleet.Survey;
 import java.time.Duration;
 import java.util.Optional;
-import io.tidemark.core.Role;
 import java.util.UUID;
-import io.tidemark.server.origin.fleet.Survey;
 
 /** Lets the subscribers of a former log in wave by wave, and closes the door behind them. */
 final class AdoptionPilot implements Decider {
@@ -28,9 +28,8 @@ final class AdoptionPilot implements Decider {
     Catalog catalog = control.catalog(logId, 0);
     boolean loading =
         survey.heard(Role.SUBSCRIBER).stream()
-            .anyMatch(
-                report ->
-                    Audience.foreign(report.health(), logId) && catalog.adopts(report.node().name()));
+            .anyMatch(report ->
+                Audience.foreign(report.health(), logId) && catalog.adopts(report.node().name()));
     boolean last = step == Wave.LAST_STEP;
     Duration wait;
     if (last) {

@@ -2,21 +2,20 @@ package io.tidemark.server.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
-import java.util.List;
-import java.util.function.Predicate;
 import io.tidemark.core.Role;
-import java.util.Set;
-import java.util.UUID;
 import io.tidemark.server.origin.fleet.Survey;
 import io.tidemark.stream.Report;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
 
 /** The subscribers that can be expected to take a version: heard from, in touch and on this log. */
 public record Audience(List<Report> members) {
   public static Audience of(Survey survey, UUID logId) {
     return new Audience(survey.heard(Role.SUBSCRIBER))
-        .where(
-            report ->
-                report.health().state() != Health.State.CUT_OFF && !foreign(report.health(), logId));
+        .where(report ->
+            report.health().state() != Health.State.CUT_OFF && !foreign(report.health(), logId));
   }
 
   public static boolean foreign(Health health, UUID logId) {
@@ -37,7 +36,8 @@ public record Audience(List<Report> members) {
   public Audience reachedBy(Catalog.Rollout rollout) {
     Set<String> canaries = Set.copyOf(rollout.canaries());
     var rest = new Catalog.Rollout(rollout.version(), List.of(), rollout.share());
-    return where(report -> canaries.contains(report.node().name()) || rest.reaches(report.node().name()));
+    return where(
+        report -> canaries.contains(report.node().name()) || rest.reaches(report.node().name()));
   }
 
   public Audience serving(long version) {

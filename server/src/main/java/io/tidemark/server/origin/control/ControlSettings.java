@@ -1,8 +1,9 @@
 package io.tidemark.server.origin.control;
 
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+
 /**
  * The pace of the leader's decisions.
  *
@@ -20,7 +21,8 @@ public record ControlSettings(
     Duration rosterExpiry,
     long snapshotFloorBytes) {
   public static ControlSettings of(Duration logRetention, Duration waveInterval) {
-    Duration patience = Collections.max(List.of(Duration.ofMinutes(2), waveInterval.multipliedBy(10)));
+    Duration patience =
+        Collections.max(List.of(Duration.ofMinutes(2), waveInterval.multipliedBy(10)));
     return new ControlSettings(
         logRetention, waveInterval, patience, Duration.ofSeconds(30), Duration.ofDays(7), 32 << 20);
   }

@@ -1,14 +1,14 @@
 package io.tidemark.server.origin.control;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Optional;
 import io.tidemark.core.Role;
-import java.util.TreeSet;
-import java.util.UUID;
 import io.tidemark.server.origin.fleet.Sighting;
 import io.tidemark.server.origin.fleet.Survey;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 

@@ -1,12 +1,12 @@
 package io.tidemark.server.origin.control;
 
+import io.tidemark.server.origin.control.ControlState.Answer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import io.tidemark.server.origin.control.ControlState.Answer;
 
 /** Sends commands through Raft from any member. Safe on any thread. */
 public final class Proposer {

@@ -1,16 +1,16 @@
 package io.tidemark.server.origin.control;
 
-import java.util.Comparator;
-import java.time.Duration;
 import io.tidemark.core.Health;
-import java.util.List;
 import io.tidemark.core.Node;
-import java.util.Optional;
 import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
-import java.util.UUID;
 import io.tidemark.server.origin.fleet.Survey;
 import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /** Picks canaries, starts each wave when the last has gone well, and halts on a rejection. */
 final class RolloutPilot implements Decider {
@@ -71,11 +71,10 @@ final class RolloutPilot implements Decider {
         .filter(report -> !Audience.foreign(report.health(), logId))
         .filter(report -> wave.rollout().reaches(report.node().name()))
         .min(Comparator.comparing(report -> report.node().name()))
-        .map(
-            report ->
-                new Command.Halt(
-                    wave.version(),
-                    "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
+        .map(report ->
+            new Command.Halt(
+                wave.version(),
+                "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
   }
 
   /** Fills the places of canaries that went silent, and adds one if none gets anywhere. */

@@ -1,14 +1,14 @@
 package io.tidemark.server.origin.control;
 
-import java.util.List;
 import io.tidemark.core.Node;
-import java.util.Objects;
-import java.util.Optional;
 import io.tidemark.core.Role;
-import java.util.UUID;
 import io.tidemark.server.origin.fleet.Sighting;
 import io.tidemark.server.origin.fleet.Survey;
 import io.tidemark.stream.Report;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 
 /** Enrols the nodes that report, and lets go of those that leave or stay silent. */
 final class RosterKeeper implements Decider {
@@ -29,7 +29,9 @@ final class RosterKeeper implements Decider {
             .map(survey::heard)
             .filter(Objects::nonNull)
             .map(Report::node)
-            .filter(node -> !node.equals(roster.nodes().get(node.name())) || roster.benched().contains(node.name()))
+            .filter(node ->
+                !node.equals(roster.nodes().get(node.name()))
+                    || roster.benched().contains(node.name()))
             .filter(roster::admits)
             .limit(BATCH)
             .toList();

@@ -2,6 +2,7 @@ package io.tidemark.server.origin.control;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+
 /** Measures for how long something has stayed the same. */
 final class Stopwatch {
   private @Nullable Object value;

@@ -1,19 +1,19 @@
 package io.tidemark.server.origin.fleet;
 
-import io.tidemark.core.io.Clock;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
 import io.tidemark.core.Health;
+import io.tidemark.core.Role;
+import io.tidemark.core.Tick;
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
-import io.tidemark.core.Role;
 import java.util.Set;
-import io.tidemark.core.Tick;
 import java.util.UUID;
-import io.tidemark.stream.Report;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest report of each node, and knows how far to trust them. Safe on any thread. */
 public final class FleetWatch {
@@ -59,7 +59,8 @@ public final class FleetWatch {
     if (was == null || tick.atNanos() > was.lastNanos()) {
       headTimes.add(tick);
       boolean unbroken = was != null && clock.nanos() - was.lastNanos() <= AWAY.toNanos();
-      contact = new Contact(was != null && unbroken ? was.firstNanos() : clock.nanos(), tick.atNanos());
+      contact =
+          new Contact(was != null && unbroken ? was.firstNanos() : clock.nanos(), tick.atNanos());
     }
   }
 
@@ -84,7 +85,9 @@ public final class FleetWatch {
   public long stalenessMillis(Sighting sighting, UUID logId) {
     Health health = sighting.report().health();
     OptionalLong notPassed = headTimes.notPassed(health.position());
-    if (health.stalenessMillis() == Health.NONE || !logId.equals(health.logId()) || notPassed.isEmpty()) {
+    if (health.stalenessMillis() == Health.NONE
+        || !logId.equals(health.logId())
+        || notPassed.isEmpty()) {
       return Health.NONE;
     }
     long now = clock.nanos();
@@ -97,6 +100,7 @@ public final class FleetWatch {
     long old = clock.nanos() - STRANGER_LIFETIME.toNanos();
     sightings
         .entrySet()
-        .removeIf(entry -> entry.getValue().heardNanos() < old && !counted.contains(entry.getKey()));
+        .removeIf(
+            entry -> entry.getValue().heardNanos() < old && !counted.contains(entry.getKey()));
   }
 }

@@ -2,10 +2,10 @@ package io.tidemark.server.origin.fleet;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import java.util.List;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.StateDigest;
 import io.tidemark.stream.Report;
+import java.util.List;
 
 /** One frame between origins on the control plane. Any may be lost. */
 record Gossip(String from, Body body) {

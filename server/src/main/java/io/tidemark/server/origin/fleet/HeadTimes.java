@@ -1,10 +1,11 @@
 package io.tidemark.server.origin.fleet;
 
+import io.tidemark.core.Tick;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.OptionalLong;
-import io.tidemark.core.Tick;
 import java.util.TreeMap;
+
 /**
  * When the head stood where, from this origin's own ticks. It bounds a node's staleness from its
  * position alone, however long its report took to arrive. Safe on any thread.

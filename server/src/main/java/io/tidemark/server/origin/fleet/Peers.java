@@ -1,26 +1,26 @@
 package io.tidemark.server.origin.fleet;
 
-import java.util.ArrayList;
 import io.tidemark.core.ChunkId;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.tidemark.core.Decoder;
-import java.time.Duration;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
-import java.util.List;
-import io.tidemark.core.MalformedException;
-import java.util.Map;
-import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.io.Plane;
-import io.tidemark.core.Role;
+import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.tidemark.core.StateDigest;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.tidemark.stream.Report;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This origin's talk with the others. It sends on links that it dials and receives on those that
@@ -48,7 +48,8 @@ public final class Peers {
 
   private record Outgoing(Link link, long dialledNanos) {}
 
-  private record Question(StateDigest digest, Set<String> agreeing, CompletableFuture<Boolean> done) {}
+  private record Question(
+      StateDigest digest, Set<String> agreeing, CompletableFuture<Boolean> done) {}
 
   private final Env env;
   private final String self;
@@ -72,25 +73,23 @@ public final class Peers {
 
   public void start() {
     env.loop()
-        .execute(
-            () -> {
-              env.network().listen(Plane.CONTROL, this::accept);
-              env.every(PULSE, this::pulse);
-            });
+        .execute(() -> {
+          env.network().listen(Plane.CONTROL, this::accept);
+          env.every(PULSE, this::pulse);
+        });
   }
 
   /** Takes reports that came up the tree to this origin, and passes them on. */
   public void share(List<Report> reports) {
     List<Report> copy = List.copyOf(reports);
     env.loop()
-        .execute(
-            () -> {
-              watch.hear(copy);
-              for (int from = 0; from < copy.size(); from += REPORTS_PER_FRAME) {
-                int to = Math.min(copy.size(), from + REPORTS_PER_FRAME);
-                broadcast(new Gossip.Reports(copy.subList(from, to)));
-              }
-            });
+        .execute(() -> {
+          watch.hear(copy);
+          for (int from = 0; from < copy.size(); from += REPORTS_PER_FRAME) {
+            int to = Math.min(copy.size(), from + REPORTS_PER_FRAME);
+            broadcast(new Gossip.Reports(copy.subList(from, to)));
+          }
+        });
   }
 
   /** How an origin, perhaps this one, stands; null if it is silent. */
@@ -114,11 +113,10 @@ public final class Peers {
   public CompletableFuture<Boolean> confirm(StateDigest digest) {
     var question = new Question(digest, new TreeSet<>(Set.of(self)), new CompletableFuture<>());
     env.loop()
-        .execute(
-            () -> {
-              questions.add(question);
-              ask(question, DIGEST_ASKS);
-            });
+        .execute(() -> {
+          questions.add(question);
+          ask(question, DIGEST_ASKS);
+        });
     return question.done();
   }
 
@@ -152,7 +150,8 @@ public final class Peers {
     long now = env.clock().nanos();
     Outgoing old = outgoing.get(origin.name());
     if (old != null) {
-      boolean stuck = old.link().queuedBytes() > MAX_QUEUED_BYTES || standing(origin.name()) == null;
+      boolean stuck =
+          old.link().queuedBytes() > MAX_QUEUED_BYTES || standing(origin.name()) == null;
       if (!stuck || now - old.dialledNanos() < SILENCE_NANOS) {
         return;
       }
@@ -210,7 +209,8 @@ public final class Peers {
   private void receive(Gossip gossip) {
     switch (gossip.body()) {
       case Gossip.Reports m -> watch.hear(m.reports());
-      case Gossip.Stands m -> heard.put(gossip.from(), new Heard(m.standing(), env.clock().nanos()));
+      case Gossip.Stands m ->
+          heard.put(gossip.from(), new Heard(m.standing(), env.clock().nanos()));
       case Gossip.AskDigest m ->
           local.digestsAt(m.position()).stream()
               .filter(digest -> digest.version() == m.version())

@@ -1,7 +1,7 @@
 package io.tidemark.server.origin.fleet;
 
-import java.time.Duration;
 import io.tidemark.stream.Report;
+import java.time.Duration;
 
 /**
  * The newest report from one node.

@@ -4,6 +4,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.Set;
+
 /**
  * How an origin stands, as it tells the others.
  *

@@ -1,13 +1,13 @@
 package io.tidemark.server.origin.fleet;
 
-import java.util.Collection;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Role;
 import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fleet as one origin sees it at one moment.

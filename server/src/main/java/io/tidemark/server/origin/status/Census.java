@@ -1,0 +1,102 @@
+package io.tidemark.server.origin.status;
+
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.HashMap;
+import io.tidemark.core.Health;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.tidemark.core.Node;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.core.Role;
+import java.util.UUID;
+import io.tidemark.server.origin.control.Audience;
+import io.tidemark.server.origin.control.Roster;
+import io.tidemark.server.origin.fleet.FleetWatch;
+import io.tidemark.server.origin.fleet.Sighting;
+import io.tidemark.server.origin.fleet.Survey;
+import io.tidemark.server.origin.status.FleetStatus.Member;
+import io.tidemark.server.origin.status.FleetStatus.Spread;
+import io.tidemark.server.origin.status.FleetStatus.Totals;
+import io.tidemark.stream.Report;
+
+/** Joins the roster with the reports, giving each relay and subscriber its line. */
+record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long head) {
+  static final Duration LIMIT = Duration.ofSeconds(5);
+
+  /** Every state, the worst first. */
+  static final List<String> STATES =
+      List.of("diverged", FleetStatus.SILENT, "cut_off", "behind", "loading", "live");
+
+  private static final Comparator<Member> WORST_FIRST =
+      Comparator.comparingInt((Member member) -> STATES.indexOf(member.state()))
+          .thenComparing(member -> !member.outdated())
+          .thenComparing(Member::reportedStalenessMs, Comparator.nullsFirst(Comparator.reverseOrder()))
+          .thenComparing(Member::name);
+
+  /** The nodes in this role, the worst first, with those that the leader is about to enrol. */
+  List<Member> members(Role role) {
+    var nodes = new HashMap<String, Node>();
+    roster.nodes(role).forEach(node -> nodes.put(node.name(), node));
+    survey.heard(role).forEach(report -> nodes.put(report.node().name(), report.node()));
+    return nodes.values().stream().map(this::member).sorted(WORST_FIRST).toList();
+  }
+
+  private Member member(Node node) {
+    Sighting sighting = survey.sightings().get(node.name());
+    if (sighting == null) {
+      return new Member(
+          node.name(), node.zone(), FleetStatus.SILENT, null, null, null, null, null, null, null, 0, false,
+          "not heard from since this origin started");
+    }
+    Report report = sighting.report();
+    Health health = report.health();
+    boolean silent = sighting.silent(survey.nowNanos());
+    boolean placed = health.position() != Health.NONE && !Audience.foreign(health, logId);
+    Long staleness = known(watch.stalenessMillis(sighting, logId));
+    String state = silent ? FleetStatus.SILENT : health.state().word();
+    String reason = health.reason();
+    if (!silent && health.state() == Health.State.LIVE && (staleness == null || staleness > LIMIT.toMillis())) {
+      state = Health.State.BEHIND.word();
+      reason = "its reports are late, or this origin cannot vouch for them";
+    }
+    return new Member(
+        node.name(),
+        node.zone(),
+        state,
+        health.version() > 0 ? health.version() : null,
+        known(health.position()),
+        placed ? Math.max(0, head - health.position()) : null,
+        staleness,
+        silent ? null : known(health.stalenessMillis()),
+        Math.max(0, survey.nowNanos() - sighting.heardNanos()) / 1_000_000,
+        report.upstream().isEmpty() ? null : report.upstream(),
+        report.children(),
+        health.outdated(),
+        reason);
+  }
+
+  private static @Nullable Long known(long number) {
+    return number == Health.NONE ? null : number;
+  }
+
+  static Totals totals(List<Member> members) {
+    var states = new LinkedHashMap<String, Integer>();
+    STATES.reversed().forEach(state -> states.put(state, 0));
+    members.forEach(member -> states.merge(member.state(), 1, Integer::sum));
+    List<Long> reported =
+        members.stream().map(Member::reportedStalenessMs).filter(Objects::nonNull).sorted().toList();
+    int count = reported.size();
+    return new Totals(
+        members.size(),
+        states,
+        (int) members.stream().filter(Member::outdated).count(),
+        count == 0
+            ? null
+            : new Spread(
+                reported.get((count - 1) / 2),
+                reported.get(Math.ceilDiv(count * 99, 100) - 1),
+                reported.getLast()));
+  }
+}

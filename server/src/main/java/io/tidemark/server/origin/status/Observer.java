@@ -1,0 +1,108 @@
+package io.tidemark.server.origin.status;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.io.Clock;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import java.util.function.LongSupplier;
+import io.tidemark.core.Node;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tidemark.core.Role;
+import java.util.function.Supplier;
+import io.tidemark.server.origin.control.Control;
+import io.tidemark.server.origin.control.ControlState;
+import io.tidemark.server.origin.control.History;
+import io.tidemark.server.origin.control.Published;
+import io.tidemark.server.origin.fleet.FleetWatch;
+import io.tidemark.server.origin.fleet.Standing;
+import io.tidemark.server.origin.fleet.Survey;
+import io.tidemark.server.origin.status.FleetStatus.Member;
+
+/**
+ * Puts together the fleet's status from what this origin knows. Safe on any thread.
+ *
+ * @param standings of each origin by name; null for a silent one
+ */
+public record Observer(
+    String self,
+    Clock clock,
+    ControlState state,
+    FleetWatch watch,
+    LongSupplier head,
+    Function<String, @Nullable Standing> standings,
+    Supplier<List<FleetStatus.Source>> sources) {
+  /**
+   * What the asker wants to know.
+   *
+   * @param worst how many subscribers to list
+   */
+  public record Query(int worst, Duration maxVersionAge, Duration maxSourceSilence) {
+    public static final Query TOTALS = new Query(0, Duration.ofHours(36), Duration.ofMinutes(5));
+  }
+
+  /** Empty until the cluster has formed. */
+  Optional<FleetStatus> status(Query query) {
+    ControlState.Applied applied = state.applied();
+    return Optional.ofNullable(applied.catalog()).map(catalog -> status(query, applied.control(), catalog));
+  }
+
+  private FleetStatus status(Query query, Control control, Catalog catalog) {
+    Survey survey = watch.survey();
+    var census = new Census(control.roster(), watch, survey, catalog.logId(), head.getAsLong());
+    List<Member> relays = census.members(Role.RELAY);
+    List<Member> subscribers = census.members(Role.SUBSCRIBER);
+    FleetStatus.Totals totals = Census.totals(subscribers);
+    List<FleetStatus.Origin> origins = catalog.nodes(Role.ORIGIN).stream().map(this::origin).toList();
+    List<FleetStatus.Source> feeds = sources.get();
+    Long age = control.history().live().map(live -> ageMillis(control.history(), live)).orElse(null);
+
+    var verdict = new Verdict();
+    verdict.origins(self, watch.current(), origins);
+    verdict.table(age, query.maxVersionAge(), totals);
+    verdict.members("relay", relays);
+    verdict.members("subscriber", subscribers);
+    verdict.versions(control.history().inService());
+    verdict.sources(feeds, query.maxSourceSilence());
+    return new FleetStatus(
+        verdict.level(),
+        verdict.problems(),
+        self,
+        catalog.logId(),
+        census.head(),
+        catalog.logAfter(),
+        catalog.live(),
+        age,
+        Census.LIMIT.toMillis(),
+        catalog.adoptShare(),
+        totals,
+        RolloutStatus.current(control, catalog.logId(), survey).orElse(null),
+        feeds,
+        origins,
+        relays,
+        subscribers.subList(0, Math.min(query.worst(), subscribers.size())));
+  }
+
+  private long ageMillis(History history, Published version) {
+    return history
+        .get(version.terms().rollbackOf())
+        .map(restored -> ageMillis(history, restored))
+        .orElseGet(() -> Math.max(0, clock.wallMillis() - version.publishedMillis()));
+  }
+
+  private FleetStatus.Origin origin(Node node) {
+    Standing standing = standings.apply(node.name());
+    if (standing == null) {
+      return new FleetStatus.Origin(node.name(), node.zone(), node.http(), FleetStatus.SILENT, false, null, "");
+    }
+    return new FleetStatus.Origin(
+        node.name(),
+        node.zone(),
+        node.http(),
+        standing.ready() ? "ready" : "not_ready",
+        standing.leader(),
+        standing.head(),
+        standing.problem());
+  }
+}

@@ -27,17 +27,15 @@ public final class ControlState implements ReplicatedState {
   /**
    * What became of a command.
    *
-   * @param commands the state shows its effect once it has applied this many
    * @param refusal the code of its refusal; empty if it was allowed
    */
-  record Answer(long commands, long head, String refusal, String message) {
+  record Answer(long head, String refusal, String message) {
     byte[] toBytes() {
-      return new Encoder().varint(commands).varint(head).string(refusal).string(message).toBytes();
+      return new Encoder().varint(head).string(refusal).string(message).toBytes();
     }
 
     static Answer fromBytes(byte[] bytes) {
-      return Decoder.whole(
-          bytes, in -> new Answer(in.varint(), in.varint(), in.string(), in.string()));
+      return Decoder.whole(bytes, in -> new Answer(in.varint(), in.string(), in.string()));
     }
   }
 
@@ -64,13 +62,13 @@ public final class ControlState implements ReplicatedState {
     Applied before = applied;
     long commands = before.commands() + 1;
     Control control = before.control();
-    var answer = new Answer(commands, context.head(), "", "");
+    var answer = new Answer(context.head(), "", "");
     try {
       control = control.apply(Command.fromBytes(command), context);
     } catch (RefusedException e) {
-      answer = new Answer(commands, context.head(), e.code(), String.valueOf(e.getMessage()));
+      answer = new Answer(context.head(), e.code(), String.valueOf(e.getMessage()));
     } catch (MalformedException e) {
-      answer = new Answer(commands, context.head(), "malformed", String.valueOf(e.getMessage()));
+      answer = new Answer(context.head(), "malformed", String.valueOf(e.getMessage()));
     }
     Catalog catalog = before.catalog();
     // Each new revision travels to the whole fleet, so one is made only when the content differs.

@@ -2,7 +2,6 @@ package io.tidemark.server.origin.control;
 
 import io.tidemark.server.origin.control.ControlState.Answer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -12,22 +11,15 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
   private static final long DEADLINE_SECONDS = 15;
 
-  private record Waiter(long commands, CompletableFuture<Void> applied) {}
-
-  private final ControlState state;
   private final Function<byte[], CompletableFuture<byte[]>> raft;
   private final Executor executor;
-  private final ConcurrentLinkedQueue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private @Nullable CompletableFuture<Long> nextBarrier;
   private boolean barrierInFlight;
 
   /** Futures complete on the executor, never on Raft's threads. */
-  public Proposer(
-      ControlState state, Function<byte[], CompletableFuture<byte[]>> raft, Executor executor) {
-    this.state = state;
+  public Proposer(Function<byte[], CompletableFuture<byte[]>> raft, Executor executor) {
     this.raft = raft;
     this.executor = executor;
-    state.listen(this::wake);
   }
 
   /**
@@ -37,7 +29,6 @@ public final class Proposer {
   public CompletableFuture<Long> propose(Command command) {
     return raft.apply(command.toBytes())
         .thenApply(Answer::fromBytes)
-        .thenCompose(answer -> applied(answer.commands()).thenApply(_ -> answer))
         .orTimeout(DEADLINE_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(
             answer -> {
@@ -82,22 +73,5 @@ public final class Proposer {
   private synchronized void barrierDone() {
     barrierInFlight = false;
     sendBarrier();
-  }
-
-  private CompletableFuture<Void> applied(long commands) {
-    var waiter = new Waiter(commands, new CompletableFuture<>());
-    waiters.add(waiter);
-    wake();
-    return waiter.applied().orTimeout(DEADLINE_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private void wake() {
-    long commands = state.applied().commands();
-    for (Waiter waiter : waiters) {
-      if (waiter.commands() <= commands) {
-        waiter.applied().complete(null);
-      }
-    }
-    waiters.removeIf(waiter -> waiter.applied().isDone());
   }
 }

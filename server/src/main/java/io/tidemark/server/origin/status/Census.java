@@ -1,16 +1,8 @@
 package io.tidemark.server.origin.status;
 
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.HashMap;
 import io.tidemark.core.Health;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidemark.core.Role;
-import java.util.UUID;
 import io.tidemark.server.origin.control.Audience;
 import io.tidemark.server.origin.control.Roster;
 import io.tidemark.server.origin.fleet.FleetWatch;
@@ -20,6 +12,14 @@ import io.tidemark.server.origin.status.FleetStatus.Member;
 import io.tidemark.server.origin.status.FleetStatus.Spread;
 import io.tidemark.server.origin.status.FleetStatus.Totals;
 import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the roster with the reports, giving each relay and subscriber its line. */
 record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long head) {
@@ -32,7 +32,8 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
   private static final Comparator<Member> WORST_FIRST =
       Comparator.comparingInt((Member member) -> STATES.indexOf(member.state()))
           .thenComparing(member -> !member.outdated())
-          .thenComparing(Member::reportedStalenessMs, Comparator.nullsFirst(Comparator.reverseOrder()))
+          .thenComparing(
+              Member::reportedStalenessMs, Comparator.nullsFirst(Comparator.reverseOrder()))
           .thenComparing(Member::name);
 
   /** The nodes in this role, the worst first, with those that the leader is about to enrol. */
@@ -47,7 +48,18 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
     Sighting sighting = survey.sightings().get(node.name());
     if (sighting == null) {
       return new Member(
-          node.name(), node.zone(), FleetStatus.SILENT, null, null, null, null, null, null, null, 0, false,
+          node.name(),
+          node.zone(),
+          FleetStatus.SILENT,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          0,
+          false,
           "not heard from since this origin started");
     }
     Report report = sighting.report();
@@ -57,7 +69,9 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
     Long staleness = known(watch.stalenessMillis(sighting, logId));
     String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();
-    if (!silent && health.state() == Health.State.LIVE && (staleness == null || staleness > LIMIT.toMillis())) {
+    if (!silent
+        && health.state() == Health.State.LIVE
+        && (staleness == null || staleness > LIMIT.toMillis())) {
       state = Health.State.BEHIND.word();
       reason = "its reports are late, or this origin cannot vouch for them";
     }
@@ -86,7 +100,11 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
     STATES.reversed().forEach(state -> states.put(state, 0));
     members.forEach(member -> states.merge(member.state(), 1, Integer::sum));
     List<Long> reported =
-        members.stream().map(Member::reportedStalenessMs).filter(Objects::nonNull).sorted().toList();
+        members.stream()
+            .map(Member::reportedStalenessMs)
+            .filter(Objects::nonNull)
+            .sorted()
+            .toList();
     int count = reported.size();
     return new Totals(
         members.size(),

@@ -1,12 +1,13 @@
 package io.tidemark.server.origin.status;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.Health;
 import java.util.List;
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The answer of {@code GET /v1/fleet}.
  *
@@ -75,7 +76,13 @@ public record FleetStatus(
 
   /** Its state is {@code ready}, {@code not_ready} or {@code silent}. */
   public record Origin(
-      String name, String zone, String http, String state, boolean leader, @Nullable Long head, String reason) {}
+      String name,
+      String zone,
+      String http,
+      String state,
+      boolean leader,
+      @Nullable Long head,
+      String reason) {}
 
   /**
    * A relay or subscriber. What is not known is null.

@@ -1,16 +1,9 @@
 package io.tidemark.server.origin.status;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.io.Clock;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.function.LongSupplier;
 import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tidemark.core.Role;
-import java.util.function.Supplier;
+import io.tidemark.core.io.Clock;
 import io.tidemark.server.origin.control.Control;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.History;
@@ -19,6 +12,13 @@ import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Standing;
 import io.tidemark.server.origin.fleet.Survey;
 import io.tidemark.server.origin.status.FleetStatus.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts together the fleet's status from what this origin knows. Safe on any thread.
@@ -45,7 +45,8 @@ public record Observer(
   /** Empty until the cluster has formed. */
   Optional<FleetStatus> status(Query query) {
     ControlState.Applied applied = state.applied();
-    return Optional.ofNullable(applied.catalog()).map(catalog -> status(query, applied.control(), catalog));
+    return Optional.ofNullable(applied.catalog())
+        .map(catalog -> status(query, applied.control(), catalog));
   }
 
   private FleetStatus status(Query query, Control control, Catalog catalog) {
@@ -54,9 +55,11 @@ public record Observer(
     List<Member> relays = census.members(Role.RELAY);
     List<Member> subscribers = census.members(Role.SUBSCRIBER);
     FleetStatus.Totals totals = Census.totals(subscribers);
-    List<FleetStatus.Origin> origins = catalog.nodes(Role.ORIGIN).stream().map(this::origin).toList();
+    List<FleetStatus.Origin> origins =
+        catalog.nodes(Role.ORIGIN).stream().map(this::origin).toList();
     List<FleetStatus.Source> feeds = sources.get();
-    Long age = control.history().live().map(live -> ageMillis(control.history(), live)).orElse(null);
+    Long age =
+        control.history().live().map(live -> ageMillis(control.history(), live)).orElse(null);
 
     var verdict = new Verdict();
     verdict.origins(self, watch.current(), origins);
@@ -94,7 +97,8 @@ public record Observer(
   private FleetStatus.Origin origin(Node node) {
     Standing standing = standings.apply(node.name());
     if (standing == null) {
-      return new FleetStatus.Origin(node.name(), node.zone(), node.http(), FleetStatus.SILENT, false, null, "");
+      return new FleetStatus.Origin(
+          node.name(), node.zone(), node.http(), FleetStatus.SILENT, false, null, "");
     }
     return new FleetStatus.Origin(
         node.name(),

@@ -1,17 +1,17 @@
 package io.tidemark.server.origin.status;
 
 import io.tidemark.core.Catalog;
-import java.util.Comparator;
-import java.util.List;
 import io.tidemark.core.Node;
-import java.util.Optional;
 import io.tidemark.core.Role;
-import java.util.UUID;
 import io.tidemark.server.origin.control.Audience;
 import io.tidemark.server.origin.control.Control;
 import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.Wave;
 import io.tidemark.server.origin.fleet.Survey;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * How far a version has reached the fleet.
@@ -52,7 +52,8 @@ public record RolloutStatus(
     long number = version.number();
     Audience audience = Audience.of(survey, logId);
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
-    boolean out = version.status() == Published.Status.LIVE || version.status() == Published.Status.RETIRED;
+    boolean out =
+        version.status() == Published.Status.LIVE || version.status() == Published.Status.RETIRED;
     var rollout = new Catalog.Rollout(number, List.of(), out ? 1 : 0);
     String state = version.status().word();
     boolean held = false;
@@ -77,7 +78,10 @@ public record RolloutStatus(
         rollout.share(),
         rollout.canaries(),
         audience.size(),
-        audience.where(report -> Math.max(report.health().downloaded(), report.health().version()) >= number).size(),
+        audience
+            .where(report ->
+                Math.max(report.health().downloaded(), report.health().version()) >= number)
+            .size(),
         version.status().stopped()
             ? audience.where(report -> report.health().version() == number).size()
             : audience.serving(number).size(),

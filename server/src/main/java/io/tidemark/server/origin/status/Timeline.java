@@ -1,9 +1,10 @@
 package io.tidemark.server.origin.status;
 
-import java.util.ArrayDeque;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The last hour of the fleet's freshness, as this origin saw it. Safe on any thread. */
 public final class Timeline {
   public static final Duration PERIOD = Duration.ofSeconds(2);

@@ -1,15 +1,15 @@
 package io.tidemark.server.origin.status;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.status.FleetStatus.Level;
 import io.tidemark.server.origin.status.FleetStatus.Member;
 import io.tidemark.server.origin.status.FleetStatus.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what is wrong with a fleet, in words. */
 final class Verdict {
@@ -28,7 +28,9 @@ final class Verdict {
 
   void origins(String self, boolean current, List<FleetStatus.Origin> origins) {
     if (!current) {
-      add(Level.CRITICAL, self + " cannot reach a majority of the origins, so it can save no write");
+      add(
+          Level.CRITICAL,
+          self + " cannot reach a majority of the origins, so it can save no write");
     }
     for (FleetStatus.Origin origin : origins) {
       if (origin.state().equals(FleetStatus.SILENT)) {
@@ -58,7 +60,13 @@ final class Verdict {
       add(
           Level.WARNING,
           "%d of %d %ss %s: %s%s"
-              .formatted(names.size(), members.size(), role, what, named, names.size() > NAMED ? ", ..." : ""));
+              .formatted(
+                  names.size(),
+                  members.size(),
+                  role,
+                  what,
+                  named,
+                  names.size() > NAMED ? ", ..." : ""));
     }
   }
 
@@ -71,7 +79,9 @@ final class Verdict {
       add(Level.WARNING, "the live table was built %s ago".formatted(Words.time(ageMillis)));
     }
     if (totals.live() * 2 < totals.subscribers()) {
-      add(Level.CRITICAL, "only %d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
+      add(
+          Level.CRITICAL,
+          "only %d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
     }
   }
 
@@ -88,12 +98,15 @@ final class Verdict {
         sources.stream().filter(source -> source.silentMs() > maxSilence.toMillis()).toList();
     silent.stream()
         .max(Comparator.comparingLong(FleetStatus.Source::silentMs))
-        .ifPresent(
-            worst ->
-                add(
-                    Level.WARNING,
-                    "%d of %d sources silent: %s for %s"
-                        .formatted(silent.size(), sources.size(), worst.name(), Words.time(worst.silentMs()))));
+        .ifPresent(worst ->
+            add(
+                Level.WARNING,
+                "%d of %d sources silent: %s for %s"
+                    .formatted(
+                        silent.size(),
+                        sources.size(),
+                        worst.name(),
+                        Words.time(worst.silentMs()))));
   }
 
   private void add(Level level, String text) {

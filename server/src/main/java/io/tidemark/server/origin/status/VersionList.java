@@ -1,11 +1,11 @@
 package io.tidemark.server.origin.status;
 
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.server.origin.control.History;
 import io.tidemark.server.origin.control.Published;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer of {@code GET /v1/versions}, oldest first. */
 public record VersionList(List<Entry> versions) {

@@ -1,6 +1,7 @@
 package io.tidemark.server.origin.status;
 
 import java.util.Locale;
+
 /** Quantities as people read them. */
 public final class Words {
   private Words() {}

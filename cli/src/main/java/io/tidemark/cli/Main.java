@@ -1,4 +1,7 @@
 package io.tidemark.cli;
+import io.tidemark.cli.node.CredentialsCommand;
+import io.tidemark.cli.node.RelayCommand;
+import io.tidemark.cli.local.LocalCommand;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,8 +38,11 @@ public final class Main {
   private static Map<String, Class<?>> commands() {
     var commands = new LinkedHashMap<String, Class<?>>();
     // Trying it out.
+    commands.put("local", LocalCommand.class);
 
     // Nodes.
+    commands.put("relay", RelayCommand.class);
+    commands.put("credentials", CredentialsCommand.class);
 
     // Changes and rows.
 

@@ -1,0 +1,38 @@
+package io.tidemark.cli.local;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.nio.file.Path;
+import java.util.Set;
+import io.tidemark.cli.Main;
+import java.io.File;
+import java.util.stream.Collectors;
+
+/** The command that starts another JVM on the same code, as {@code bin/tidemark} would. */
+final class Jvm {
+  private Jvm() {}
+
+  /** Everything before the command's own arguments, with these files of {@code conf/jvm}. */
+  static List<String> command(List<String> flagFiles) {
+    Path home = Path.of(System.getProperty("tidemark.home", "")).toAbsolutePath();
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + home.resolve("conf/jvm/all"));
+    flagFiles.forEach(file -> command.add("@" + home.resolve("conf/jvm").resolve(file)));
+    String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "");
+    Arrays.stream(extra.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(command::add);
+    command.addAll(List.of("-cp", classPath(), Main.class.getName()));
+    return command;
+  }
+
+  /** The launcher's folder of jars goes back to a wildcard, to keep process lists readable. */
+  private static String classPath() {
+    String path = System.getProperty("java.class.path");
+    Set<String> folders =
+        Arrays.stream(path.split(File.pathSeparator))
+            .map(entry -> new File(entry).getAbsoluteFile().getParent())
+            .collect(Collectors.toSet());
+    return folders.size() == 1 && path.contains(File.pathSeparator) ? folders.iterator().next() + "/*" : path;
+  }
+}

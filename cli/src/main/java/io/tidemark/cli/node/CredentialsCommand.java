@@ -1,0 +1,92 @@
+package io.tidemark.cli.node;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.Failure;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.server.authority.Authority;
+import io.tidemark.server.http.Json;
+import java.security.GeneralSecurityException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Makes an authority and credentials. */
+@Command(
+    name = "credentials",
+    description = "Make a certificate authority and credentials, or renew them.",
+    footer = {
+      "",
+      "Roles: origin, relay, subscriber, monitor, read, write, publish, admin.",
+      "Examples:",
+      "  tidemark credentials --out pki                  an authority, and a folder for each role",
+      "  tidemark credentials --out pki etl=publish+write",
+      "  tidemark credentials --out pki --host origin-1.example.com origin-1=origin",
+      "  tidemark credentials --out pki --ca /etc/our-ca subscriber"
+    })
+public final class CredentialsCommand extends Action {
+  @Option(names = {"--out", "--dir"}, required = true, paramLabel = "DIR", description = "Where the folders go.")
+  Path out;
+
+  @Option(names = "--ca", paramLabel = "DIR", description = "An existing authority: ca.crt and ca.key. Default: DIR/ca, made if missing.")
+  @Nullable Path ca;
+
+  @Option(names = "--host", split = ",", paramLabel = "HOST", description = "Names and addresses for clients that check them, such as curl. Loopback is included.")
+  List<String> hosts = new ArrayList<>();
+
+  @Option(names = "--valid-for", defaultValue = "365d", paramLabel = "DURATION", description = "Default: ${DEFAULT-VALUE}.")
+  Duration validFor;
+
+  @Parameters(paramLabel = "[NAME=]ROLE[+ROLE]", description = "Default: one for each role.")
+  List<String> wanted = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    var holders = new LinkedHashMap<String, Set<Grant>>();
+    for (String entry : wanted.isEmpty() ? Arrays.stream(Grant.values()).map(Grant::word).toList() : wanted) {
+      String[] parts = entry.split("=", 2);
+      if (!parts[0].matches("\\w[\\w.+-]{0,63}") || parts[0].equals("ca")) {
+        throw usage("'" + parts[0] + "' cannot name a folder of credentials");
+      }
+      holders.put(parts[0], grants(parts[parts.length - 1]));
+    }
+    var names = new ArrayList<>(List.of("localhost", "127.0.0.1", "::1"));
+    names.addAll(hosts);
+    Path authorityFolder = ca == null ? out.resolve("ca") : ca;
+    var folders = new LinkedHashMap<String, String>();
+    try {
+      var authority = ca == null ? Authority.openOrCreate(authorityFolder) : new Authority(ca);
+      for (var holder : holders.entrySet()) {
+        String name = holder.getKey();
+        folders.put(name, authority.issue(out.resolve(name), name, holder.getValue(), names, validFor).toString());
+      }
+    } catch (GeneralSecurityException e) {
+      throw new Failure("cannot use the authority in " + authorityFolder + ": " + e.getMessage(), e);
+    }
+    return result(
+        Json.object("authority", authorityFolder.toString(), "credentials", folders),
+        "Give each holder its folder, as --credentials:%n  %s%nKeep %s off the nodes."
+            .formatted(String.join("\n  ", folders.values()), authorityFolder.resolve(Authority.KEY_FILE)));
+  }
+
+  private Set<Grant> grants(String words) {
+    var grants = new TreeSet<Grant>();
+    for (String word : words.split("\\+", -1)) {
+      grants.add(
+          Arrays.stream(Grant.values())
+              .filter(grant -> grant.word().equals(word))
+              .findAny()
+              .orElseThrow(() -> usage("'" + word + "' is not one of the roles " + Grant.words(Set.of(Grant.values()), "and"))));
+    }
+    return grants;
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.server.relay;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
+import java.io.IOException;
+import java.util.Map;
+import io.tidemark.core.Node;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.Role;
+import java.util.concurrent.TimeUnit;
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.Metrics;
+import io.tidemark.server.NodeHost;
+import io.tidemark.server.NodeOptions;
+import io.tidemark.server.RunningNode;
+import io.tidemark.server.http.ApiException;
+import io.tidemark.server.http.Json;
+import io.tidemark.server.http.Response;
+import io.tidemark.stream.Relay;
+import io.tidemark.stream.StreamSettings;
+
+/** A running relay. Nothing in its folder is needed: it is all fetched again if lost. */
+public final class RelayNode implements RunningNode {
+  private static final int LEAVE_SECONDS = 10;
+
+  private final NodeHost host;
+  private final Bulk bulk;
+  private final Relay relay;
+
+  private RelayNode(NodeHost host, HttpDirectory directory, BulkSettings settings) {
+    this.host = host;
+    var transport = host.transport();
+    this.bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), settings);
+    this.relay =
+        new Relay(transport.streamEnv(), bulk, host.disk().folder("stream"), host.self(), directory, StreamSettings.defaults());
+  }
+
+  public static RelayNode start(NodeOptions options, BulkSettings settings) throws IOException {
+    var directory = new HttpDirectory(options.origins(), options.credentials());
+    var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, settings);
+    var http = node.host.http();
+    node.addMetrics(http.metrics());
+    http.server().get("/v1/catalog", Permission.OBSERVE, _ -> node.catalog());
+    http.start(() -> node.relay.catalog() == null ? "no origin has answered yet" : null, node::status);
+    return node;
+  }
+
+  private Response catalog() {
+    Catalog catalog = relay.catalog();
+    if (catalog == null) {
+      throw ApiException.unavailable("this relay has not heard from an origin yet");
+    }
+    return Response.of(Response.BINARY, catalog.toBytes());
+  }
+
+  private Map<String, @Nullable Object> status() {
+    Health health = relay.health();
+    return Json.object(
+        "state", health.state().word(),
+        "position", Math.max(0, relay.position()),
+        "staleness_ms", health.stalenessMillis() == Health.NONE ? null : health.stalenessMillis(),
+        "children", relay.children(),
+        "upstream", relay.upstream(),
+        "reason", health.reason().isEmpty() ? bulk.problem() : health.reason(),
+        "bulk_bytes_sent", bulk.bytesSent(),
+        "bulk_bytes_received", bulk.bytesReceived());
+  }
+
+  private void addMetrics(Metrics metrics) {
+    metrics.gauge("position", "The last change that this node holds.", relay::position);
+    metrics.gauge("children", "The nodes for which this one is the primary parent.", relay::children);
+    metrics.gauge(
+        "staleness_seconds",
+        "An upper bound on how far behind this node is; infinite if unknown.",
+        () -> {
+          long millis = relay.health().stalenessMillis();
+          return millis == Health.NONE ? Double.POSITIVE_INFINITY : millis / 1000.0;
+        });
+    metrics.gauge("disk_problem", "1 while the disk is full or broken.", () -> bulk.problem() == null ? 0 : 1);
+    metrics.counter("bulk_sent_bytes_total", "Bytes of chunks sent.", bulk::bytesSent);
+    metrics.counter("bulk_received_bytes_total", "Bytes of chunks received.", bulk::bytesReceived);
+  }
+
+  @Override
+  public Node node() {
+    return host.self();
+  }
+
+  @Override
+  public void close() {
+    try (host; bulk) {
+      relay.leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
+    }
+  }
+}

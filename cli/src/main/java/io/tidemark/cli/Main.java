@@ -1,10 +1,10 @@
 package io.tidemark.cli;
-import io.tidemark.cli.node.CredentialsCommand;
-import io.tidemark.cli.node.RelayCommand;
-import io.tidemark.cli.local.LocalCommand;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.cli.local.LocalCommand;
+import io.tidemark.cli.node.CredentialsCommand;
+import io.tidemark.cli.node.RelayCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.MalformedException;

@@ -1,12 +1,12 @@
 package io.tidemark.cli.local;
 
+import io.tidemark.cli.Main;
+import java.io.File;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.nio.file.Path;
 import java.util.Set;
-import io.tidemark.cli.Main;
-import java.io.File;
 import java.util.stream.Collectors;
 
 /** The command that starts another JVM on the same code, as {@code bin/tidemark} would. */
@@ -33,6 +33,8 @@ final class Jvm {
         Arrays.stream(path.split(File.pathSeparator))
             .map(entry -> new File(entry).getAbsoluteFile().getParent())
             .collect(Collectors.toSet());
-    return folders.size() == 1 && path.contains(File.pathSeparator) ? folders.iterator().next() + "/*" : path;
+    return folders.size() == 1 && path.contains(File.pathSeparator)
+        ? folders.iterator().next() + "/*"
+        : path;
   }
 }

@@ -1,26 +1,32 @@
 package io.tidemark.cli.local;
-import java.util.function.IntFunction;
 
-import java.util.ArrayList;
-import java.io.Closeable;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
 import io.tidemark.cli.Failure;
+import io.tidemark.core.Role;
+import java.io.Closeable;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of a local cluster, and from it each node's name, ports and command line. Of a node's
- * ten ports, the first is for nodes, the next for Raft, the third for HTTP and the fourth for Redis.
+ * ten ports, the first is for nodes, the next for Raft, the third for HTTP and the fourth for
+ * Redis.
  */
 public record Layout(
-    int origins, int relays, int subscribers, int zones, @Nullable Duration logRetention, boolean secure) {
+    int origins,
+    int relays,
+    int subscribers,
+    int zones,
+    @Nullable Duration logRetention,
+    boolean secure) {
   private static final int PORTS_A_NODE = 10;
   private static final int PORTS_IN_USE = 4;
   private static final int FIRST_BASE = 7400;
@@ -50,7 +56,9 @@ public record Layout(
       } catch (IOException e) {
         claim.close();
         if (base != null || next + ports() >= FIRST_EPHEMERAL_PORT) {
-          throw new Failure("cannot use port " + port + " (" + e.getMessage() + "): choose another --port-base", e);
+          throw new Failure(
+              "cannot use port " + port + " (" + e.getMessage() + "): choose another --port-base",
+              e);
         }
       }
     }
@@ -94,7 +102,8 @@ public record Layout(
     var args = new ArrayList<>(List.of(role.word(), "--dir", data, "--name", name, "--zone", zone));
     args.addAll(List.of("--listen", address(port), "--http", address(port + 2)));
     if (secure) {
-      args.addAll(List.of("--credentials", dir.resolve("credentials").resolve(role.word()).toString()));
+      args.addAll(
+          List.of("--credentials", dir.resolve("credentials").resolve(role.word()).toString()));
     }
     if (role == Role.ORIGIN) {
       args.addAll(originFlags(base));
@@ -103,7 +112,8 @@ public record Layout(
     }
     String resp = null;
     var jvm = new ArrayList<>(List.of(role.word()));
-    if (role == Role.SUBSCRIBER && subscribers > Math.max(16, 2 * Runtime.getRuntime().availableProcessors())) {
+    if (role == Role.SUBSCRIBER
+        && subscribers > Math.max(16, 2 * Runtime.getRuntime().availableProcessors())) {
       jvm.add("crowded");
     }
     String log = dir.resolve("logs").resolve(name + ".log").toString();

@@ -1,29 +1,30 @@
 package io.tidemark.cli.local;
 
-import java.util.ArrayList;
-import java.io.Closeable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
-import java.util.Set;
-import java.net.URI;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.tidemark.cli.Failure;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Role;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.server.authority.Authority;
 import io.tidemark.server.http.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** A local cluster's folder. While this is open, other commands on the folder wait. */
@@ -97,14 +98,20 @@ public final class LocalCluster implements Closeable {
       throw new Failure("the cluster in " + dir + " is running: use `local start` or `local down`");
     }
     if (!nodes.isEmpty() && nodes(Role.ORIGIN).size() != layout.origins()) {
-      throw new Failure("the cluster in " + dir + " has " + nodes(Role.ORIGIN).size() + " origins, which cannot change");
+      throw new Failure(
+          "the cluster in "
+              + dir
+              + " has "
+              + nodes(Role.ORIGIN).size()
+              + " origins, which cannot change");
     }
     // The origins' logs name their addresses, so a cluster keeps its ports.
     Integer base = portBase;
     if (!nodes.isEmpty()) {
       base = URI.create(nodes.getFirst().http()).getPort() - 2;
       if (portBase != null && !portBase.equals(base)) {
-        throw new Failure("the cluster in " + dir + " has --port-base " + base + ", which cannot change");
+        throw new Failure(
+            "the cluster in " + dir + " has --port-base " + base + ", which cannot change");
       }
     }
     try (var ports = layout.claimPorts(base)) {
@@ -143,7 +150,12 @@ public final class LocalCluster implements Closeable {
     try {
       var authority = Authority.openOrCreate(folder.resolve("ca"));
       for (Grant grant : Grant.values()) {
-        authority.issue(folder.resolve(grant.word()), grant.word(), Set.of(grant), List.of("localhost", "127.0.0.1"), Duration.ofDays(365));
+        authority.issue(
+            folder.resolve(grant.word()),
+            grant.word(),
+            Set.of(grant),
+            List.of("localhost", "127.0.0.1"),
+            Duration.ofDays(365));
       }
     } catch (GeneralSecurityException e) {
       throw new Failure("cannot make credentials in " + folder + ": " + e.getMessage(), e);

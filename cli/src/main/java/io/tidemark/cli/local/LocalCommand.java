@@ -1,12 +1,12 @@
 package io.tidemark.cli.local;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.tidemark.cli.Action;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +30,11 @@ public final class LocalCommand extends Action {
   }
 
   abstract static class InFolder extends Action {
-    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's folder.")
     Path dir;
   }
 
@@ -38,7 +42,11 @@ public final class LocalCommand extends Action {
       name = "up",
       description = "Start a cluster, and return once it takes writes. Nothing restarts a node.",
       showDefaultValues = true,
-      footer = {"", "Example:", "  tidemark local up --dir /tmp/tm --relays 4 --subscribers 20 --zones 2 --secure"})
+      footer = {
+        "",
+        "Example:",
+        "  tidemark local up --dir /tmp/tm --relays 4 --subscribers 20 --zones 2 --secure"
+      })
   static final class Up extends InFolder {
     @Option(names = "--origins", paramLabel = "N", description = "1 or 3.")
     int origins = 3;
@@ -52,10 +60,16 @@ public final class LocalCommand extends Action {
     @Option(names = "--zones", paramLabel = "N")
     int zones = 1;
 
-    @Option(names = "--port-base", paramLabel = "N", description = "The first port; each node takes ten. By default, free ones from 7400.")
+    @Option(
+        names = "--port-base",
+        paramLabel = "N",
+        description = "The first port; each node takes ten. By default, free ones from 7400.")
     @Nullable Integer portBase;
 
-    @Option(names = "--log-retention", paramLabel = "DURATION", description = "How long the origins keep the log.")
+    @Option(
+        names = "--log-retention",
+        paramLabel = "DURATION",
+        description = "How long the origins keep the log.")
     @Nullable Duration logRetention;
 
     @Option(names = "--secure", description = "Make credentials in DIR/credentials, and use TLS.")
@@ -85,16 +99,21 @@ public final class LocalCommand extends Action {
   public static String describe(LocalCluster.Description cluster) {
     var text = new StringBuilder();
     for (LocalNode node : cluster.nodes()) {
-      text.append("%-16s %-4s pid %-8d %s%n".formatted(node.name(), node.zone(), node.pid(), node.http()));
+      text.append(
+          "%-16s %-4s pid %-8d %s%n".formatted(node.name(), node.zone(), node.pid(), node.http()));
     }
     text.append("\nexport TIDEMARK_ORIGIN=").append(cluster.origin());
     if (cluster.credentials() != null) {
-      text.append("\nexport TIDEMARK_CREDENTIALS='").append(cluster.credentials().replace("'", "'\\''")).append("'");
+      text.append("\nexport TIDEMARK_CREDENTIALS='")
+          .append(cluster.credentials().replace("'", "'\\''"))
+          .append("'");
     }
     return text.toString();
   }
 
-  @Command(name = "start", description = "Start stopped nodes again, on their old folders and ports.")
+  @Command(
+      name = "start",
+      description = "Start stopped nodes again, on their old folders and ports.")
   static final class Start extends InFolder {
     @Parameters(paramLabel = "NAME", arity = "1..*")
     List<String> names;
@@ -103,8 +122,12 @@ public final class LocalCommand extends Action {
     public Integer call() throws IOException {
       try (var cluster = LocalCluster.open(dir)) {
         List<String> started = cluster.start(names);
-        names.stream().filter(name -> !started.contains(name)).forEach(name -> progress(name + " is running already"));
-        return result(Json.object("started", started), "started " + (started.isEmpty() ? "nothing" : String.join(", ", started)));
+        names.stream()
+            .filter(name -> !started.contains(name))
+            .forEach(name -> progress(name + " is running already"));
+        return result(
+            Json.object("started", started),
+            "started " + (started.isEmpty() ? "nothing" : String.join(", ", started)));
       }
     }
   }

@@ -1,14 +1,14 @@
 package io.tidemark.cli.local;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
+import io.tidemark.core.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 
 /**
  * One entry of {@code cluster.json}.
@@ -50,12 +50,18 @@ public record LocalNode(
             .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(log).toFile()))
             .redirectErrorStream(true);
     // Flags meant for this command, such as TIDEMARK_CREDENTIALS, are not for its nodes.
-    builder.environment().keySet().removeIf(key -> key.startsWith("TIDEMARK_") && !key.equals("TIDEMARK_LOG"));
+    builder
+        .environment()
+        .keySet()
+        .removeIf(key -> key.startsWith("TIDEMARK_") && !key.equals("TIDEMARK_LOG"));
     long launched = builder.start().pid();
-    return new LocalNode(name, role, zone, launched, dir, http, resp, log, startOf(stat(launched)), jvm, args);
+    return new LocalNode(
+        name, role, zone, launched, dir, http, resp, log, startOf(stat(launched)), jvm, args);
   }
 
-  /** A process that has been killed still holds its ports and its lock until its last thread ends. */
+  /**
+   * A process that has been killed still holds its ports and its lock until its last thread ends.
+   */
   public boolean isRunning() {
     List<String> stat = stat(pid);
     return !stat.isEmpty()

@@ -1,18 +1,18 @@
 package io.tidemark.cli.local;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.core.Role;
-import java.net.URI;
 import io.tidemark.cli.Failure;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Role;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 
 /** Waits for nodes that have been launched, and gives up at once on one that has died. */

@@ -1,8 +1,8 @@
 package io.tidemark.cli.node;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.cli.Quantities;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags of the bulk plane. */
@@ -11,7 +11,8 @@ final class BulkOptions {
       names = "--bulk-budget",
       paramLabel = "SIZE",
       converter = Quantities.Bytes.class,
-      description = "The most bytes of tables a second, each way, such as 50MB. Default: whatever does not delay the stream.")
+      description =
+          "The most bytes of tables a second, each way, such as 50MB. Default: whatever does not delay the stream.")
   @Nullable Long budget;
 
   BulkSettings settings() {

@@ -1,21 +1,21 @@
 package io.tidemark.cli.node;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.TreeSet;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.Failure;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.server.authority.Authority;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,16 +34,32 @@ import picocli.CommandLine.Parameters;
       "  tidemark credentials --out pki --ca /etc/our-ca subscriber"
     })
 public final class CredentialsCommand extends Action {
-  @Option(names = {"--out", "--dir"}, required = true, paramLabel = "DIR", description = "Where the folders go.")
+  @Option(
+      names = {"--out", "--dir"},
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the folders go.")
   Path out;
 
-  @Option(names = "--ca", paramLabel = "DIR", description = "An existing authority: ca.crt and ca.key. Default: DIR/ca, made if missing.")
+  @Option(
+      names = "--ca",
+      paramLabel = "DIR",
+      description = "An existing authority: ca.crt and ca.key. Default: DIR/ca, made if missing.")
   @Nullable Path ca;
 
-  @Option(names = "--host", split = ",", paramLabel = "HOST", description = "Names and addresses for clients that check them, such as curl. Loopback is included.")
+  @Option(
+      names = "--host",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Names and addresses for clients that check them, such as curl. Loopback is included.")
   List<String> hosts = new ArrayList<>();
 
-  @Option(names = "--valid-for", defaultValue = "365d", paramLabel = "DURATION", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--valid-for",
+      defaultValue = "365d",
+      paramLabel = "DURATION",
+      description = "Default: ${DEFAULT-VALUE}.")
   Duration validFor;
 
   @Parameters(paramLabel = "[NAME=]ROLE[+ROLE]", description = "Default: one for each role.")
@@ -52,7 +68,8 @@ public final class CredentialsCommand extends Action {
   @Override
   public Integer call() throws IOException {
     var holders = new LinkedHashMap<String, Set<Grant>>();
-    for (String entry : wanted.isEmpty() ? Arrays.stream(Grant.values()).map(Grant::word).toList() : wanted) {
+    for (String entry :
+        wanted.isEmpty() ? Arrays.stream(Grant.values()).map(Grant::word).toList() : wanted) {
       String[] parts = entry.split("=", 2);
       if (!parts[0].matches("\\w[\\w.+-]{0,63}") || parts[0].equals("ca")) {
         throw usage("'" + parts[0] + "' cannot name a folder of credentials");
@@ -67,15 +84,22 @@ public final class CredentialsCommand extends Action {
       var authority = ca == null ? Authority.openOrCreate(authorityFolder) : new Authority(ca);
       for (var holder : holders.entrySet()) {
         String name = holder.getKey();
-        folders.put(name, authority.issue(out.resolve(name), name, holder.getValue(), names, validFor).toString());
+        folders.put(
+            name,
+            authority
+                .issue(out.resolve(name), name, holder.getValue(), names, validFor)
+                .toString());
       }
     } catch (GeneralSecurityException e) {
-      throw new Failure("cannot use the authority in " + authorityFolder + ": " + e.getMessage(), e);
+      throw new Failure(
+          "cannot use the authority in " + authorityFolder + ": " + e.getMessage(), e);
     }
     return result(
         Json.object("authority", authorityFolder.toString(), "credentials", folders),
         "Give each holder its folder, as --credentials:%n  %s%nKeep %s off the nodes."
-            .formatted(String.join("\n  ", folders.values()), authorityFolder.resolve(Authority.KEY_FILE)));
+            .formatted(
+                String.join("\n  ", folders.values()),
+                authorityFolder.resolve(Authority.KEY_FILE)));
   }
 
   private Set<Grant> grants(String words) {
@@ -85,7 +109,12 @@ public final class CredentialsCommand extends Action {
           Arrays.stream(Grant.values())
               .filter(grant -> grant.word().equals(word))
               .findAny()
-              .orElseThrow(() -> usage("'" + word + "' is not one of the roles " + Grant.words(Set.of(Grant.values()), "and"))));
+              .orElseThrow(() ->
+                  usage(
+                      "'"
+                          + word
+                          + "' is not one of the roles "
+                          + Grant.words(Set.of(Grant.values()), "and"))));
     }
     return grants;
   }

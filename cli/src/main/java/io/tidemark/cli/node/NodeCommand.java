@@ -1,26 +1,26 @@
 package io.tidemark.cli.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import io.tidemark.cli.Action;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.NodeHost;
 import io.tidemark.server.NodeOptions;
 import io.tidemark.server.RunningNode;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The flags and the life of any node: start, run until a signal, leave cleanly. */
@@ -28,25 +28,48 @@ abstract class NodeCommand extends Action {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
   private static final int LEAVE_SECONDS = 20;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The node's folder, locked while it runs.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The node's folder, locked while it runs.")
   Path dir;
 
-  @Option(names = "--name", paramLabel = "NAME", description = "Unique in the cluster. Default: this machine's name and the folder's.")
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Unique in the cluster. Default: this machine's name and the folder's.")
   @Nullable String name;
 
-  @Option(names = "--zone", defaultValue = "default", paramLabel = "ZONE", description = "Its failure domain. Bulk transfers stay inside it where they can.")
+  @Option(
+      names = "--zone",
+      defaultValue = "default",
+      paramLabel = "ZONE",
+      description = "Its failure domain. Bulk transfers stay inside it where they can.")
   String zone;
 
-  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "For other nodes. Default: loopback; 7400 on an origin, else any free port.")
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "For other nodes. Default: loopback; 7400 on an origin, else any free port.")
   @Nullable Address listen;
 
-  @Option(names = "--http", paramLabel = "HOST:PORT", description = "For clients and probes. Default: loopback; 7402, 7412 or 7422 by role.")
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "For clients and probes. Default: loopback; 7402, 7412 or 7422 by role.")
   @Nullable Address http;
 
-  @Option(names = "--advertise", paramLabel = "HOST[:PORT]", description = "Where other nodes reach --listen, if that differs.")
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST[:PORT]",
+      description = "Where other nodes reach --listen, if that differs.")
   @Nullable String advertise;
 
-  @Option(names = "--insecure", description = "Listen beyond loopback without credentials: anyone who connects may do anything.")
+  @Option(
+      names = "--insecure",
+      description =
+          "Listen beyond loopback without credentials: anyone who connects may do anything.")
   boolean insecure;
 
   abstract RunningNode start() throws Exception;
@@ -84,7 +107,13 @@ abstract class NodeCommand extends Action {
     Thread waiting = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(running), "tidemark-leave"));
     Node node = running.node();
-    LOG.info("{} {} started in zone {}: nodes on {}, HTTP on {}", node.role().word(), node.name(), node.zone(), node.address(), node.http());
+    LOG.info(
+        "{} {} started in zone {}: nodes on {}, HTTP on {}",
+        node.role().word(),
+        node.name(),
+        node.zone(),
+        node.address(),
+        node.http());
     if (json()) {
       result(Json.object("name", node.name(), "listen", node.address(), "http", node.http()), "");
     }

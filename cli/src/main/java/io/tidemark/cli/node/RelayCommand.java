@@ -1,10 +1,10 @@
 package io.tidemark.cli.node;
 
-import java.io.IOException;
-import io.tidemark.core.Role;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.core.Role;
 import io.tidemark.server.RunningNode;
 import io.tidemark.server.relay.RelayNode;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -25,6 +25,7 @@ public final class RelayCommand extends NodeCommand {
 
   @Override
   RunningNode start() throws IOException {
-    return RelayNode.start(options(Role.RELAY, cluster.urls(), cluster.credentials()), bulk.settings());
+    return RelayNode.start(
+        options(Role.RELAY, cluster.urls(), cluster.credentials()), bulk.settings());
   }
 }

@@ -1,20 +1,13 @@
 package io.tidemark.server.authority;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.UUID;
 import io.netty.util.NetUtil;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Pem;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -23,11 +16,18 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
-import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -41,7 +41,9 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A certificate authority in a folder. The first certificate in its file signs; all are trusted. */
+/**
+ * A certificate authority in a folder. The first certificate in its file signs; all are trusted.
+ */
 public final class Authority {
   public static final String KEY_FILE = "ca.key";
 
@@ -64,7 +66,8 @@ public final class Authority {
 
   /** Makes an authority in the folder, unless any part of one is there. */
   public static Authority openOrCreate(Path folder) throws IOException, GeneralSecurityException {
-    if (!Files.exists(folder.resolve(KEY_FILE)) && !Files.exists(folder.resolve(Credentials.AUTHORITY_FILE))) {
+    if (!Files.exists(folder.resolve(KEY_FILE))
+        && !Files.exists(folder.resolve(Credentials.AUTHORITY_FILE))) {
       KeyPair keys = newKeys();
       X500Name name = name("Tidemark authority " + UUID.randomUUID());
       var builder =
@@ -82,10 +85,12 @@ public final class Authority {
    *
    * @param hosts names and addresses for clients that check them, such as curl. Nodes do not
    */
-  public Path issue(Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
+  public Path issue(
+      Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
       throws IOException, GeneralSecurityException {
     var names = new ArrayList<GeneralName>();
-    grants.forEach(grant -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, grant.uri())));
+    grants.forEach(
+        grant -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, grant.uri())));
     for (String host : hosts) {
       boolean address = NetUtil.createByteArrayFromIpAddressString(host) != null;
       names.add(new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host));
@@ -98,8 +103,14 @@ public final class Authority {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
-            .addExtension(Extension.authorityKeyIdentifier, false, new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate))
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names.toArray(GeneralName[]::new)));
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate))
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(names.toArray(GeneralName[]::new)));
     save(folder, Credentials.AUTHORITY_FILE, trusted);
     save(folder, Credentials.KEY_FILE, pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
     save(folder, Credentials.CERTIFICATE_FILE, sign(builder, key));
@@ -116,7 +127,8 @@ public final class Authority {
     return new X500NameBuilder().addRDN(BCStyle.CN, new DERUTF8String(commonName)).build();
   }
 
-  private static X509v3CertificateBuilder begin(X500Name issuer, X500Name subject, KeyPair keys, Duration validFor)
+  private static X509v3CertificateBuilder begin(
+      X500Name issuer, X500Name subject, KeyPair keys, Duration validFor)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
@@ -126,7 +138,10 @@ public final class Authority {
             Date.from(now.plus(validFor)),
             subject,
             keys.getPublic())
-        .addExtension(Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
   }
 
   private static String sign(X509v3CertificateBuilder builder, PrivateKey key)
@@ -147,7 +162,8 @@ public final class Authority {
   /** In one step, and readable by its owner alone from the first moment. */
   private static void save(Path folder, String file, String text) throws IOException {
     Files.createDirectories(folder);
-    var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     Path draft = Files.writeString(Files.createTempFile(folder, file, ".new", ownerOnly), text);
     Files.move(draft, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,16 +1,12 @@
 package io.tidemark.server.relay;
 
-import io.tidemark.core.Catalog;
-import io.tidemark.core.Health;
-import java.io.IOException;
-import java.util.Map;
-import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.Role;
-import java.util.concurrent.TimeUnit;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.NodeHost;
@@ -21,6 +17,10 @@ import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
 import io.tidemark.stream.Relay;
 import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A running relay. Nothing in its folder is needed: it is all fetched again if lost. */
 public final class RelayNode implements RunningNode {
@@ -35,7 +35,13 @@ public final class RelayNode implements RunningNode {
     var transport = host.transport();
     this.bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), settings);
     this.relay =
-        new Relay(transport.streamEnv(), bulk, host.disk().folder("stream"), host.self(), directory, StreamSettings.defaults());
+        new Relay(
+            transport.streamEnv(),
+            bulk,
+            host.disk().folder("stream"),
+            host.self(),
+            directory,
+            StreamSettings.defaults());
   }
 
   public static RelayNode start(NodeOptions options, BulkSettings settings) throws IOException {
@@ -44,7 +50,8 @@ public final class RelayNode implements RunningNode {
     var http = node.host.http();
     node.addMetrics(http.metrics());
     http.server().get("/v1/catalog", Permission.OBSERVE, _ -> node.catalog());
-    http.start(() -> node.relay.catalog() == null ? "no origin has answered yet" : null, node::status);
+    http.start(
+        () -> node.relay.catalog() == null ? "no origin has answered yet" : null, node::status);
     return node;
   }
 
@@ -71,7 +78,8 @@ public final class RelayNode implements RunningNode {
 
   private void addMetrics(Metrics metrics) {
     metrics.gauge("position", "The last change that this node holds.", relay::position);
-    metrics.gauge("children", "The nodes for which this one is the primary parent.", relay::children);
+    metrics.gauge(
+        "children", "The nodes for which this one is the primary parent.", relay::children);
     metrics.gauge(
         "staleness_seconds",
         "An upper bound on how far behind this node is; infinite if unknown.",
@@ -79,7 +87,10 @@ public final class RelayNode implements RunningNode {
           long millis = relay.health().stalenessMillis();
           return millis == Health.NONE ? Double.POSITIVE_INFINITY : millis / 1000.0;
         });
-    metrics.gauge("disk_problem", "1 while the disk is full or broken.", () -> bulk.problem() == null ? 0 : 1);
+    metrics.gauge(
+        "disk_problem",
+        "1 while the disk is full or broken.",
+        () -> bulk.problem() == null ? 0 : 1);
     metrics.counter("bulk_sent_bytes_total", "Bytes of chunks sent.", bulk::bytesSent);
     metrics.counter("bulk_received_bytes_total", "Bytes of chunks received.", bulk::bytesReceived);
   }
@@ -91,7 +102,8 @@ public final class RelayNode implements RunningNode {
 
   @Override
   public void close() {
-    try (host; bulk) {
+    try (host;
+        bulk) {
       relay.leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
     }
   }

@@ -1,0 +1,147 @@
+package io.tidemark.client;
+
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.Pipeline;
+import io.tidemark.client.write.WriteSize;
+import io.tidemark.core.Change;
+import io.tidemark.net.tls.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves changes. It batches and pipelines them, finds the leader, and retries without ever saving a
+ * write twice.
+ *
+ * {@snippet :
+ * try (var writer = Writer.connect(origins)) {
+ *   long position = writer.write(Change.setTags(userId, tags)).join().last();
+ * }
+ * }
+ *
+ * <p>Any number of threads may share one writer. Writes that succeed are saved in the order of
+ * their calls. Every future completes, on a virtual thread of the writer's, in one of three ways:
+ *
+ * <ul>
+ *   <li>{@link Saved}: the write is synced on a majority of origins.
+ *   <li>{@link RefusedException}: nothing of this write was saved. Other writes are not affected.
+ *   <li>{@link UnavailableException}: no origin answered within the timeout. The write may be saved
+ *       or not, even a little later, but never in part and never twice.
+ * </ul>
+ */
+public final class Writer implements AutoCloseable {
+  private final Origins origins;
+  private final Pipeline pipeline;
+
+  private Writer(Builder builder) {
+    origins = new Origins(builder.origins, builder.credentials);
+    pipeline = new Pipeline(new Courier(origins), builder.queueBytes, builder.timeout);
+  }
+
+  /** A writer with the defaults, for the origins' URLs. It connects at the first write. */
+  public static Writer connect(List<String> origins) {
+    return builder().origins(origins).connect();
+  }
+
+  /** As {@link #connect(List)}. One argument may hold several URLs with commas between. */
+  public static Writer connect(String... origins) {
+    return connect(List.of(origins));
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** As {@link #write(List)}. */
+  public CompletableFuture<Saved> write(Change... changes) {
+    return write(List.of(changes));
+  }
+
+  /**
+   * Saves the changes all or nothing. Returns at once unless the queue is full; then it waits for
+   * room, and past the timeout the write is refused. Cancelling the future does not withdraw it.
+   *
+   * @throws IllegalArgumentException past 100,000 changes or 16 MiB
+   * @throws IllegalStateException if the writer is closed
+   */
+  public CompletableFuture<Saved> write(List<Change> changes) {
+    List<Change> own = List.copyOf(changes);
+    var size = new WriteSize();
+    for (Change change : own) {
+      if (!size.add(change)) {
+        throw new IllegalArgumentException(WriteSize.TOO_LARGE);
+      }
+    }
+    return pipeline.submit(own, size.bytes());
+  }
+
+  /** Waits until every write so far has its answer, which takes about the timeout at worst. */
+  @Override
+  public void close() {
+    pipeline.close();
+    origins.close();
+  }
+
+  /** Sets up a {@link Writer}. */
+  public static final class Builder {
+    private List<String> origins = List.of();
+    private @Nullable Credentials credentials;
+    private Duration timeout = Duration.ofSeconds(30);
+    private long queueBytes = 16 << 20;
+
+    private Builder() {}
+
+    /** The origins' HTTP addresses. Give all three, so that the writer can leave a dead one. */
+    public Builder origins(List<String> urls) {
+      origins = List.copyOf(urls);
+      return this;
+    }
+
+    /**
+     * A folder with {@code ca.crt}, {@code tls.crt} and {@code tls.key}, for a cluster that uses
+     * TLS.
+     *
+     * @throws UncheckedIOException if they cannot be read
+     */
+    public Builder credentials(Path folder) {
+      try {
+        credentials = Credentials.load(folder);
+        return this;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    }
+
+    /** How long a write is retried. The default is 30 seconds. */
+    public Builder timeout(Duration limit) {
+      if (!limit.isPositive() || limit.toDays() > 365) {
+        throw new IllegalArgumentException("the timeout must be positive, and at most a year");
+      }
+      timeout = limit;
+      return this;
+    }
+
+    /** How many bytes of writes may await their answer. The default is 16 MiB. */
+    public Builder queueBytes(long bytes) {
+      if (bytes <= 0) {
+        throw new IllegalArgumentException("the queue must have room");
+      }
+      queueBytes = bytes;
+      return this;
+    }
+
+    /**
+     * Makes the writer, which connects at the first write.
+     *
+     * @throws IllegalArgumentException without an origin's URL, or with a malformed one
+     */
+    public Writer connect() {
+      return new Writer(this);
+    }
+  }
+}

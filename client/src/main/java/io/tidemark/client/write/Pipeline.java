@@ -1,0 +1,181 @@
+package io.tidemark.client.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Saved;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.core.Change;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers callers' writes into requests and keeps a few in flight. A write leaves at once when
+ * there is room in flight, and otherwise with all that arrived meanwhile.
+ */
+public final class Pipeline {
+  private static final int IN_FLIGHT = 3;
+
+  /** What a write costs in memory beyond its changes. */
+  private static final int WRITE_OVERHEAD_BYTES = 64;
+
+  private final Courier courier;
+  private final Outbox outbox;
+  private final Duration timeout;
+  private final Semaphore room = new Semaphore(IN_FLIGHT);
+
+  /** The requests whose callers are still being told. */
+  private final Map<Long, CompletableFuture<?>> answering = new ConcurrentHashMap<>();
+
+  /** The requests of an expired session, by the order in which they were sent. */
+  private final Map<Long, List<Pending>> expired = new ConcurrentHashMap<>();
+
+  private final Thread thread =
+      Thread.ofPlatform().name("tidemark-writer").daemon().unstarted(this::run);
+  private @Nullable Session session;
+  private long requests;
+
+  public Pipeline(Courier courier, long queueBytes, Duration timeout) {
+    this.courier = courier;
+    this.outbox = new Outbox(queueBytes);
+    this.timeout = timeout;
+    thread.start();
+  }
+
+  /** Blocks while the queue is full. */
+  public CompletableFuture<Saved> submit(List<Change> changes, long bytes) {
+    var write =
+        new Pending(
+            changes,
+            bytes + WRITE_OVERHEAD_BYTES,
+            System.nanoTime() + timeout.toNanos(),
+            new CompletableFuture<>());
+    try {
+      if (!outbox.put(write)) {
+        write
+            .result()
+            .completeExceptionally(refusal(429, "busy", "the writer's queue stayed full", 0));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      write
+          .result()
+          .completeExceptionally(refusal(429, "busy", "interrupted while the queue was full", 0));
+    }
+    return write.result();
+  }
+
+  private void run() {
+    while (true) {
+      room.acquireUninterruptibly();
+      List<Pending> writes = outbox.take();
+      if (writes == null) {
+        return;
+      }
+      if (writes.isEmpty() || (session != null && session.hasEnded())) {
+        restart(writes);
+      } else {
+        send(writes);
+      }
+    }
+  }
+
+  /** Lets the old session drain, so that what it leaves unsent goes out again in order. */
+  private void restart(List<Pending> taken) {
+    room.acquireUninterruptibly(IN_FLIGHT - 1);
+    outbox.putBack(taken);
+    new TreeMap<>(expired).reversed().values().forEach(outbox::putBack);
+    expired.clear();
+    session = session == null || session.hasEnded() ? null : session;
+    room.release(IN_FLIGHT);
+  }
+
+  private void send(List<Pending> writes) {
+    long order = ++requests;
+    CompletableFuture<Receipt> receipt;
+    try {
+      long deadlineNanos = writes.getLast().deadlineNanos();
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new UnavailableException("no origin took the writes before this one in time", null);
+      }
+      session = session != null ? session : new Session(courier, deadlineNanos);
+      receipt = session.send(writes);
+    } catch (RuntimeException e) {
+      receipt = CompletableFuture.failedFuture(e);
+    }
+    var told = new CompletableFuture<Void>();
+    answering.put(order, told);
+    receipt.whenCompleteAsync(
+        (answer, failure) -> {
+          finish(
+              order,
+              writes,
+              answer,
+              failure instanceof CompletionException ? failure.getCause() : failure);
+          answering.remove(order);
+          told.complete(null);
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** Callers' callbacks run last, so that a slow one holds up no later write. */
+  private void finish(
+      long order, List<Pending> writes, Receipt receipt, @Nullable Throwable failure) {
+    if (failure instanceof Session.Expired) {
+      expired.put(order, writes);
+      outbox.wake();
+      room.release();
+      return;
+    }
+    room.release();
+    outbox.release(writes);
+    if (failure != null) {
+      writes.forEach(write -> write.result().completeExceptionally(failure));
+      return;
+    }
+    var faults = new ArrayDeque<>(receipt.faults());
+    long position = receipt.after();
+    for (int part = 0; part < writes.size(); part++) {
+      Pending write = writes.get(part);
+      if (!faults.isEmpty() && faults.getFirst().part() == part) {
+        Receipt.Fault fault = faults.remove();
+        write
+            .result()
+            .completeExceptionally(refusal(400, fault.code(), fault.message(), fault.change()));
+      } else {
+        write.result().complete(new Saved(position + 1, position + write.changes().size()));
+        position += write.changes().size();
+      }
+    }
+  }
+
+  /** The texts are this package's own, and need no escaping. */
+  private static RefusedException refusal(int status, String code, String message, int change) {
+    String json =
+        "{\"error\":\"%s\",\"message\":\"%s\",\"change\":%d}".formatted(code, message, change);
+    return RefusedException.of(status, json.getBytes(UTF_8));
+  }
+
+  /** Takes no more writes, and waits until those it has are answered. */
+  public void close() {
+    outbox.close();
+    try {
+      thread.join();
+      // The limit is for a callback that blocks, or that is itself closing the writer.
+      CompletableFuture.allOf(answering.values().toArray(CompletableFuture<?>[]::new))
+          .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+          .join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

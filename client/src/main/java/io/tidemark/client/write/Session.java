@@ -1,0 +1,89 @@
+package io.tidemark.client.write;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Decoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * One generated writer id and its run of numbered requests. Once a request fails, its number can be
+ * neither skipped nor safely used again, so the session ends and those behind it fail too.
+ */
+final class Session {
+  /** A request that certainly saved nothing, and that another session could send. */
+  static final class Expired extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private final Courier courier;
+  private final String writer;
+  private CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
+  private long seq;
+  private volatile boolean ended;
+
+  /** Blocks until the origins have given an id. */
+  Session(Courier courier, long deadlineNanos) {
+    this.courier = courier;
+    byte[] answer = courier.deliver(Call.post("/v1/writers"), deadlineNanos, () -> {});
+    try (var in = new JsonFactory().createParser(ObjectReadContext.empty(), answer)) {
+      in.nextToken();
+      Decoder.require("writer".equals(in.nextName()), "the server gave no writer id");
+      this.writer = in.nextStringValue();
+    }
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Sends the writes under the next number, on a thread of their own. For one calling thread. */
+  CompletableFuture<Receipt> send(List<Pending> writes) {
+    CompletableFuture<?> before = previous;
+    var body =
+        new Submission(
+            writer, ++seq, !before.isDone(), writes.stream().map(Pending::changes).toList());
+    var receipt =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return deliver(body, before, writes.getLast().deadlineNanos());
+              } catch (RuntimeException e) {
+                ended = true;
+                throw e;
+              }
+            },
+            Thread::startVirtualThread);
+    previous = receipt;
+    return receipt;
+  }
+
+  private Receipt deliver(Submission body, CompletableFuture<?> before, long deadlineNanos) {
+    Call call = Call.post("/v1/changes").body(Submission.CONTENT_TYPE, body.toBytes());
+    var doubtful = new AtomicBoolean();
+    while (true) {
+      boolean inTurn = before.isDone();
+      try {
+        return Decoder.whole(
+            courier.deliver(call, deadlineNanos, () -> doubtful.set(true)), Receipt::decode);
+      } catch (RefusedException refusal) {
+        boolean skipped = refusal.code().equals("skipped_number");
+        if (skipped && !inTurn) {
+          before.exceptionally(_ -> null).join();
+        } else if (doubtful.get() || skipped) {
+          throw new UnavailableException(
+              "the write may or may not be saved, as an earlier try got no answer ("
+                  + refusal.getMessage()
+                  + ")",
+              refusal);
+        } else {
+          throw refusal.code().equals("writer_expired") ? new Expired() : refusal;
+        }
+      }
+    }
+  }
+}

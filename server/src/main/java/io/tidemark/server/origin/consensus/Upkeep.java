@@ -1,0 +1,93 @@
+package io.tidemark.server.origin.consensus;
+
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.server.origin.consensus.raft.RaftMember;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's chores on its own disk: it opens Ratis again if that has closed itself, watches the
+ * free space, and remembers the log id. Used from the loop; the work is done on workers.
+ */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
+
+  private final Env env;
+  private final Disk disk;
+  private final RaftMember raft;
+  private final Identity identity;
+  private final long reserveBytes;
+  private volatile boolean diskLow;
+  private volatile @Nullable String failure;
+  private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
+  private long reopenAtNanos;
+
+  Upkeep(Env env, Disk disk, RaftMember raft, Identity identity, long reserveBytes) {
+    this.env = env;
+    this.disk = disk;
+    this.raft = raft;
+    this.identity = identity;
+    this.reserveBytes = reserveBytes;
+  }
+
+  /** Starts a round, unless one is under way. */
+  void run(@Nullable UUID logId) {
+    if (round.isDone()) {
+      round = CompletableFuture.runAsync(() -> chores(logId), env.workers());
+    }
+  }
+
+  private void chores(@Nullable UUID logId) {
+    try {
+      watchSpace();
+      if (!raft.isRunning()) {
+        reopen();
+      } else if (logId != null) {
+        identity.remember(logId);
+      }
+      if (raft.isRunning()) {
+        failure = null;
+      }
+    } catch (IOException | RuntimeException e) {
+      if (failure == null) {
+        LOG.warn("The Raft log's disk has failed; trying again: {}", e.toString());
+      }
+      failure = "the Raft log's disk has failed: " + e.getMessage();
+    }
+  }
+
+  private void watchSpace() throws IOException {
+    long free = disk.freeBytes();
+    // The margin keeps a disk that hovers at the reserve from flapping.
+    boolean low = free < (diskLow ? reserveBytes + reserveBytes / 8 : reserveBytes);
+    if (low != diskLow) {
+      LOG.warn(
+          "Writes are {}: {} MiB of disk are free", low ? "refused" : "taken again", free >> 20);
+      diskLow = low;
+    }
+  }
+
+  private void reopen() throws IOException {
+    if (env.clock().nanos() >= reopenAtNanos) {
+      reopenAtNanos = env.clock().nanos() + REOPEN_PAUSE.toNanos();
+      raft.reopen();
+    }
+  }
+
+  boolean isDiskLow() {
+    return diskLow;
+  }
+
+  @Nullable String problem() {
+    return failure != null
+        ? failure
+        : diskLow ? "the disk is nearly full, so writes are refused" : null;
+  }
+}

@@ -1,0 +1,36 @@
+package io.tidemark.server.origin.consensus.peers;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.server.origin.consensus.ledger.Proposal;
+import io.tidemark.server.origin.consensus.raft.EntryId;
+
+/** What one member asks of another. */
+public sealed interface Request {
+  /** Answered with a {@link Offer}. */
+  record AskStanding() implements Request {}
+
+  /** Asks the peer to elect nobody whose log ends below this entry. Answered with nothing. */
+  record RaiseFloor(EntryId floor) implements Request {}
+
+  /** Answered with the proposal's outcome. */
+  record Forward(Proposal proposal) implements Request {}
+
+  default void encode(Encoder out) {
+    switch (this) {
+      case AskStanding _ -> out.u8(0);
+      case RaiseFloor request -> request.floor.encode(out.u8(1));
+      case Forward request -> request.proposal.encode(out.u8(2));
+    }
+  }
+
+  static Request decode(Decoder in) {
+    return switch (in.u8()) {
+      case 0 -> new AskStanding();
+      case 1 -> new RaiseFloor(EntryId.decode(in));
+      case 2 -> new Forward(Proposal.decode(in));
+      default -> throw new MalformedException("unknown kind of request");
+    };
+  }
+}

@@ -1,0 +1,32 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+
+/** A Raft entry's place. A log is as good as its last entry, compared by term and then index. */
+public record EntryId(long term, long index) implements Comparable<EntryId> {
+  /** The last entry of an empty log, as Ratis states it in a request for votes. */
+  public static final EntryId NONE = new EntryId(0, 0);
+
+  @Override
+  public int compareTo(EntryId other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
+
+  public EntryId max(EntryId other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+
+  public void encode(Encoder out) {
+    out.varint(term).varint(index);
+  }
+
+  public static EntryId decode(Decoder in) {
+    return new EntryId(in.varint(), in.varint());
+  }
+
+  @Override
+  public String toString() {
+    return "term " + term + " index " + index;
+  }
+}

@@ -1,0 +1,201 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's Ratis server. Safe on any thread; the synchronized methods block, the others do not.
+ */
+public final class RaftMember {
+  private final RaftSettings settings;
+  private final Machine machine;
+  private final Executor workers;
+  private final Supplier<EntryId> floor;
+  private final RaftFolder folder;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private volatile RaftServer.@Nullable Division running;
+  private @Nullable Standing onDisk;
+  private boolean opened;
+  private boolean closed;
+
+  /** Votes are refused to candidates whose log ends below the floor. */
+  public RaftMember(
+      RaftSettings settings, Machine machine, Executor workers, Supplier<EntryId> floor) {
+    this.settings = settings;
+    this.machine = machine;
+    this.workers = workers;
+    this.floor = floor;
+    this.folder = new RaftFolder(settings.folder());
+  }
+
+  /** From the running server, or else from the disk. */
+  public synchronized Standing standing() throws IOException {
+    var division = running;
+    if (division != null && division.getInfo().isAlive()) {
+      var snapshot = division.getStateMachine().getLatestSnapshot();
+      EntryId last = id(division.getRaftLog().getLastEntryTermIndex());
+      return new Standing(
+          division.getInfo().getCurrentTerm(),
+          snapshot == null ? last : last.max(id(snapshot.getTermIndex())));
+    }
+    if (closed) {
+      throw new IOException("this member is shutting down");
+    }
+    stop();
+    if (onDisk == null) {
+      onDisk = folder.inspect(hasPeers() && !opened);
+    }
+    return onDisk;
+  }
+
+  private static EntryId id(@Nullable TermIndex entry) {
+    return entry == null ? EntryId.NONE : new EntryId(entry.getTerm(), entry.getIndex());
+  }
+
+  /** Starts Ratis in at least this term, and with no vote left in it. */
+  public synchronized void open(long term) throws IOException {
+    if (closed) {
+      return;
+    }
+    stop();
+    folder.abstainIn(term);
+    onDisk = null;
+    opened = true;
+    // Otherwise a port in use would end the process from inside the library.
+    ExitUtils.disableSystemExit();
+    RaftServer server = build();
+    try {
+      server.start();
+      running = server.getDivision(RaftFolder.GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException("Raft did not start on " + settings.listen() + ": " + e, e);
+    }
+  }
+
+  /**
+   * Starts Ratis again after it has closed itself. The floor that was agreed at the start covers no
+   * entry since, so a damaged folder is an error here and is not set aside.
+   */
+  public synchronized void reopen() throws IOException {
+    if (!closed) {
+      stop();
+      open(folder.inspect(false).term());
+    }
+  }
+
+  private RaftServer build() throws IOException {
+    var parameters = new Parameters();
+    var guard = new VoteGuard(hasPeers(), floor);
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (builder, _) -> builder.intercept(guard));
+    var tls = settings.credentials();
+    if (tls != null) {
+      GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.trust(), true));
+    }
+    List<RaftPeer> peers =
+        settings.members().entrySet().stream()
+            .map(peer ->
+                RaftPeer.newBuilder()
+                    .setId(peer.getKey())
+                    .setAddress(peer.getValue().toString())
+                    .build())
+            .toList();
+    return RaftServer.newBuilder()
+        .setServerId(RaftPeerId.valueOf(settings.name()))
+        .setGroup(RaftGroup.valueOf(RaftFolder.GROUP, peers))
+        .setOption(RaftStorage.StartupOption.RECOVER)
+        .setProperties(RatisProperties.of(settings))
+        .setParameters(parameters)
+        .setStateMachine(new MachineAdapter(machine, workers, settings.snapshotBytes()))
+        .build();
+  }
+
+  private boolean hasPeers() {
+    return settings.members().size() > 1;
+  }
+
+  /** False before the start, and once Ratis has closed itself, as it does when a disk fails. */
+  public boolean isRunning() {
+    var division = running;
+    return division != null && division.getInfo().isAlive();
+  }
+
+  /** Whether this member leads, and has applied every entry of earlier terms. */
+  public boolean isLeader() {
+    var division = running;
+    return division != null && division.getInfo().isAlive() && division.getInfo().isLeaderReady();
+  }
+
+  /** The name of the member that is believed to lead. */
+  public @Nullable String leader() {
+    var division = running;
+    RaftPeerId leader = division == null || !isRunning() ? null : division.getInfo().getLeaderId();
+    return leader == null ? null : leader.toString();
+  }
+
+  /** Commits an entry and returns the machine's answer. A failure leaves the outcome unknown. */
+  public CompletableFuture<byte[]> commit(byte[] entry, int length) {
+    var division = running;
+    try {
+      if (division == null) {
+        throw new IOException("Raft is not running");
+      }
+      var request =
+          RaftClientRequest.newBuilder()
+              .setClientId(clientId)
+              .setServerId(division.getId())
+              .setGroupId(RaftFolder.GROUP)
+              .setCallId(calls.incrementAndGet())
+              .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry, 0, length)))
+              .setType(RaftClientRequest.writeRequestType())
+              .build();
+      return division
+          .getRaftServer()
+          .submitClientRequestAsync(request)
+          .thenApply(reply -> {
+            if (!reply.isSuccess()) {
+              throw new CompletionException(reply.getException());
+            }
+            return reply.getMessage().getContent().toByteArray();
+          });
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Closes the Ratis server, as it may do by itself. It can be opened again. */
+  public synchronized void stop() throws IOException {
+    var division = running;
+    running = null;
+    if (division != null) {
+      division.getRaftServer().close();
+    }
+  }
+
+  public synchronized void close() throws IOException {
+    closed = true;
+    stop();
+  }
+}

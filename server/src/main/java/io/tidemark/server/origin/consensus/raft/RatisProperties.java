@@ -1,0 +1,71 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import io.tidemark.core.Limits;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults are changed, and why. */
+final class RatisProperties {
+  static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Limits.BATCH_BYTES);
+
+  private RatisProperties() {}
+
+  static RaftProperties of(RaftSettings settings) {
+    var properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(settings.folder().toFile()));
+    elections(properties);
+    log(properties, settings.snapshotBytes());
+    network(properties, settings);
+    // The ledger drops retries, so Ratis need not hold every answer for a minute.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
+    return properties;
+  }
+
+  private static void elections(RaftProperties properties) {
+    // A follower checks once in each timeout, so it may take two to notice that the leader is gone.
+    Rpc.setTimeoutMin(properties, millis(250));
+    Rpc.setTimeoutMax(properties, millis(450));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1000));
+    // A pause costs time and nothing else, so it is no reason to shut down.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+  }
+
+  private static void log(RaftProperties properties, long snapshotBytes) {
+    Log.Appender.setBufferByteLimit(properties, ENTRY_LIMIT);
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ENTRY_LIMIT.getSize() + 1024));
+    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms,1000000000");
+    // These would add a synced entry for every commit.
+    Log.setLogMetadataEnabled(properties, false);
+    long segmentBytes = snapshotBytes / 4;
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, 1 << 20)));
+    Log.setSegmentCacheNumMax(properties, 2);
+    // A dead member must not fill the disks of the living.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    // A loss of power can tear the last entry. RaftFolder has dealt with any other damage by now.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+  }
+
+  private static void network(RaftProperties properties, RaftSettings settings) {
+    GrpcConfigKeys.Server.setHost(properties, settings.listen().host());
+    GrpcConfigKeys.Server.setPort(properties, settings.listen().port());
+    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
+    GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+    GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+    GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

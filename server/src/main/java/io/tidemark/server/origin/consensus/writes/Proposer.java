@@ -1,0 +1,168 @@
+package io.tidemark.server.origin.consensus.writes;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.io.Clock;
+import io.tidemark.server.origin.consensus.ledger.Entry;
+import io.tidemark.server.origin.consensus.ledger.Outcome;
+import io.tidemark.server.origin.consensus.ledger.Outcome.Reason;
+import io.tidemark.server.origin.consensus.ledger.Proposal;
+import io.tidemark.server.origin.consensus.peers.Router;
+import io.tidemark.server.origin.consensus.raft.RaftMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's thread that turns proposals into Raft entries. A proposal leaves at once when there
+ * is room in flight, and otherwise with all that arrived meanwhile, so batches grow with the load.
+ */
+public final class Proposer {
+  private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+  private static final int ENTRIES_IN_FLIGHT = 2;
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final long QUEUE_BYTES = 64L << 20;
+  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
+
+  /** How long after a commit the followers may be left without news of it. */
+  private static final Duration NUDGE = Duration.ofMillis(2);
+
+  private static final Outcome NOT_LEADER =
+      new Outcome.Refused(Reason.NO_LEADER, "there is no leader; send the same again");
+
+  /** What the proposer reads of the applied state. */
+  public interface Applied {
+    @Nullable UUID logId();
+
+    long head();
+
+    long wallMillis();
+  }
+
+  /**
+   * @param head the head when it arrived: the table must show that much before it is checked
+   */
+  private record Waiting(
+      Proposal proposal, int weight, long head, CompletableFuture<Outcome> result) {}
+
+  private final RaftMember raft;
+  private final Applied applied;
+  private final Vetting vetting;
+  private final LeaderClock clock;
+  private final int maxWriters;
+  private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Semaphore room = new Semaphore(ENTRIES_IN_FLIGHT);
+  private final Thread thread = Thread.ofPlatform().name("proposer").daemon().unstarted(this::run);
+
+  public Proposer(RaftMember raft, Applied applied, Vetting vetting, Clock clock, int maxWriters) {
+    this.raft = raft;
+    this.applied = applied;
+    this.vetting = vetting;
+    this.clock = new LeaderClock(clock);
+    this.maxWriters = maxWriters;
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Safe on any thread. A failure leaves the outcome unknown. */
+  public CompletableFuture<Outcome> submit(Proposal proposal) {
+    if (!raft.isLeader()) {
+      return CompletableFuture.completedFuture(NOT_LEADER);
+    }
+    int weight = proposal.weight();
+    if (queuedBytes.get() + weight
+        > (proposal instanceof Proposal.Save ? QUEUE_BYTES : 2 * QUEUE_BYTES)) {
+      return CompletableFuture.completedFuture(Router.BUSY);
+    }
+    var waiting = new Waiting(proposal, weight, applied.head(), new CompletableFuture<>());
+    queuedBytes.addAndGet(weight);
+    queue.add(waiting);
+    return waiting.result;
+  }
+
+  private void run() {
+    try {
+      CompletableFuture<?> last = propose(take(queue.take()));
+      while (true) {
+        // Ratis tells followers of a commit only with the next entry or heartbeat, and until then
+        // their children wait. So an empty entry follows the last of a burst.
+        boolean committed = last.isDone();
+        Waiting first = queue.poll(NUDGE.toNanos(), TimeUnit.NANOSECONDS);
+        if (first == null && committed) {
+          propose(take(null));
+          first = queue.take();
+        }
+        if (first != null) {
+          last = propose(take(first));
+        }
+      }
+    } catch (InterruptedException e) {
+      queue.forEach(waiting -> waiting.result.complete(NOT_LEADER));
+    }
+  }
+
+  /** Waits for room in flight, and takes what then fits in one entry. */
+  private List<Waiting> take(@Nullable Waiting first) throws InterruptedException {
+    room.acquire();
+    var batch = new ArrayList<Waiting>();
+    if (first != null) {
+      batch.add(first);
+      long bytes = first.weight;
+      while (!queue.isEmpty() && bytes + queue.element().weight <= ENTRY_BYTES) {
+        batch.add(queue.remove());
+        bytes += batch.getLast().weight;
+      }
+      queuedBytes.addAndGet(-bytes);
+    }
+    return batch;
+  }
+
+  private CompletableFuture<?> propose(List<Waiting> batch) {
+    return commit(batch)
+        .orTimeout(COMMIT_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(answer -> Decoder.whole(answer, in -> in.list(Outcome::decode)))
+        .whenComplete((outcomes, failure) -> {
+          room.release();
+          for (int i = 0; i < batch.size(); i++) {
+            if (failure == null) {
+              batch.get(i).result.complete(outcomes.get(i));
+            } else {
+              batch.get(i).result.completeExceptionally(failure);
+            }
+          }
+        });
+  }
+
+  private CompletableFuture<byte[]> commit(List<Waiting> batch) {
+    try {
+      List<Proposal> proposals =
+          vetting.vet(
+              batch.stream().map(Waiting::proposal).toList(),
+              batch.isEmpty() ? 0 : batch.getLast().head);
+      UUID offer = applied.logId() == null ? UUID.randomUUID() : null;
+      var out = new Encoder(64 + batch.stream().mapToInt(Waiting::weight).sum());
+      new Entry(offer, clock.millis(applied.wallMillis()), maxWriters, proposals).encode(out);
+      return raft.commit(out.array(), out.length());
+    } catch (RuntimeException e) {
+      LOG.error("Could not make a Raft entry", e);
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  public void close() {
+    thread.interrupt();
+  }
+}

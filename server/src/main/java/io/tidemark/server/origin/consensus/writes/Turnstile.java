@@ -1,0 +1,43 @@
+package io.tidemark.server.origin.consensus.writes;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * Puts a writer's pipelined requests back in order. They travel on separate connections, so a small
+ * one overtakes a large one, and would be refused for skipping a number. This only saves round
+ * trips: the ledger enforces the order.
+ */
+final class Turnstile {
+  private static final int WRITERS = 4096;
+  private static final Duration WAIT = Duration.ofMillis(100);
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition passed = lock.newCondition();
+  private final LinkedHashMap<String, Long> latest = new LinkedHashMap<>();
+
+  /**
+   * Runs the action, which must be quick, after that of the number before or after a short wait.
+   */
+  <T> T pass(String writer, long seq, boolean pipelined, Supplier<T> action)
+      throws InterruptedException {
+    lock.lock();
+    try {
+      long leftNanos = pipelined ? WAIT.toNanos() : 0;
+      while (leftNanos > 0 && latest.getOrDefault(writer, 0L) < seq - 1) {
+        leftNanos = passed.awaitNanos(leftNanos);
+      }
+      latest.putLast(writer, Math.max(seq, latest.getOrDefault(writer, 0L)));
+      if (latest.size() > WRITERS) {
+        latest.pollFirstEntry();
+      }
+      passed.signalAll();
+      return action.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

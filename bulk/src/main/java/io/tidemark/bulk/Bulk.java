@@ -8,65 +8,116 @@ import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's end of the bulk plane. Safe on any thread. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Bulk implements Chunks, AutoCloseable {
+  /**
+   * The owner that names an origin's published tables. An origin deletes nothing before this one
+   * has spoken, as its copies may be the only ones.
+   */
+  public static final String VERSIONS_OWNER = "control";
+
+  private final Swarms swarms;
+  private final Site site;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
   /** Takes over the disk folder, and listens on the bulk plane if the node has an address. */
-  public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {}
+  public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {
+    this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
+    this.site = swarms.site;
+    onLoop(swarms::start);
+  }
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */
-  public void catalog(Catalog catalog) {}
+  public void catalog(Catalog catalog) {
+    onLoop(() -> swarms.catalog(catalog));
+  }
 
   @Override
   public Download fetch(ChunkId manifest, Fetch how, Predicate<Manifest.Chunk> wanted) {
-    throw new UnsupportedOperationException();
+    return open(manifest, new OpenDownload(site, how, wanted), null);
   }
 
   /** Fetches a manifest that one node is known to hold, which the catalog need not name. */
   public Download fetch(
       ChunkId manifest, Fetch how, Predicate<Manifest.Chunk> wanted, Node holder) {
-    throw new UnsupportedOperationException();
+    return open(manifest, new OpenDownload(site, how, wanted), holder);
   }
 
   @Override
   public Writer write() {
-    throw new UnsupportedOperationException();
+    return new ManifestWriter(
+        site.store,
+        manifest -> onLoop(() -> swarms.onWritten(manifest)),
+        failure -> onLoop(() -> site.disk.failed(failure)));
   }
 
   @Override
-  public void retain(String owner, Set<ChunkId> manifests) {}
+  public void retain(String owner, Set<ChunkId> manifests) {
+    Set<ChunkId> copy = Set.copyOf(manifests);
+    onLoop(() -> swarms.retain(owner, copy));
+  }
 
   /** Reports how much later than usual the stream arrives, so that transfers make room for it. */
-  public void streamDelay(Duration delay) {}
+  public void streamDelay(Duration delay) {
+    if (Backoff.isFelt(delay)) {
+      onLoop(() -> site.backoff.cut(site.now()));
+    }
+  }
 
   public long bytesSent() {
-    return 0;
+    return sum(this::bytesSent);
   }
 
   /** The bytes sent to nodes of one role. */
   public long bytesSent(Role to) {
-    return 0;
+    return site.traffic.sent(to);
   }
 
   public long bytesReceived() {
-    return 0;
+    return sum(this::bytesReceived);
   }
 
   /** The bytes received from nodes of one role. */
   public long bytesReceived(Role from) {
-    return 0;
+    return site.traffic.received(from);
   }
 
   /** What is wrong with the disk; null if nothing is. */
   public @Nullable String problem() {
-    return null;
+    return site.disk.problem();
   }
 
   /** Closes all connections and fails open downloads. */
   @Override
-  public void close() {}
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      site.env.loop().execute(swarms::close);
+    }
+  }
+
+  private Download open(ChunkId manifest, OpenDownload download, @Nullable Node holder) {
+    if (closed.get()) {
+      download.abandon();
+    } else {
+      site.env.loop().execute(() -> swarms.fetch(manifest, download, holder));
+    }
+    return download;
+  }
+
+  private void onLoop(Runnable task) {
+    if (!closed.get()) {
+      site.env.loop().execute(task);
+    }
+  }
+
+  private static long sum(ToLongFunction<Role> bytes) {
+    return Arrays.stream(Role.values()).mapToLong(bytes).sum();
+  }
 }

@@ -1,0 +1,69 @@
+package io.tidemark.bulk;
+
+import java.time.Duration;
+import java.util.BitSet;
+
+/** Asks one parent for what the peers cannot give. */
+final class Asker {
+  private static final long AGAIN_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Site site;
+  private final Swarm swarm;
+  private final Neighbour parent;
+  private final long joinedAt;
+  private Message.Need askedWith = Message.Need.FRESH;
+  private long againAt;
+  private boolean alone;
+
+  Asker(Site site, Swarm swarm, Neighbour parent) {
+    this.site = site;
+    this.swarm = swarm;
+    this.parent = parent;
+    this.joinedAt = site.now();
+  }
+
+  void ask(boolean hasPeers) {
+    long now = site.now();
+    if (parent.kind != Neighbour.Kind.PARENT
+        || (now < againAt && askedWith != Message.Need.FRESH)) {
+      return;
+    }
+    Puller puller = swarm.puller;
+    BitSet unclaimed = Bits.minus(puller.unclaimed(), parent.supply.chunks());
+    if (unclaimed.intersects(parent.has)) {
+      return;
+    }
+    // Whether the peers are slow or this node is, only a trial of the parent can tell.
+    boolean anything = alone || (puller.allAreSlow() && parent.supply.blockNanos() == 0);
+    BitSet chunks = anything ? unclaimed : puller.outOfReach(unclaimed);
+    if (chunks.isEmpty()) {
+      return;
+    }
+    Message.Need need;
+    if (anything
+        || !hasPeers
+        || now - Math.max(joinedAt, puller.peerGaveAt()) > starvationNanos(chunks)) {
+      need = Message.Need.STARVED;
+    } else {
+      need = chunks.equals(unclaimed) ? Message.Need.HUNGRY : Message.Need.FRESH;
+    }
+    if (now >= againAt || need != Message.Need.FRESH) {
+      askedWith = need;
+      againAt = now + AGAIN_NANOS;
+      parent.send(
+          new Message.Ask(
+              chunks, need, (int) Math.min(Integer.MAX_VALUE, parent.supply.windowBytes(now) / 2)));
+    }
+  }
+
+  void onOffer(Message.Offer offer) {
+    alone = offer.alone();
+    if (!offer.chunks().isEmpty()) {
+      againAt = 0;
+    }
+  }
+
+  private long starvationNanos(BitSet chunks) {
+    return 2 * Children.spreadNanos(swarm.holdings.chunk(chunks.nextSetBit(0)));
+  }
+}

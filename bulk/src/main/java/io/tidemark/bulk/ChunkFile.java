@@ -1,0 +1,252 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one manifest. Safe on any thread; every call may block.
+ *
+ * <ul>
+ *   <li>{@code NAME.manifest} holds the manifest, which its name checks.
+ *   <li>{@code NAME.chunks} holds chunks in the order they came. After each block comes a checksum
+ *       of its bytes, its chunk's hash and its place in that chunk.
+ *   <li>{@code NAME.index} holds a format byte, then a hash and an offset for each chunk.
+ * </ul>
+ *
+ * <p>Every read is checked, so writes need no order: a torn one costs only its own chunk.
+ */
+final class ChunkFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ChunkFile.class);
+  private static final String CHUNKS = ".chunks";
+  private static final String INDEX = ".index";
+  private static final String MANIFEST = ".manifest";
+  static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
+  private static final int FORMAT = 1;
+  private static final int ENTRY_BYTES = 40;
+  private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
+
+  private record Handles(Disk.File chunks, Disk.File index) {}
+
+  private final Disk disk;
+  private final String name;
+  private final Map<ChunkId, Long> offsets = new HashMap<>();
+  private final Object syncing = new Object();
+  private @Nullable Handles handles;
+  private long chunksEnd;
+  private long syncedEnd;
+  private long indexEnd;
+  private boolean hasManifest;
+  private boolean closed;
+
+  ChunkFile(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
+  }
+
+  String name() {
+    return name;
+  }
+
+  /** The manifest's bytes; null if they are missing or damaged. */
+  synchronized byte @Nullable [] manifest() throws IOException {
+    if (!disk.list().contains(name + MANIFEST)) {
+      return null;
+    }
+    try (Disk.File file = disk.open(name + MANIFEST)) {
+      byte[] bytes = file.read(0, (int) Math.min(file.size(), Limits.CHUNK_BYTES));
+      hasManifest = ChunkId.of(bytes).toString().equals(name);
+      return hasManifest ? bytes : null;
+    }
+  }
+
+  synchronized void putManifest(byte[] bytes) throws IOException {
+    if (!hasManifest) {
+      open();
+      try (Disk.File file = disk.open(name + MANIFEST)) {
+        file.write(0, bytes, 0, bytes.length);
+        file.truncate(bytes.length);
+      }
+      hasManifest = true;
+    }
+  }
+
+  /** Which of the manifest's chunks seem to be here. */
+  synchronized BitSet holds(Manifest manifest) throws IOException {
+    open();
+    var held = new BitSet();
+    for (int i = 0; i < manifest.chunks().size(); i++) {
+      held.set(i, offsetOf(manifest.chunks().get(i)) >= 0);
+    }
+    return held;
+  }
+
+  /** Appends a chunk whose hash has been checked. */
+  void add(ChunkId id, byte[] bytes) throws IOException {
+    int blocks = Blocks.count(bytes.length);
+    var out = new Encoder(bytes.length + blocks * Long.BYTES);
+    for (int block = 0; block < blocks; block++) {
+      int start = block * Blocks.BYTES;
+      int length = Blocks.length(bytes.length, block);
+      out.raw(bytes, start, length).i64(checksum(id, block, bytes, start, length));
+    }
+    append(id, out);
+  }
+
+  private synchronized void append(ChunkId id, Encoder blocks) throws IOException {
+    Handles files = open();
+    files.chunks.write(chunksEnd, blocks.array(), 0, blocks.length());
+    var entry = new Encoder();
+    if (indexEnd == 0) {
+      entry.u8(FORMAT);
+    }
+    id.encode(entry);
+    entry.i64(chunksEnd);
+    files.index.write(indexEnd, entry.array(), 0, entry.length());
+    offsets.put(id, chunksEnd);
+    chunksEnd += blocks.length();
+    indexEnd += entry.length();
+  }
+
+  /** A whole chunk; null if it is missing or damaged. */
+  byte @Nullable [] read(Manifest.Chunk chunk) throws IOException {
+    var out = new Encoder(chunk.bytes());
+    for (int block = 0; block < Blocks.count(chunk.bytes()); block++) {
+      if (!read(chunk, block, out)) {
+        return null;
+      }
+    }
+    return out.array();
+  }
+
+  /** Adds one block to {@code out}, or forgets the chunk and returns false if it is damaged. */
+  boolean read(Manifest.Chunk chunk, int block, Encoder out) throws IOException {
+    Disk.File file;
+    long offset;
+    synchronized (this) {
+      file = open().chunks;
+      offset = offsetOf(chunk);
+    }
+    int length = Blocks.length(chunk.bytes(), block);
+    long position = offset + (long) block * STORED_BLOCK_BYTES;
+    if (offset >= 0 && position + length + Long.BYTES <= file.size()) {
+      byte[] stored = file.read(position, length + Long.BYTES);
+      long expected = new Decoder(stored, length, Long.BYTES).i64();
+      if (checksum(chunk.id(), block, stored, 0, length) == expected) {
+        out.raw(stored, 0, length);
+        return true;
+      }
+    }
+    synchronized (this) {
+      offsets.remove(chunk.id(), offset);
+    }
+    return false;
+  }
+
+  /** Makes the manifest and every chunk added so far durable. */
+  void sync(byte[] manifest) throws IOException {
+    synchronized (syncing) {
+      putManifest(manifest);
+      Handles files;
+      long end;
+      synchronized (this) {
+        files = open();
+        end = chunksEnd;
+      }
+      try (Disk.File file = disk.open(name + MANIFEST)) {
+        files.chunks.sync();
+        files.index.sync();
+        file.sync();
+        disk.sync();
+      } catch (IOException e) {
+        forgetUnsynced();
+        throw e;
+      }
+      synchronized (this) {
+        syncedEnd = end;
+      }
+    }
+  }
+
+  /** After a failed sync, the kernel may drop the pages and report the next sync as a success. */
+  private synchronized void forgetUnsynced() {
+    offsets.values().removeIf(offset -> offset >= syncedEnd);
+    hasManifest = false;
+  }
+
+  synchronized void close() {
+    closed = true;
+    Handles files = handles;
+    handles = null;
+    if (files != null) {
+      try (Disk.File _ = files.chunks;
+          Disk.File _ = files.index) {
+        offsets.clear();
+      } catch (IOException e) {
+        LOG.debug("Could not close {}", name, e);
+      }
+    }
+  }
+
+  private long offsetOf(Manifest.Chunk chunk) {
+    long offset = offsets.getOrDefault(chunk.id(), -1L);
+    return offset <= chunksEnd - chunk.bytes() ? offset : -1;
+  }
+
+  private Handles open() throws IOException {
+    if (closed) {
+      throw new IOException("the files of " + name + " are closed");
+    }
+    if (handles == null) {
+      Disk.File index = disk.open(name + INDEX);
+      try {
+        readIndex(index);
+        handles = new Handles(disk.open(name + CHUNKS), index);
+      } catch (IOException e) {
+        index.close();
+        throw e;
+      }
+      chunksEnd = -1;
+    }
+    if (chunksEnd < 0) {
+      chunksEnd = handles.chunks.size();
+      syncedEnd = chunksEnd;
+    }
+    return handles;
+  }
+
+  private void readIndex(Disk.File index) throws IOException {
+    var in = new Decoder(index.read(0, (int) Math.min(index.size(), Limits.CHUNK_BYTES)));
+    indexEnd = 0;
+    try {
+      if (in.hasMore()) {
+        in.format("chunk index", FORMAT);
+        indexEnd = 1;
+      }
+    } catch (MalformedException e) {
+      LOG.warn("Fetching {} anew: {}", name, e.getMessage());
+      index.truncate(0);
+    }
+    for (long left = (index.size() - 1) / ENTRY_BYTES; left > 0; left--) {
+      offsets.put(ChunkId.decode(in), in.i64());
+      indexEnd += ENTRY_BYTES;
+    }
+  }
+
+  private static long checksum(ChunkId id, int block, byte[] bytes, int offset, int length) {
+    return Shards.hash(bytes, offset, length) ^ (id.a() + block);
+  }
+}

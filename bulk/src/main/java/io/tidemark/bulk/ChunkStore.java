@@ -1,0 +1,137 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The folder of all manifests: which are in use, and which may go. Every call may block. */
+final class ChunkStore {
+  private static final String DRAFT = "draft-";
+  private static final String PROBE = "probe";
+  private static final int PROBE_BYTES = 2 * Blocks.BYTES;
+
+  private static final class Use {
+    final ChunkFile file;
+    int users;
+
+    Use(ChunkFile file) {
+      this.file = file;
+    }
+  }
+
+  private final Disk disk;
+  private final Map<String, Use> inUse = new HashMap<>();
+  private Set<String> unwanted = new HashSet<>();
+  private long drafts;
+
+  ChunkStore(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** A manifest's files, which need not exist. They are not deleted before their release. */
+  synchronized ChunkFile acquire(ChunkId manifest) {
+    return use(manifest.toString());
+  }
+
+  /** Empty files for a manifest whose name is not known yet. */
+  synchronized ChunkFile draft() throws IOException {
+    String name = DRAFT + drafts++;
+    delete(name);
+    return use(name);
+  }
+
+  synchronized void release(ChunkFile file) {
+    Use use = Objects.requireNonNull(inUse.get(file.name()));
+    if (--use.users == 0) {
+      inUse.remove(file.name());
+      file.close();
+    }
+  }
+
+  /** Gives a synced draft its manifest's name, unless that is taken. */
+  synchronized boolean promote(ChunkFile draft, ChunkId manifest) throws IOException {
+    String name = manifest.toString();
+    if (inUse.containsKey(name) || names().contains(name)) {
+      return false;
+    }
+    draft.close();
+    for (String suffix : ChunkFile.SUFFIXES) {
+      disk.rename(draft.name() + suffix, name + suffix);
+    }
+    disk.sync();
+    unwanted.remove(name);
+    return true;
+  }
+
+  synchronized void discard(ChunkFile draft) throws IOException {
+    release(draft);
+    delete(draft.name());
+  }
+
+  /**
+   * Deletes what has been unused and unwanted since the sweep before, so that an owner has time to
+   * name what it has just fetched or written.
+   *
+   * @param retained null to keep all but abandoned drafts
+   */
+  synchronized void sweep(@Nullable Set<String> retained) throws IOException {
+    var marked = new HashSet<String>();
+    for (String name : names()) {
+      boolean wanted = !name.startsWith(DRAFT) && (retained == null || retained.contains(name));
+      if (wanted || inUse.containsKey(name)) {
+        continue;
+      }
+      if (unwanted.contains(name)) {
+        delete(name);
+      } else {
+        marked.add(name);
+      }
+    }
+    unwanted = marked;
+  }
+
+  /** Throws unless the disk takes writes. */
+  void probe() throws IOException {
+    try (Disk.File file = disk.open(PROBE)) {
+      file.write(0, new byte[PROBE_BYTES], 0, PROBE_BYTES);
+      file.sync();
+    } finally {
+      disk.delete(PROBE);
+    }
+  }
+
+  /** Closes every file, under whoever still uses it. */
+  synchronized void close() {
+    inUse.values().forEach(use -> use.file.close());
+  }
+
+  private ChunkFile use(String name) {
+    unwanted.remove(name);
+    Use use = inUse.computeIfAbsent(name, _ -> new Use(new ChunkFile(disk, name)));
+    use.users++;
+    return use.file;
+  }
+
+  private Set<String> names() throws IOException {
+    var names = new TreeSet<String>();
+    for (String file : disk.list()) {
+      if (ChunkFile.SUFFIXES.stream().anyMatch(file::endsWith)) {
+        names.add(file.substring(0, file.lastIndexOf('.')));
+      }
+    }
+    return names;
+  }
+
+  private void delete(String name) throws IOException {
+    for (String suffix : ChunkFile.SUFFIXES.reversed()) {
+      disk.delete(name + suffix);
+    }
+  }
+}

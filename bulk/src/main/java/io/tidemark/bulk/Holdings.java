@@ -1,0 +1,292 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What this node has of one manifest, on disk or in memory, and what it still wants of it. */
+final class Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
+  private static final int MOST_WITHOUT_DISK = 8;
+
+  /** Hears of chunks that come on offer or go. */
+  interface Listener {
+    void onGained(int chunk);
+
+    void onLost(int chunk);
+  }
+
+  private final Site site;
+  private final ChunkId id;
+  private final Listener listener;
+  private final Shelf shelf;
+  private final List<OpenDownload> downloads = new ArrayList<>();
+  private final BitSet stored = new BitSet();
+
+  /** Being hashed or written. */
+  private final BitSet landing = new BitSet();
+
+  /** Lost to damage, which an origin makes good unasked. */
+  private final BitSet damaged = new BitSet();
+
+  /** Chunks that the disk would not take, oldest first. */
+  private final LinkedHashMap<Integer, byte[]> unstored = new LinkedHashMap<>();
+
+  private @Nullable Manifest manifest;
+  private byte[] manifestBytes = new byte[0];
+  private Chunks.@Nullable Fetch wantAll;
+  private long landingBytes;
+  private boolean loaded;
+
+  Holdings(Site site, ChunkId id, Listener listener) {
+    this.site = site;
+    this.id = id;
+    this.listener = listener;
+    this.shelf = new Shelf(site, id);
+    rescan();
+  }
+
+  /** Whether the disk has been looked at. */
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  boolean hasManifest() {
+    return manifest != null;
+  }
+
+  byte[] manifestBytes() {
+    return manifestBytes;
+  }
+
+  int size() {
+    return manifest == null ? 0 : manifest.chunks().size();
+  }
+
+  Manifest.Chunk chunk(int index) {
+    Decoder.require(index < size(), "no such chunk");
+    return Objects.requireNonNull(manifest).chunks().get(index);
+  }
+
+  /** The chunks on disk. Not to be changed. */
+  BitSet stored() {
+    return stored;
+  }
+
+  /** The chunks that a download could be handed now. */
+  BitSet atHand() {
+    BitSet result = Bits.copy(stored);
+    unstored.keySet().forEach(result::set);
+    return result;
+  }
+
+  void add(OpenDownload download) {
+    downloads.add(download);
+    changed();
+  }
+
+  void remove(OpenDownload download) {
+    downloads.remove(download);
+    site.wake();
+  }
+
+  boolean hasDownloads() {
+    return !downloads.isEmpty();
+  }
+
+  void wantAll(Chunks.@Nullable Fetch urgency) {
+    wantAll = urgency;
+    site.wake();
+  }
+
+  Chunks.Fetch urgency() {
+    Chunks.Fetch most = wantAll == null ? Chunks.Fetch.BACKGROUND : wantAll;
+    for (OpenDownload download : downloads) {
+      most =
+          download.isRemote() && download.urgency().compareTo(most) < 0 ? download.urgency() : most;
+    }
+    return most;
+  }
+
+  /** Whether anything is still to come from other nodes. */
+  boolean wantsMore() {
+    if (manifest == null) {
+      return wantAll != null || downloads.stream().anyMatch(OpenDownload::isRemote);
+    }
+    return !missing(false).isEmpty();
+  }
+
+  /** The chunks to request now, as a set of the caller's own. */
+  BitSet needed() {
+    BitSet result = missing(unstored.size() >= MOST_WITHOUT_DISK);
+    result.andNot(landing);
+    return result;
+  }
+
+  /** Without a disk, whoever takes the chunks sets the pace. */
+  boolean hasRoomBeside(int chunksUnderWay) {
+    return site.disk.works() || chunksUnderWay < MOST_WITHOUT_DISK;
+  }
+
+  int chunksInMemory() {
+    return landing.cardinality();
+  }
+
+  long bytesInMemory() {
+    return landingBytes + unstored.values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+
+  /** Takes the manifest from another node, once its hash has been checked. */
+  void receiveManifest(byte[] bytes) {
+    manifest = Manifest.fromBytes(bytes);
+    manifestBytes = bytes;
+    rescan();
+    changed();
+  }
+
+  /** Takes a chunk from another node. */
+  void receive(int index, byte[] bytes, Runnable ifCorrupt) {
+    if (stored.get(index) || landing.get(index)) {
+      return;
+    }
+    landing.set(index);
+    landingBytes += bytes.length;
+    shelf.put(
+        chunk(index),
+        bytes,
+        outcome -> {
+          landing.clear(index);
+          landingBytes -= bytes.length;
+          switch (outcome) {
+            case CORRUPT -> ifCorrupt.run();
+            case STORED -> gain(index);
+            case NOT_STORED -> unstored.put(index, bytes);
+          }
+          if (outcome != Shelf.Outcome.CORRUPT) {
+            List.copyOf(downloads).forEach(download -> download.offer(index, bytes));
+          }
+          changed();
+        });
+  }
+
+  /** Reads a chunk that is at hand. The result is null if it turns out to be lost. */
+  void read(int index, Consumer<byte @Nullable []> then) {
+    byte[] inMemory = unstored.get(index);
+    if (inMemory != null) {
+      site.later(Duration.ZERO, () -> then.accept(inMemory));
+    } else {
+      shelf.read(chunk(index), bytes -> then.accept(orLose(index, bytes)));
+    }
+  }
+
+  /** Reads a block as a frame. The result is null if it is not here. */
+  void readBlock(Message.BlockId block, Consumer<byte @Nullable []> then) {
+    if (stored.get(block.chunk())) {
+      shelf.readFrame(
+          chunk(block.chunk()), block, frame -> then.accept(orLose(block.chunk(), frame)));
+    } else {
+      then.accept(null);
+    }
+  }
+
+  /** Checks stored chunks and syncs them. Some may be lost by it, even if it reports no failure. */
+  void secure(BitSet chunks, Consumer<@Nullable Exception> then) {
+    shelf.secure(Objects.requireNonNull(manifest), manifestBytes, chunks, this::lose, then);
+  }
+
+  /** Looks at the disk again, as it has recovered or been written to. */
+  void rescan() {
+    shelf.scan(
+        manifest == null ? null : manifestBytes,
+        found -> {
+          loaded = true;
+          if (found != null) {
+            manifest = found.manifest();
+            manifestBytes = found.bytes();
+            Bits.minus(found.chunks(), stored).stream().forEach(this::gain);
+          }
+          changed();
+        });
+  }
+
+  /** Lets the downloads see what is new. */
+  void changed() {
+    if (site.disk.works()) {
+      var waiting = new LinkedHashMap<>(unstored);
+      unstored.clear();
+      waiting.forEach((index, bytes) -> receive(index, bytes, () -> {}));
+    }
+    if (loaded) {
+      List.copyOf(downloads).forEach(download -> download.advance(manifest));
+    }
+    trimUnstored();
+    site.wake();
+  }
+
+  void close() {
+    List.copyOf(downloads).forEach(OpenDownload::abandon);
+    shelf.close();
+  }
+
+  private BitSet missing(boolean awaitedOnly) {
+    var result = new BitSet();
+    if (site.disk.works()) {
+      result.or(damaged);
+      result.set(0, wantAll == null ? 0 : size());
+    }
+    for (OpenDownload download : downloads) {
+      if (download.isRemote() && (!awaitedOnly || download.isAwaited())) {
+        result.or(site.disk.works() ? download.wanted() : download.untaken());
+      }
+    }
+    result.andNot(atHand());
+    return result;
+  }
+
+  /** Drops what everyone has taken, and what one download has left lying while others went on. */
+  private void trimUnstored() {
+    unstored
+        .keySet()
+        .removeIf(index -> downloads.stream().noneMatch(download -> download.untaken().get(index)));
+    while (unstored.size() > 2 * MOST_WITHOUT_DISK) {
+      unstored.pollFirstEntry();
+    }
+  }
+
+  private void gain(int index) {
+    stored.set(index);
+    damaged.clear(index);
+    unstored.remove(index);
+    listener.onGained(index);
+  }
+
+  private byte @Nullable [] orLose(int index, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      lose(index);
+    }
+    return bytes;
+  }
+
+  private void lose(int index) {
+    if (stored.get(index)) {
+      if (site.disk.works() && shelf.isFirstDamage()) {
+        LOG.warn("A chunk of {} is damaged on disk", id);
+      }
+      stored.clear(index);
+      damaged.set(index, site.self.role() == Role.ORIGIN);
+      listener.onLost(index);
+      site.later(Duration.ZERO, this::changed);
+    }
+  }
+}

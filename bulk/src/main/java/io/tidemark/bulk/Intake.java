@@ -1,0 +1,68 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.io.Clock;
+import java.time.Duration;
+
+/** The limits on what all of a node's downloads together have under way. */
+final class Intake {
+  /** Covers the wait in a busy neighbour's queue as well as the time on the wire. */
+  static final Duration HORIZON = Duration.ofMillis(Long.getLong("bulk.down", 80));
+
+  private final Clock clock;
+  private final Backoff backoff;
+  private final Window window = new Window(HORIZON, 4);
+  private final Pace budget;
+  private final long mostMemoryBytes;
+  private int blocks;
+  private long bytes;
+  private long memoryBytes;
+  private Chunks.Fetch mostUrgent = Chunks.Fetch.BACKGROUND;
+
+  Intake(Clock clock, BulkSettings settings, Backoff backoff) {
+    this.clock = clock;
+    this.backoff = backoff;
+    this.budget = new Pace(settings.budgetBytesPerSecond(), Swarms.TICK.multipliedBy(2));
+    this.mostMemoryBytes = settings.memoryBytes();
+  }
+
+  /** Starts a fresh count, as what is overdue no longer takes up room. */
+  void recount() {
+    blocks = 0;
+    bytes = 0;
+    memoryBytes = 0;
+    mostUrgent = Chunks.Fetch.BACKGROUND;
+  }
+
+  /** Keeps the window for downloads of this urgency, as one has blocks under way. */
+  void claim(Chunks.Fetch urgency) {
+    mostUrgent = urgency.compareTo(mostUrgent) < 0 ? urgency : mostUrgent;
+  }
+
+  void count(int moreBlocks, long moreBytes, long moreMemoryBytes) {
+    blocks += moreBlocks;
+    bytes += moreBytes;
+    memoryBytes += moreMemoryBytes;
+  }
+
+  boolean hasRoom(Chunks.Fetch urgency) {
+    return urgency.compareTo(mostUrgent) <= 0
+        && window.hasRoom(blocks, bytes, backoff.share(clock.nanos()), clock.nanos());
+  }
+
+  boolean hasBudget() {
+    return budget.waitNanos(clock.nanos()) == 0;
+  }
+
+  boolean hasMemory(int chunkBytes) {
+    return memoryBytes + chunkBytes <= mostMemoryBytes;
+  }
+
+  void requested(int blockBytes) {
+    count(1, blockBytes, 0);
+    budget.spend(blockBytes, clock.nanos());
+  }
+
+  void delivered(int blockBytes) {
+    window.delivered(blockBytes, clock.nanos());
+  }
+}

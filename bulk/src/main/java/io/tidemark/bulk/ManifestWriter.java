@@ -1,0 +1,106 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects this node's own chunks in a draft, which takes the manifest's name at the end. */
+final class ManifestWriter implements Chunks.Writer {
+  private final ChunkStore store;
+  private final Consumer<ChunkId> onFinished;
+  private final Consumer<IOException> onFailure;
+  private @Nullable ChunkFile draft;
+  private @Nullable ChunkFile finished;
+  private boolean closed;
+
+  ManifestWriter(ChunkStore store, Consumer<ChunkId> onFinished, Consumer<IOException> onFailure) {
+    this.store = store;
+    this.onFinished = onFinished;
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public void add(Manifest.Chunk chunk, byte[] bytes) throws IOException {
+    if (bytes.length != chunk.bytes() || !ChunkId.of(bytes).equals(chunk.id())) {
+      throw new IllegalArgumentException("these are not the bytes of chunk " + chunk.id());
+    }
+    try {
+      draft().add(chunk.id(), bytes);
+    } catch (IOException e) {
+      throw reported(e);
+    }
+  }
+
+  @Override
+  public synchronized ChunkId finish(Manifest manifest) throws IOException {
+    byte[] bytes = manifest.toBytes();
+    ChunkId id = ChunkId.of(bytes);
+    try {
+      ChunkFile source = draft();
+      if (source.holds(manifest).cardinality() < manifest.chunks().size()) {
+        throw new IllegalArgumentException("the manifest names a chunk that was not added");
+      }
+      source.sync(bytes);
+      boolean promoted = store.promote(source, id);
+      finished = store.acquire(id);
+      if (!promoted) {
+        merge(source, finished, manifest);
+        finished.sync(bytes);
+      }
+    } catch (IOException e) {
+      throw reported(e);
+    }
+    onFinished.accept(id);
+    return id;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (finished != null) {
+      store.release(finished);
+    }
+    try {
+      if (draft != null) {
+        store.discard(draft);
+      }
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  /** Files that are there already may be durable or in use, so they are only ever added to. */
+  private static void merge(ChunkFile from, ChunkFile to, Manifest manifest) throws IOException {
+    for (Manifest.Chunk chunk : manifest.chunks()) {
+      if (to.read(chunk) == null) {
+        byte[] bytes = from.read(chunk);
+        if (bytes == null) {
+          throw new IOException("chunk " + chunk.id() + " was damaged on disk");
+        }
+        to.add(chunk.id(), bytes);
+      }
+    }
+  }
+
+  private synchronized ChunkFile draft() throws IOException {
+    if (closed || finished != null) {
+      throw new IllegalStateException("the writer is finished or closed");
+    }
+    if (draft == null) {
+      draft = store.draft();
+    }
+    return draft;
+  }
+
+  private synchronized IOException reported(IOException e) {
+    if (!closed) {
+      onFailure.accept(e);
+    }
+    return e;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Node;
+import java.util.BitSet;
+import java.util.List;
+
+/** What travels on one bulk connection, which serves one manifest. {@link Wire} encodes it. */
+sealed interface Message {
+  /** How badly a child needs what it asks its parent for. */
+  enum Need {
+    /** Its peers keep it busy: only chunks that no sibling has been given. */
+    FRESH,
+    /** Its peers have nothing for it: also chunks that have had time to arrive through them. */
+    HUNGRY,
+    /** It has no peers, or has waited too long: anything. */
+    STARVED
+  }
+
+  record BlockId(int chunk, int block) {}
+
+  /** The first message of the node that connects, as a child or as a peer. */
+  record Join(
+      Node node, ChunkId manifest, boolean asChild, boolean needsManifest, Chunks.Fetch urgency)
+      implements Message {}
+
+  /**
+   * The answer to a join.
+   *
+   * @param manifest empty unless it was needed
+   * @param has what a peer holds; a parent does not say
+   * @param siblings a parent's other children
+   */
+  record Welcome(byte[] manifest, BitSet has, List<Node> siblings) implements Message {}
+
+  /**
+   * The other answer to a join.
+   *
+   * @param busy whether it is only a matter of time; otherwise the joiner should look elsewhere
+   */
+  record Refuse(boolean busy, int retryMillis, List<Node> siblings) implements Message {}
+
+  /**
+   * A peer's new chunks. An empty one is a sign of life, from anyone.
+   *
+   * @param satisfied whether the sender wants nothing more
+   */
+  record Have(BitSet chunks, boolean satisfied) implements Message {}
+
+  /** The sender does not have this chunk after all. */
+  record Lack(int chunk) implements Message {}
+
+  /** A child asks to be offered about so many bytes of these chunks. Replaces an open ask. */
+  record Ask(BitSet chunks, Need need, int bytes) implements Message {}
+
+  /**
+   * The chunks that a child may request. A parent that has none of those asked for stays silent.
+   *
+   * @param chunks empty if the parent expects them to arrive through siblings
+   * @param alone whether the parent has nobody else to save its link for
+   */
+  record Offer(BitSet chunks, boolean alone) implements Message {}
+
+  /** From a parent, more siblings; from a child, a wish for them. */
+  record Introduce(List<Node> siblings) implements Message {}
+
+  /** Requests blocks, and confirms how many have come since the last request. */
+  record Request(Chunks.Fetch urgency, int received, List<BlockId> blocks) implements Message {}
+
+  /** The block's bytes are those of the frame from {@code offset} on. */
+  record Block(BlockId id, byte[] frame, int offset) implements Message {
+    int length() {
+      return frame.length - offset;
+    }
+  }
+
+  /** Takes back the requests for a chunk that came from elsewhere. */
+  record Cancel(int chunk) implements Message {}
+}

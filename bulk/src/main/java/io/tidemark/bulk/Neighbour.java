@@ -1,0 +1,128 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.Node;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import java.time.Duration;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of one swarm, and what is known about the node at its other end. */
+final class Neighbour implements Link.Receiver {
+  /** What the other end is to this node. */
+  enum Kind {
+    PARENT,
+    PEER,
+    CHILD
+  }
+
+  private static final long JOIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long KEEPALIVE_NANOS = Duration.ofSeconds(2).toNanos();
+  static final Duration SILENCE = Duration.ofSeconds(10);
+
+  final Node node;
+  final Kind kind;
+  final boolean dialled;
+  final long openedAt;
+
+  /** What a peer has, or a parent has offered. */
+  final BitSet has = new BitSet();
+
+  final Supply supply = new Supply();
+  final Uploader.Account account = new Uploader.Account();
+  private final Site site;
+  private final Swarm swarm;
+  private final Link link;
+  private long heardAt;
+  private long spokeAt;
+  private boolean joined;
+  private boolean closed;
+
+  /** Connects to a node, or takes over the link on which it has connected. */
+  Neighbour(Site site, Swarm swarm, Node node, Kind kind, @Nullable Link accepted) {
+    this.site = site;
+    this.swarm = swarm;
+    this.node = node;
+    this.kind = kind;
+    this.dialled = accepted == null;
+    this.openedAt = site.now();
+    this.heardAt = openedAt;
+    this.spokeAt = openedAt;
+    this.link =
+        accepted != null ? accepted : site.env.network().connect(node.address(), Plane.BULK, this);
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (!closed) {
+      Decoder.require(link.peerMayBe(node.role()), "its credentials are not for that role");
+      heardAt = site.now();
+      site.traffic.addReceived(node.role(), frame.length);
+      swarm.onMessage(this, Wire.decode(frame));
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    if (!closed) {
+      site.uploader.onDrained(this);
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {
+    close(reason);
+  }
+
+  void send(Message message) {
+    send(Wire.encode(message));
+  }
+
+  void send(byte[] frame) {
+    if (!closed) {
+      spokeAt = site.now();
+      site.traffic.addSent(node.role(), frame.length);
+      link.send(frame);
+    }
+  }
+
+  long queuedBytes() {
+    return link.queuedBytes();
+  }
+
+  /** Keeps the link alive, or closes it if the other end has gone quiet. */
+  void tick(boolean satisfied, int patience) {
+    long now = site.now();
+    if (now - heardAt > SILENCE.toNanos()
+        || (dialled && !joined && now - openedAt > JOIN_NANOS * patience)) {
+      close("no answer");
+    } else if (link.queuedBytes() > Limits.CHUNK_BYTES / 8) {
+      close("it does not read");
+    } else if (joined && now - spokeAt > KEEPALIVE_NANOS) {
+      send(new Message.Have(new BitSet(), satisfied));
+    }
+  }
+
+  void markJoined() {
+    joined = true;
+  }
+
+  boolean isJoined() {
+    return joined;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close(String reason) {
+    if (!closed) {
+      closed = true;
+      link.close();
+      site.uploader.onClosed(this);
+      swarm.onClosed(this, reason);
+    }
+  }
+}

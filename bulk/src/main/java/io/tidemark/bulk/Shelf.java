@@ -1,0 +1,197 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Manifest;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One manifest's files as the loop uses them: work goes to workers, failures to the disk's health.
+ */
+final class Shelf {
+  private static final long CHECK_SLICE_BYTES = 16 << 20;
+
+  enum Outcome {
+    CORRUPT,
+    STORED,
+    NOT_STORED
+  }
+
+  /** A manifest, and the chunks of it that seem to be on disk. */
+  record Found(Manifest manifest, byte[] bytes, BitSet chunks) {}
+
+  private interface Work<T> {
+    T on(ChunkFile file) throws IOException;
+  }
+
+  private final Site site;
+  private final ChunkId id;
+
+  /** Chunks that this process has written or read back whole. */
+  private final Set<ChunkId> checked = new HashSet<>();
+
+  private @Nullable ChunkFile file;
+  private boolean released;
+  private boolean closed;
+  private boolean sawDamage;
+
+  Shelf(Site site, ChunkId id) {
+    this.site = site;
+    this.id = id;
+  }
+
+  /** Finds what is on disk, after saving the manifest if it is given. Null if there is nothing. */
+  void scan(byte @Nullable [] known, Consumer<@Nullable Found> then) {
+    run(
+        files -> {
+          byte[] bytes = known != null ? known : files.manifest();
+          if (bytes == null) {
+            return Optional.<Found>empty();
+          }
+          Manifest manifest = Manifest.fromBytes(bytes);
+          files.putManifest(bytes);
+          return Optional.of(new Found(manifest, bytes, files.holds(manifest)));
+        },
+        found -> then.accept(found.orElse(null)),
+        _ -> then.accept(null));
+  }
+
+  /** Checks a chunk's hash, and stores it if the disk works. */
+  void put(Manifest.Chunk chunk, byte[] bytes, Consumer<Outcome> then) {
+    boolean write = site.disk.works();
+    var sound = new AtomicBoolean();
+    run(
+        files -> {
+          sound.set(ChunkId.of(bytes).equals(chunk.id()));
+          if (sound.get() && write) {
+            files.add(chunk.id(), bytes);
+          }
+          return !sound.get() ? Outcome.CORRUPT : write ? Outcome.STORED : Outcome.NOT_STORED;
+        },
+        outcome -> {
+          if (outcome == Outcome.STORED) {
+            checked.add(chunk.id());
+          }
+          then.accept(outcome);
+        },
+        _ -> then.accept(sound.get() ? Outcome.NOT_STORED : Outcome.CORRUPT));
+  }
+
+  void read(Manifest.Chunk chunk, Consumer<byte @Nullable []> then) {
+    run(
+        files -> Optional.ofNullable(files.read(chunk)),
+        bytes -> then.accept(bytes.orElse(null)),
+        _ -> then.accept(null));
+  }
+
+  void readFrame(Manifest.Chunk chunk, Message.BlockId block, Consumer<byte @Nullable []> then) {
+    Encoder frame = Wire.blockHeader(block, Blocks.length(chunk.bytes(), block.block()));
+    site.offload(
+        () -> file().read(chunk, block.block(), frame),
+        sound -> then.accept(sound ? frame.array() : null),
+        failure -> {
+          report(failure);
+          then.accept(null);
+        });
+  }
+
+  /** Reads back the chunks that an earlier process left, a slice at a time, and then syncs. */
+  void secure(
+      Manifest manifest,
+      byte[] bytes,
+      BitSet chunks,
+      IntConsumer lost,
+      Consumer<@Nullable Exception> then) {
+    var slice = new BitSet();
+    long sliceBytes = 0;
+    for (int i = chunks.nextSetBit(0);
+        i >= 0 && sliceBytes < CHECK_SLICE_BYTES;
+        i = chunks.nextSetBit(i + 1)) {
+      if (!checked.contains(manifest.chunks().get(i).id())) {
+        slice.set(i);
+        sliceBytes += manifest.chunks().get(i).bytes();
+      }
+    }
+    run(
+        files -> {
+          for (int i : slice.stream().toArray()) {
+            files.read(manifest.chunks().get(i));
+          }
+          if (slice.isEmpty()) {
+            files.sync(bytes);
+          }
+          return files.holds(manifest);
+        },
+        held -> {
+          Bits.both(slice, held).stream().forEach(i -> checked.add(manifest.chunks().get(i).id()));
+          Bits.minus(chunks, held).stream().forEach(lost);
+          if (slice.isEmpty()) {
+            then.accept(
+                Bits.minus(chunks, held).isEmpty()
+                    ? null
+                    : new IOException("a chunk was lost while it was synced"));
+          } else {
+            secure(manifest, bytes, Bits.both(chunks, held), lost, then);
+          }
+        },
+        then::accept);
+  }
+
+  boolean isFirstDamage() {
+    boolean first = !sawDamage;
+    sawDamage = true;
+    return first;
+  }
+
+  void close() {
+    closed = true;
+    site.env.workers().execute(this::release);
+  }
+
+  private <T> void run(Work<T> work, Consumer<T> then, Consumer<Exception> failed) {
+    site.offload(
+        () -> work.on(file()),
+        value -> {
+          if (!closed) {
+            then.accept(value);
+          }
+        },
+        failure -> {
+          report(failure);
+          if (!closed) {
+            failed.accept(failure);
+          }
+        });
+  }
+
+  private void report(Exception failure) {
+    if (!closed) {
+      site.disk.failed(failure);
+    }
+  }
+
+  private synchronized ChunkFile file() throws IOException {
+    if (released) {
+      throw new IOException("closed");
+    }
+    if (file == null) {
+      file = site.store.acquire(id);
+    }
+    return file;
+  }
+
+  private synchronized void release() {
+    released = true;
+    if (file != null) {
+      site.store.release(file);
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Link;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One manifest's connections: lets neighbours in, and passes each message to the part it is for.
+ */
+final class Swarm implements Holdings.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Swarm.class);
+  private static final int RETRY_MILLIS = 200;
+  private static final int MOST_WAITING_PEERS = 16;
+
+  private record Waiting(Message.Join join, long notBefore) {}
+
+  final ChunkId id;
+  final Holdings holdings;
+  final Puller puller;
+  final Parents parents;
+  final Peers peers;
+  private final Site site;
+  private final Children children;
+  private final Set<Neighbour> neighbours = new LinkedHashSet<>();
+  private final Map<Neighbour, Waiting> waiting = new LinkedHashMap<>();
+  private final Set<Neighbour> dialling = new HashSet<>();
+  private Chunks.@Nullable Fetch prefetch;
+  private Chunks.Fetch childUrgency = Chunks.Fetch.BACKGROUND;
+
+  Swarm(Site site, ChunkId id) {
+    this.site = site;
+    this.id = id;
+    this.holdings = new Holdings(site, id, this);
+    this.puller = new Puller(site, holdings);
+    this.parents = new Parents(site, this);
+    this.peers = new Peers(site, this);
+    this.children = new Children(site, holdings);
+  }
+
+  /** Fetches every chunk with this urgency, though no download wants it; null to stop. */
+  void prefetch(Chunks.@Nullable Fetch urgency) {
+    prefetch = urgency;
+    updateDemand();
+  }
+
+  /** Whether a download, a child or the catalog needs this swarm. */
+  boolean isNeeded() {
+    return holdings.hasDownloads() || !children.isEmpty() || prefetch != null;
+  }
+
+  boolean hasNeighbours() {
+    return !neighbours.isEmpty();
+  }
+
+  boolean isActive() {
+    return hasNeighbours() || holdings.wantsMore();
+  }
+
+  /** Until the manifest is here, it is asked of one node at a time. */
+  boolean mayDial() {
+    return holdings.hasManifest() || dialling.isEmpty();
+  }
+
+  Neighbour dial(Node node, Neighbour.Kind kind) {
+    var neighbour = new Neighbour(site, this, node, kind, null);
+    neighbours.add(neighbour);
+    dialling.add(neighbour);
+    if (kind == Neighbour.Kind.PEER) {
+      peers.add(neighbour);
+    }
+    neighbour.send(
+        new Message.Join(
+            site.self,
+            id,
+            kind == Neighbour.Kind.PARENT,
+            !holdings.hasManifest(),
+            holdings.urgency()));
+    return neighbour;
+  }
+
+  /** Takes in a node that has connected, or refuses it and returns null. */
+  @Nullable Neighbour accept(Link link, Message.Join join) {
+    Node node = join.node();
+    long notBefore = site.now();
+    if (join.asChild()) {
+      Admission.Verdict verdict = site.admission.admit(join);
+      if (!verdict.admitted()) {
+        return refuse(
+            link,
+            new Message.Refuse(true, (int) verdict.delay().toMillis(), children.siblingsOf(node)));
+      }
+      notBefore += verdict.delay().toNanos();
+    } else if (node.role() != site.self.role()
+        || site.isBanned(node)
+        || waiting.size() > MOST_WAITING_PEERS
+        || !peers.makeRoomFor(node)) {
+      return refuse(link, new Message.Refuse(false, RETRY_MILLIS, List.of()));
+    }
+    var neighbour =
+        new Neighbour(
+            site, this, node, join.asChild() ? Neighbour.Kind.CHILD : Neighbour.Kind.PEER, link);
+    neighbours.add(neighbour);
+    waiting.put(neighbour, new Waiting(join, notBefore));
+    if (join.asChild()) {
+      children.add(neighbour);
+      childUrgency = join.urgency().compareTo(childUrgency) < 0 ? join.urgency() : childUrgency;
+      updateDemand();
+    } else {
+      peers.add(neighbour);
+    }
+    site.wake();
+    return neighbour;
+  }
+
+  void onMessage(Neighbour from, Message message) {
+    if (!from.isJoined()) {
+      Decoder.require(from.dialled, "it spoke before it was welcome");
+      onAnswer(from, message);
+      return;
+    }
+    boolean child = from.kind == Neighbour.Kind.CHILD;
+    boolean parent = from.kind == Neighbour.Kind.PARENT;
+    switch (message) {
+      case Message.Have have when !child && !parent -> {
+        puller.onHave(from, have.chunks());
+        peers.onHave(from, have.satisfied());
+      }
+      case Message.Have _ -> {
+        return;
+      }
+      case Message.Lack lack when !child -> {
+        puller.onLack(from, lack.chunk());
+        if (!parent) {
+          peers.onLack(from, lack.chunk());
+        }
+      }
+      case Message.Ask ask when child -> children.onAsk(from, ask);
+      case Message.Offer offer when parent -> {
+        puller.onHave(from, offer.chunks());
+        parents.onOffer(from, offer);
+      }
+      case Message.Introduce _ when child ->
+          from.send(new Message.Introduce(children.siblingsOf(from.node)));
+      case Message.Introduce introduce when parent -> peers.onIntroduced(introduce.siblings());
+      case Message.Request request when !parent -> {
+        site.uploader.onRequest(from, holdings, request);
+        return;
+      }
+      case Message.Block block when !child -> {
+        puller.onBlock(from, block);
+        parents.onBlock(from);
+      }
+      case Message.Cancel cancel -> site.uploader.cancel(from, cancel.chunk());
+      default -> throw new MalformedException("a bulk message out of place");
+    }
+    if (!child) {
+      site.wake();
+    }
+  }
+
+  void onClosed(Neighbour neighbour, String reason) {
+    LOG.debug("{}: parted from a {} {}: {}", id, neighbour.kind, neighbour.node.role(), reason);
+    neighbours.remove(neighbour);
+    waiting.remove(neighbour);
+    dialling.remove(neighbour);
+    if (neighbour.kind == Neighbour.Kind.CHILD) {
+      children.remove(neighbour);
+      site.admission.left(neighbour.node);
+      updateDemand();
+    } else {
+      peers.remove(neighbour);
+      puller.remove(neighbour);
+      parents.onClosed(neighbour);
+    }
+    site.wake();
+  }
+
+  @Override
+  public void onGained(int chunk) {
+    children.onGained(chunk);
+  }
+
+  @Override
+  public void onLost(int chunk) {
+    peers.onLost(chunk);
+  }
+
+  /** Does whatever has become possible. */
+  void step() {
+    if (!holdings.isLoaded()) {
+      return;
+    }
+    List.copyOf(waiting.keySet()).forEach(this::answer);
+    boolean wants = holdings.wantsMore();
+    if (wants) {
+      peers.maintain();
+      parents.maintain();
+    } else {
+      parents.release();
+    }
+    if (holdings.hasManifest()) {
+      puller.pull();
+      if (wants && !peers.areSettling()) {
+        parents.ask(peers.anyQuick());
+      }
+      peers.announce(!wants);
+    }
+  }
+
+  void tick() {
+    boolean satisfied = !holdings.wantsMore();
+    for (Neighbour neighbour : List.copyOf(neighbours)) {
+      neighbour.tick(satisfied, neighbour.isJoined() ? 1 : parents.patience(neighbour));
+    }
+  }
+
+  void close() {
+    List.copyOf(neighbours).forEach(neighbour -> neighbour.close("closing"));
+    holdings.close();
+  }
+
+  private void onAnswer(Neighbour from, Message answer) {
+    switch (answer) {
+      case Message.Welcome welcome -> {
+        if (!holdings.hasManifest()) {
+          Decoder.require(ChunkId.of(welcome.manifest()).equals(id), "not the manifest asked for");
+          holdings.receiveManifest(welcome.manifest());
+        }
+        dialling.remove(from);
+        from.markJoined();
+        puller.add(from);
+        puller.onHave(from, welcome.has());
+        parents.onWelcome(from);
+        meet(from, welcome.siblings());
+      }
+      case Message.Refuse refusal -> {
+        parents.onRefuse(from, refusal);
+        meet(from, refusal.siblings());
+        from.close("refused");
+      }
+      default -> throw new MalformedException("no answer to the join");
+    }
+    site.wake();
+  }
+
+  private void meet(Neighbour introducer, List<Node> siblings) {
+    if (introducer.kind == Neighbour.Kind.PARENT) {
+      peers.onIntroduced(siblings);
+    }
+  }
+
+  /** Welcomes or refuses a node that has joined, unless it is worth its while to wait. */
+  private void answer(Neighbour joiner) {
+    Waiting wait = Objects.requireNonNull(waiting.get(joiner));
+    Message.Join join = wait.join();
+    // Two peers that both lack the manifest would wait for each other.
+    boolean hopeless =
+        holdings.hasManifest()
+            ? join.asChild()
+                && !site.disk.works()
+                && holdings.stored().cardinality() < holdings.size()
+            : !holdings.wantsMore() || (!join.asChild() && join.needsManifest());
+    if (hopeless) {
+      joiner.send(new Message.Refuse(false, RETRY_MILLIS, List.of()));
+      joiner.close("nothing to give");
+    } else if (holdings.hasManifest() && site.now() >= wait.notBefore()) {
+      waiting.remove(joiner);
+      joiner.markJoined();
+      byte[] manifest = join.needsManifest() ? holdings.manifestBytes() : new byte[0];
+      if (join.asChild()) {
+        joiner.send(new Message.Welcome(manifest, new BitSet(), children.siblingsOf(joiner.node)));
+        children.tellIfAlone();
+      } else {
+        puller.add(joiner);
+        joiner.send(new Message.Welcome(manifest, peers.greet(joiner), List.of()));
+      }
+    }
+  }
+
+  /** A relay fetches whatever its children ask for, in the catalog or not. */
+  private void updateDemand() {
+    if (children.isEmpty()) {
+      childUrgency = Chunks.Fetch.BACKGROUND;
+    }
+    boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
+    holdings.wantAll(
+        forChildren && (prefetch == null || childUrgency.compareTo(prefetch) < 0)
+            ? childUrgency
+            : prefetch);
+  }
+
+  static @Nullable Neighbour refuse(Link link, Message.Refuse refusal) {
+    link.send(Wire.encode(refusal));
+    link.close();
+    return null;
+  }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.bulk;
+
+import io.tidemark.core.Decoder;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers all of a node's requests for blocks, urgent ones first. Requests wait here rather than on
+ * the link, where the stream would wait behind them.
+ */
+final class Uploader {
+  private static final Duration HORIZON = Duration.ofMillis(Long.getLong("bulk.up", 40));
+
+  /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
+  private static final long OVERDUE_NANOS = HORIZON.multipliedBy(4).toNanos();
+
+  private static final int LINK_QUEUE_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 8 << 20;
+
+  /** A request, from its arrival until the receiver has confirmed the block. */
+  private static final class Job {
+    final Neighbour to;
+    final Holdings from;
+    final Message.BlockId block;
+    final long dueAt;
+    final long order;
+    int bytes;
+    long sentAt;
+    boolean counted;
+
+    Job(Neighbour to, Holdings from, Message.BlockId block, long dueAt, long order) {
+      this.to = to;
+      this.from = from;
+      this.block = block;
+      this.dueAt = dueAt;
+      this.order = order;
+    }
+  }
+
+  /** What one neighbour is owed. */
+  static final class Account {
+    private final Set<Job> waiting = new HashSet<>();
+    private final List<Job> parked = new ArrayList<>();
+    private final Deque<Job> unconfirmed = new ArrayDeque<>();
+  }
+
+  private final Site site;
+  private final Window window = new Window(HORIZON, 4);
+  private final Pace budget;
+  private final PriorityQueue<Job> queue =
+      new PriorityQueue<>(
+          Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order));
+  private final Deque<Job> sent = new ArrayDeque<>();
+  private long arrivals;
+  private int blocks;
+  private long bytes;
+
+  Uploader(Site site) {
+    this.site = site;
+    this.budget = new Pace(site.settings.budgetBytesPerSecond(), Swarms.TICK.multipliedBy(2));
+  }
+
+  void onRequest(Neighbour from, Holdings holdings, Message.Request request) {
+    Account account = from.account;
+    Decoder.require(request.received() <= account.unconfirmed.size(), "confirms blocks never sent");
+    for (int i = 0; i < request.received(); i++) {
+      Job job = account.unconfirmed.remove();
+      window.delivered(job.bytes, site.now());
+      uncount(job);
+    }
+    int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
+    Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
+    for (Message.BlockId block : request.blocks()) {
+      int chunkBytes = holdings.chunk(block.chunk()).bytes();
+      Decoder.require(block.block() < Blocks.count(chunkBytes), "no such block");
+      var job =
+          new Job(from, holdings, block, site.now() + handicapNanos(request.urgency()), arrivals++);
+      job.bytes = Blocks.length(chunkBytes, block.block());
+      account.waiting.add(job);
+      queue.add(job);
+    }
+    serve();
+  }
+
+  void cancel(Neighbour from, int chunk) {
+    if (from.account.waiting.removeIf(job -> job.block.chunk() == chunk)) {
+      queue.removeIf(job -> !job.to.account.waiting.contains(job));
+      from.account.parked.retainAll(from.account.waiting);
+    }
+  }
+
+  void onDrained(Neighbour neighbour) {
+    queue.addAll(neighbour.account.parked);
+    neighbour.account.parked.clear();
+    serve();
+  }
+
+  void onClosed(Neighbour neighbour) {
+    if (!neighbour.account.waiting.isEmpty()) {
+      queue.removeIf(neighbour.account.waiting::contains);
+    }
+    neighbour.account.unconfirmed.forEach(this::uncount);
+  }
+
+  /** Starts as many blocks as the window and the budget allow. */
+  void serve() {
+    long now = site.now();
+    while (!sent.isEmpty()
+        && (!sent.element().counted || now - sent.element().sentAt > OVERDUE_NANOS)) {
+      uncount(sent.remove());
+    }
+    while (!queue.isEmpty()
+        && bytes < MOST_BYTES
+        && budget.waitNanos(now) == 0
+        && window.hasRoom(blocks, bytes, site.backoff.share(now), now)) {
+      Job job = queue.remove();
+      if (job.to.queuedBytes() > LINK_QUEUE_BYTES) {
+        job.to.account.parked.add(job);
+        continue;
+      }
+      job.to.account.waiting.remove(job);
+      job.counted = true;
+      blocks++;
+      bytes += job.bytes;
+      budget.spend(job.bytes, now);
+      job.from.readBlock(job.block, frame -> send(job, frame));
+    }
+  }
+
+  private void send(Job job, byte @Nullable [] frame) {
+    if (frame == null || job.to.isClosed()) {
+      uncount(job);
+      job.to.send(new Message.Lack(job.block.chunk()));
+      site.wake();
+    } else {
+      job.sentAt = site.now();
+      sent.add(job);
+      job.to.account.unconfirmed.add(job);
+      job.to.send(frame);
+    }
+  }
+
+  private void uncount(Job job) {
+    if (job.counted) {
+      job.counted = false;
+      blocks--;
+      bytes -= job.bytes;
+    }
+  }
+
+  /** Less urgent requests queue as if they had come later, so they yield but never starve. */
+  private static long handicapNanos(Chunks.Fetch urgency) {
+    return switch (urgency) {
+      case LOCAL, CATCH_UP -> 0;
+      case TABLE -> 50_000_000;
+      case BACKGROUND -> 150_000_000;
+    };
+  }
+}

@@ -142,7 +142,7 @@ final class Shelf {
             secure(manifest, bytes, Bits.both(chunks, held), lost, then);
           }
         },
-        then::accept);
+        then);
   }
 
   boolean isFirstDamage() {

@@ -1,6 +1,14 @@
 package io.tidemark.rig;
 
+import io.tidemark.cli.LogLines;
+import io.tidemark.cli.Quantities;
+import io.tidemark.net.Address;
+import io.tidemark.rig.faults.FaultsCommand;
+import io.tidemark.rig.fleet.FleetCommand;
 import io.tidemark.rig.report.ReportCommand;
+import io.tidemark.rig.roles.DriverCommand;
+import io.tidemark.rig.roles.MonitorCommand;
+import io.tidemark.rig.roles.SubscriberCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -17,11 +25,17 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       TableCommand.class,
       ReportCommand.class,
+      FleetCommand.class,
+      FaultsCommand.class,
+      DriverCommand.class,
+      SubscriberCommand.class,
+      MonitorCommand.class,
     })
 public final class Rig {
   private Rig() {}
 
   public static void main(String[] args) {
+    LogLines.install();
     System.exit(commandLine().execute(args));
   }
 
@@ -29,6 +43,7 @@ public final class Rig {
   public static CommandLine commandLine() {
     return new CommandLine(new Rig())
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Duration.class, Durations::parse);
+        .registerConverter(Address.class, Address::parse)
+        .registerConverter(Duration.class, Quantities::duration);
   }
 }

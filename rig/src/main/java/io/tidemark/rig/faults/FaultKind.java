@@ -1,0 +1,33 @@
+package io.tidemark.rig.faults;
+
+import java.util.Set;
+
+/** What can befall a member in a round. */
+enum FaultKind {
+  KILL,
+  STOP,
+  FREEZE,
+  /** All members of the victim's kind are killed at once. */
+  KILL_ALL,
+  WIPE,
+  /** It returns with the folder that it had some rounds ago. */
+  RESTORE,
+  TRUNCATE,
+  CORRUPT,
+  /** It is cut off from all other members. */
+  ISOLATE,
+  /** It hears the others, but they do not hear it. */
+  MUTE,
+  /** It is cut off along with a random half of the others. */
+  SPLIT,
+  /** It loses its link to one origin or relay. */
+  CUT_LINK;
+
+  boolean damagesDisk() {
+    return Set.of(WIPE, RESTORE, TRUNCATE, CORRUPT).contains(this);
+  }
+
+  boolean needsNamespaces() {
+    return Set.of(ISOLATE, MUTE, SPLIT, CUT_LINK).contains(this);
+  }
+}

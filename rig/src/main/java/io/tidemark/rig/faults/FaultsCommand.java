@@ -1,0 +1,128 @@
+package io.tidemark.rig.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.rig.check.Evidence;
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Network;
+import io.tidemark.rig.fleet.Folders;
+import io.tidemark.rig.history.History;
+import io.tidemark.rig.report.Report;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs campaigns side by side, and checks each one's history. */
+@Command(
+    name = "faults",
+    description =
+        "Kills, freezes, damages and cuts off real processes under load, and checks every promise.")
+public final class FaultsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private Folders folders;
+
+  @Option(
+      names = "--seed",
+      description = "The first cluster's seed; the next gets the next number.")
+  private long seed = 1;
+
+  @Option(names = "--rounds", description = "Rounds in all.")
+  private int rounds = 20;
+
+  @Option(names = "--rounds-per-cluster", description = "Rounds before a new cluster is made.")
+  private int roundsPerCluster = 10;
+
+  @Option(
+      names = "--parallel",
+      description = "Clusters at once. Each needs about 3 cores and 2 GB.")
+  private int parallel = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
+  @Option(
+      names = "--network",
+      description = "namespaces or reference, which need root; or loopback, with no partitions.")
+  private Network.Kind network = Network.Kind.NAMESPACES;
+
+  @Option(names = "--kinds", split = ",", description = "The faults to draw from.")
+  private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(names = "--patience", description = "How long a cluster may take to recover.")
+  private Duration patience = Duration.ofSeconds(90);
+
+  @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
+  private List<String> originFlags = new ArrayList<>();
+
+  private final Tally tally = new Tally();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (network != Network.Kind.LOOPBACK && !Isolation.inside()) {
+      return Isolation.rerun(spec);
+    }
+    var hosts = new Network(network);
+    Path out = folders.createOut();
+    List<FaultKind> possible =
+        kinds.stream()
+            .filter(kind -> network != Network.Kind.LOOPBACK || !kind.needsNamespaces())
+            .toList();
+    try (var pool = Executors.newFixedThreadPool(parallel)) {
+      for (int done = 0; done < rounds; done += roundsPerCluster) {
+        var plan =
+            new Campaign.Plan(
+                seed + done / roundsPerCluster,
+                Math.min(roundsPerCluster, rounds - done),
+                possible,
+                patience,
+                originFlags);
+        pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
+      }
+    }
+    System.out.println(tally.summary());
+    return tally.passed() ? 0 : 1;
+  }
+
+  private void runAndCheck(Campaign.Plan plan, Network hosts, Path out) {
+    var text = new ByteArrayOutputStream();
+    var details = new PrintStream(text, true, UTF_8);
+    try {
+      Path work = folders.createWork();
+      try {
+        Campaign.run(plan, hosts, out, work, tally);
+      } finally {
+        Commands.run("rm", "-rf", work.toString());
+      }
+      var evidence = Evidence.of(History.read(out));
+      tally.checked(evidence);
+      if (Report.printChecks(evidence, details)) {
+        System.out.println(
+            "seed " + plan.seed() + ": " + plan.rounds() + " rounds kept every promise");
+        return;
+      }
+    } catch (IOException | RuntimeException e) {
+      e.printStackTrace(details);
+    }
+    tally.failed();
+    System.out.printf(
+        "seed %d FAILED; see %s%s  The same faults again: bin/rig faults --seed %d --rounds %d --rounds-per-cluster %d --network %s --kinds %s%n%n",
+        plan.seed(),
+        out.resolve("logs"),
+        text.toString(UTF_8),
+        plan.seed(),
+        plan.rounds(),
+        plan.rounds(),
+        network,
+        plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")));
+  }
+}

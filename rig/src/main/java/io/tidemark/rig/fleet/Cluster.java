@@ -1,0 +1,267 @@
+package io.tidemark.rig.fleet;
+
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.rig.Rig;
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Host;
+import io.tidemark.rig.cluster.Network;
+import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.fleet.Member.Life;
+import io.tidemark.rig.fleet.Member.Place;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Stalled;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.history.Trace;
+import io.tidemark.rig.roles.Monitor;
+import io.tidemark.rig.roles.NodeApi;
+import io.tidemark.rig.roles.SidecarProbe;
+import io.tidemark.rig.roles.Target;
+import io.tidemark.rig.roles.Waits;
+import io.tidemark.rig.workload.Workload;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+
+/** Starts a layout's processes, each on a host of its own, watches them, and ends them all. */
+public final class Cluster implements AutoCloseable {
+  private static final Duration START_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration USAGE_EVERY = Duration.ofSeconds(1);
+
+  private final Layout layout;
+  private final Network network;
+  private final Recorder recorder;
+  private final List<Member> members = new ArrayList<>();
+  private final Map<String, NodeApi> apis = new HashMap<>();
+  private final ExecutorService observers = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<Future<?>> probes = ConcurrentHashMap.newKeySet();
+  private final Thread onShutdown = new Thread(this::killAll);
+
+  /** Lays the hosts out. Faults are noted with the recorder. */
+  public Cluster(Layout layout, Network network, Recorder recorder) throws IOException {
+    this.layout = layout;
+    this.network = network;
+    this.recorder = recorder;
+    if (layout.tls()) {
+      var issue =
+          List.of(
+              "credentials",
+              "--out",
+              layout.work().resolve("pki").toString(),
+              "origin",
+              "relay",
+              "subscriber",
+              "driver=read+write+publish+admin");
+      Commands.run(Commands.tidemark(Commands.jvmFlags("command"), issue), "");
+    }
+    Credentials credentials = target().credentials();
+    for (Kind kind : Kind.values()) {
+      for (int i = 0; i < layout.count(kind); i++) {
+        String name = (kind == Kind.SIDECAR ? "sidecar" : kind.role()) + "-" + (i + 1);
+        Host host =
+            network.add(
+                kind.role().equals(Trace.SUBSCRIBER)
+                    ? Network.SUBSCRIBER_MBIT
+                    : Network.SERVER_MBIT);
+        var place =
+            new Place(
+                kind, name, "z" + (i % layout.zones() + 1), host, layout.work().resolve(name));
+        members.add(new Member(place, this));
+        if (kind != Kind.EMBEDDED) {
+          apis.put(name, new NodeApi(url(place), credentials));
+        }
+      }
+    }
+    Files.createDirectories(layout.out().resolve("logs"));
+    Runtime.getRuntime().addShutdownHook(onShutdown);
+  }
+
+  /** Drops what the senders send to the receivers, and optionally the way back too. */
+  public Network.Cut cut(List<Member> senders, List<Member> receivers, boolean bothWays)
+      throws IOException {
+    return network.cut(hosts(senders), hosts(receivers), bothWays);
+  }
+
+  private static List<Host> hosts(List<Member> members) {
+    return members.stream().map(member -> member.place().host()).toList();
+  }
+
+  public List<Member> members(Kind... kinds) {
+    return members.stream()
+        .filter(member -> List.of(kinds).contains(member.place().kind()))
+        .toList();
+  }
+
+  public List<Member> subscribers() {
+    return members(Kind.SIDECAR, Kind.EMBEDDED);
+  }
+
+  public Target target() {
+    return new Target(
+        members(Kind.ORIGIN).stream().map(origin -> url(origin.place())).toList(),
+        layout.credentials("driver"));
+  }
+
+  /** The HTTP interface of any member but an embedded one. */
+  public NodeApi api(Member member) {
+    return api(member.place());
+  }
+
+  /** The running origin that says it leads, if there is one. */
+  public Optional<Member> leader() {
+    return members(Kind.ORIGIN).stream()
+        .filter(origin -> origin.running() && api(origin).leads())
+        .findFirst();
+  }
+
+  /** Starts the origins and then the relays, and waits until they are ready. */
+  public void startServers() throws IOException {
+    for (Kind kind : List.of(Kind.ORIGIN, Kind.RELAY)) {
+      for (Member member : members(kind)) {
+        member.start();
+      }
+      for (Member member : members(kind)) {
+        if (!Waits.until(START_PATIENCE, () -> !member.alive() || api(member).ready())
+            || !member.alive()) {
+          throw new IOException(member.name() + " did not get ready; see " + log(member.place()));
+        }
+      }
+    }
+  }
+
+  /** Starts the subscribers, with this pause after each. */
+  public void startSubscribers(Duration stagger) throws IOException {
+    for (Member member : subscribers()) {
+      member.start();
+      Waits.sleep(stagger);
+    }
+  }
+
+  /** Waits until every subscriber has seen the end of the run and its table is recorded. */
+  public void awaitEnd(Duration patience) {
+    Waits.until(
+        patience,
+        () ->
+            members(Kind.EMBEDDED).stream().noneMatch(Member::running)
+                && probes.stream().allMatch(Future::isDone));
+  }
+
+  public void note(Event event) {
+    recorder.add(event);
+  }
+
+  Process launch(Place place) throws IOException {
+    var arguments =
+        new ArrayList<>(
+            List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
+    arguments.addAll(List.of("--dir", place.dir().toString(), "--listen", listen(place)));
+    Path credentials = layout.credentials(place.kind().role());
+    arguments.add(credentials == null ? "--insecure" : "--credentials=" + credentials);
+    arguments.addAll(
+        place.kind() == Kind.ORIGIN
+            ? peers()
+            : List.of("--origin", String.join(",", target().urls())));
+    arguments.addAll(layout.flags().getOrDefault(place.kind(), List.of()));
+    List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
+    List<String> command;
+    if (place.kind() == Kind.EMBEDDED) {
+      Workload workload = layout.workload();
+      arguments.addAll(
+          List.of(
+              "--out",
+              traces().toString(),
+              "--seed=" + workload.seed(),
+              "--rows=" + workload.rows()));
+      command = Commands.java(jvm, Rig.class.getName(), arguments);
+    } else {
+      arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
+      command = Commands.tidemark(jvm, arguments);
+    }
+    var builder = new ProcessBuilder(place.host().command(command)).redirectErrorStream(true);
+    Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
+    process.getOutputStream().close();
+    return process;
+  }
+
+  /** Keeps a trace of a life of one of the product's own processes. */
+  void observe(Place place, Life life) throws IOException {
+    if (place.kind() == Kind.EMBEDDED) {
+      return;
+    }
+    var trace = new Recorder(traces(), place.kind().role(), place.name());
+    if (place.kind() == Kind.SIDECAR) {
+      probes.add(
+          CompletableFuture.runAsync(
+                  new SidecarProbe(layout.workload(), api(place), trace, life::running)::run,
+                  observers)
+              .exceptionally(failure -> {
+                note(new Stalled(Event.now(), "reading " + place.name() + " failed: " + failure));
+                return null;
+              }));
+    }
+    observers.submit(() -> {
+      try (trace) {
+        new Monitor(life.process().pid(), place.dir(), api(place), trace).run(USAGE_EVERY);
+      }
+      return null;
+    });
+  }
+
+  private List<String> peers() {
+    List<Member> origins = members(Kind.ORIGIN);
+    String peers =
+        origins.stream()
+            .map(origin -> origin.name() + "=" + listen(origin.place()))
+            .collect(Collectors.joining(","));
+    return origins.size() == 1 ? List.of() : List.of("--peers", peers);
+  }
+
+  private NodeApi api(Place place) {
+    return Objects.requireNonNull(apis.get(place.name()));
+  }
+
+  private Path traces() {
+    return layout.out().resolve("traces");
+  }
+
+  private Path log(Place place) {
+    return layout.out().resolve("logs").resolve(place.name() + ".log");
+  }
+
+  private static String listen(Place place) {
+    return place.host().address() + ":" + Member.LISTEN_PORT;
+  }
+
+  private String url(Place place) {
+    return (layout.tls() ? "https://" : "http://")
+        + place.host().address()
+        + ":"
+        + Member.HTTP_PORT;
+  }
+
+  private void killAll() {
+    members.reversed().forEach(member -> member.end(Process::destroyForcibly));
+  }
+
+  @Override
+  public void close() {
+    killAll();
+    observers.close();
+    apis.values().forEach(NodeApi::close);
+    Runtime.getRuntime().removeShutdownHook(onShutdown);
+  }
+}

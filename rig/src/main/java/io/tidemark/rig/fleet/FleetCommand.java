@@ -1,0 +1,174 @@
+package io.tidemark.rig.fleet;
+
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Network;
+import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.report.Report;
+import io.tidemark.rig.roles.Driver;
+import io.tidemark.rig.roles.DriverOptions;
+import io.tidemark.rig.roles.Script;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The whole job on one machine, checked and measured. */
+@Command(
+    name = "fleet",
+    description =
+        "Runs a cluster and a fleet through a refresh, checks their answers, and prints freshness and costs.")
+public final class FleetCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private DriverOptions options;
+  @Mixin private Folders folders;
+
+  @Option(names = "--origins", description = "1 or 3.")
+  private int origins = 3;
+
+  @Option(names = "--relays", description = "How many relays.")
+  private int relays = 3;
+
+  @Option(names = "--zones", description = "Nodes of each role are dealt round the zones.")
+  private int zones = 1;
+
+  @Option(
+      names = "--network",
+      description = "loopback; or as root, namespaces, or reference for those with capped links.")
+  private Network.Kind network = Network.Kind.LOOPBACK;
+
+  @Option(names = "--steady", description = "The quiet time before and after the refresh.")
+  private String steady = "15s";
+
+  @Option(names = "--churn", description = "The percentage of rows that the rebuild changes.")
+  private double churn = 10;
+
+  @Option(names = "--rewrite", description = "Rewrite those rows whole, not just a few tags.")
+  private boolean rewrite;
+
+  @Option(names = "--cut-age", description = "The wait between the build and its publish.")
+  private String cutAge = "5s";
+
+  @Option(names = "--kill-relay", description = "Kill the busiest relay as the refresh goes out.")
+  private boolean killRelay;
+
+  @Option(names = "--freeze-relay", description = "Freeze the next busiest as well.")
+  private boolean freezeRelay;
+
+  @Option(names = "--kill-leader", description = "Kill the leader as the refresh goes out.")
+  private boolean killLeader;
+
+  @Option(names = "--freeze-leader", description = "Freeze the leader as the refresh goes out.")
+  private boolean freezeLeader;
+
+  @Option(names = "--scenario", description = "In place of the refresh: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Scenario scenario;
+
+  @Option(
+      names = "--script",
+      description = "In place of all the steps; docs/testing.md lists them.")
+  private @Nullable String script;
+
+  @Option(names = "--stagger", description = "The pause between subscribers' starts.")
+  private Duration stagger = Duration.ofMillis(60);
+
+  @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
+  private List<String> originFlags = new ArrayList<>();
+
+  @Option(
+      names = "--subscriber-flag",
+      description = "One more flag for each subscriber. Repeatable.")
+  private List<String> subscriberFlags = new ArrayList<>();
+
+  @Option(
+      names = "--full-jvms",
+      description = "Give subscribers the optimising compiler, and about twice the memory.")
+  private boolean fullJvms;
+
+  @Option(names = "--tls", description = "Make credentials, and use them on every connection.")
+  private boolean tls;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (network != Network.Kind.LOOPBACK && !Isolation.inside()) {
+      return Isolation.rerun(spec);
+    }
+    Path out = folders.createOut();
+    Path work = folders.createWork();
+    try {
+      run(
+          options.settings(
+              network == Network.Kind.REFERENCE ? Network.SUBSCRIBER_MBIT : 0,
+              work.resolve("build")),
+          out,
+          work);
+    } finally {
+      Commands.run("rm", "-rf", work.toString());
+    }
+    return Report.print(out, System.out) ? 0 : 1;
+  }
+
+  private void run(Driver.Settings settings, Path out, Path work) throws IOException {
+    var layout =
+        new Layout(
+            Map.of(Kind.ORIGIN, origins, Kind.RELAY, relays, Kind.EMBEDDED, settings.subscribers()),
+            zones,
+            tls,
+            settings.workload(),
+            out,
+            work,
+            Map.of(Kind.ORIGIN, originFlags, Kind.EMBEDDED, subscriberFlags),
+            Map.of(
+                Kind.ORIGIN,
+                Commands.jvmFlags("origin"),
+                Kind.RELAY,
+                Commands.jvmFlags("relay"),
+                Kind.EMBEDDED,
+                fullJvms
+                    ? Commands.jvmFlags("subscriber")
+                    : Commands.jvmFlags("subscriber", "crowded")));
+    System.err.println("starting; logs are in " + out.resolve("logs"));
+    try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
+        var cluster = new Cluster(layout, new Network(network), recorder)) {
+      cluster.startServers();
+      cluster.startSubscribers(stagger);
+      try (var driver = new Driver(settings, cluster.target(), recorder)) {
+        if (new Script(driver, new Mishaps(cluster, driver).actions()).run(script(settings))) {
+          cluster.awaitEnd(settings.patience());
+        }
+      }
+    }
+  }
+
+  private String script(Driver.Settings settings) {
+    if (script != null) {
+      return script;
+    }
+    String middle = scenario == null ? refresh() : scenario.steps(settings.subscribers(), steady);
+    return Stream.of("build,publish,warm-up:5s,steady:" + steady, middle, "steady:" + steady)
+        .filter(steps -> !steps.isEmpty())
+        .collect(Collectors.joining(","));
+  }
+
+  private String refresh() {
+    return (rewrite ? "rewrite:" : "build:")
+        + churn
+        + ("+wait:" + cutAge + ",publish")
+        + (killRelay ? "+kill-relay" : "")
+        + (freezeRelay ? "+freeze-relay" : "")
+        + (killLeader ? "+kill-leader" : "")
+        + (freezeLeader ? "+freeze-leader" : "");
+  }
+}

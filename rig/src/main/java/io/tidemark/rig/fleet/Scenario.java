@@ -1,0 +1,28 @@
+package io.tidemark.rig.fleet;
+
+import java.util.Collections;
+
+/** Named scripts, each following the first load and a steady spell. */
+enum Scenario {
+  HEALTHY(""),
+  HALF_RELAYS("kill-half-relays+wait:10s,heal+wait:5s"),
+  RELAY_RESTARTS("restart-relays"),
+  ZONE_CUT("cut-zone+wait:60s,heal+level"),
+  DROPPED_OFFSETS("kill-subscribers:THIRD,build:10,publish,wait:60s,heal+level"),
+  DEPLOY("deploy"),
+  DEPLOY_EMPTY("deploy:empty"),
+  BURST("burst:100000:10s,wait:10s"),
+  SOAK(
+      String.join(
+          ",", Collections.nCopies(20, "build:10,publish+kill-relay+wait:2s+heal,steady:STEADY")));
+
+  private final String steps;
+
+  Scenario(String steps) {
+    this.steps = steps;
+  }
+
+  String steps(int subscribers, String steady) {
+    return steps.replace("THIRD", Integer.toString(subscribers / 3)).replace("STEADY", steady);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.rig.roles;
+
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Phase;
+import io.tidemark.rig.history.Event.Run;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.model.State;
+import io.tidemark.rig.workload.Workload;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** The cluster's users in one process: the traffic, the pipeline and the operator who waits. */
+public final class Driver implements AutoCloseable {
+  /**
+   * What a run is made of.
+   *
+   * @param work the folder for built tables
+   * @param patience how long any one thing may take before the run is given up
+   * @param subscriberMbit the cap on a subscriber's link, or 0
+   */
+  public record Settings(
+      Workload workload,
+      int rate,
+      int subscribers,
+      int subscriberMbit,
+      Path work,
+      Duration patience) {}
+
+  private final Settings settings;
+  private final Recorder recorder;
+  private final Origins origins;
+  private final Writer writer;
+  private final Ledger ledger;
+  private final Load load;
+  private final Pipeline pipeline;
+  private final long startMicros = Event.now();
+
+  public Driver(Settings settings, Target target, Recorder recorder) throws IOException {
+    this.settings = settings;
+    this.recorder = recorder;
+    Workload workload = settings.workload();
+    recorder.add(
+        new Run(
+            startMicros,
+            workload.seed(),
+            workload.rows(),
+            settings.subscribers(),
+            settings.subscriberMbit()));
+    origins = new Origins(target.urls(), target.credentials());
+    var writing = Writer.builder().origins(target.urls()).timeout(settings.patience());
+    Optional.ofNullable(target.credentialsFolder()).ifPresent(writing::credentials);
+    writer = writing.connect();
+    ledger = new Ledger(workload, recorder);
+    load = new Load(writer, ledger, settings.rate());
+    pipeline = new Pipeline(target, origins, ledger, settings.work(), settings.patience());
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public Pipeline pipeline() {
+    return pipeline;
+  }
+
+  Load load() {
+    return load;
+  }
+
+  /** How long the run has lasted. */
+  Duration elapsed() {
+    return Duration.ofMillis((Event.now() - startMicros) / 1000);
+  }
+
+  /** Waits until the origins know of every subscriber, then starts the traffic. */
+  public void start() {
+    awaitFleet("join", subscriber -> !state(subscriber).equals("silent"));
+    load.start();
+  }
+
+  public void phase(String name) {
+    recorder.add(new Phase(Event.now(), name));
+  }
+
+  /** Waits until every subscriber serves the newest version, with all that is acknowledged now. */
+  public void awaitLevel() {
+    long version = ledger.version();
+    long position = ledger.highest();
+    awaitFleet(
+        "serve " + new State(version, position),
+        subscriber ->
+            state(subscriber).equals("live")
+                && subscriber.path("version").asLong(0) >= version
+                && subscriber.path("position").asLong(0) >= position);
+  }
+
+  /** Stops the traffic, and tells the subscribers to record their tables and leave. */
+  public void finish() {
+    awaitLevel();
+    phase("finish");
+    drain();
+    load.markEnd();
+    drain();
+  }
+
+  private void drain() {
+    if (!load.stop(settings.patience())) {
+      throw ledger.stall("writes were left unanswered");
+    }
+  }
+
+  private void awaitFleet(String goal, Predicate<JsonNode> done) {
+    var obstacle = new AtomicReference<String>();
+    BooleanSupplier reached =
+        () -> {
+          try {
+            JsonNode all =
+                Json.mapper()
+                    .readTree(origins.call(Call.get("/v1/fleet").patience(Duration.ofSeconds(1))))
+                    .path("subscribers");
+            long count = all.valueStream().filter(done).count();
+            obstacle.set(
+                count
+                    + " did; of the rest: "
+                    + all.valueStream().filter(done.negate()).limit(3).toList());
+            // A list of a thousand subscribers is dear enough to disturb what we measure.
+            Waits.sleep(Duration.ofMillis(all.size()));
+            return count >= settings.subscribers();
+          } catch (UnavailableException e) {
+            obstacle.set(String.valueOf(e.getMessage()));
+            return false;
+          }
+        };
+    if (!Waits.until(settings.patience(), reached)) {
+      throw ledger.stall(
+          "waited for "
+              + settings.subscribers()
+              + " subscribers to "
+              + goal
+              + ": "
+              + obstacle.get());
+    }
+  }
+
+  private static String state(JsonNode subscriber) {
+    return subscriber.path("state").asString("");
+  }
+
+  @Override
+  public void close() {
+    load.stop(Duration.ZERO);
+    writer.close();
+    origins.close();
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.rig.roles;
+
+import io.tidemark.client.Writer;
+import io.tidemark.core.Change;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Saved;
+import io.tidemark.rig.workload.Changes;
+import io.tidemark.rig.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+
+/**
+ * Open-loop traffic through the Java writer. Changes fall due at a fixed rate whatever the cluster
+ * does, and each keeps its due time, so time spent waiting to be sent counts against freshness.
+ */
+final class Load {
+  private static final int MOST_PER_WRITE = 1000;
+  private static final long PAUSE_NANOS = 1_000_000;
+
+  private final Writer writer;
+  private final Ledger ledger;
+  private final AtomicLong unanswered = new AtomicLong();
+  private final Thread thread = Thread.ofPlatform().daemon().name("load").unstarted(this::run);
+  private volatile int perSecond;
+  private volatile boolean stopping;
+
+  Load(Writer writer, Ledger ledger, int perSecond) {
+    this.writer = writer;
+    this.ledger = ledger;
+    this.perSecond = perSecond;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Sets the rate, and returns the one before. */
+  int rate(int changesPerSecond) {
+    int before = perSecond;
+    perSecond = changesPerSecond;
+    return before;
+  }
+
+  /** Stops, and returns whether every write was answered in time. */
+  boolean stop(Duration patience) {
+    stopping = true;
+    return Waits.until(patience, () -> !thread.isAlive() && unanswered.get() == 0);
+  }
+
+  /** Writes the row that tells subscribers that the run is over. */
+  void markEnd() {
+    send(Workload.END, 1, Event.now(), Event.now());
+  }
+
+  private void run() {
+    double due = (double) Event.now();
+    while (!stopping) {
+      double gap = 1e6 / perSecond;
+      int count = (int) Math.min(MOST_PER_WRITE, Math.floor((Event.now() - due) / gap) + 1);
+      if (count > 0) {
+        send(ledger.take(count), count, (long) due, (long) (due + (count - 1) * gap));
+        due += count * gap;
+      }
+      if (count < MOST_PER_WRITE) {
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+    }
+  }
+
+  private void send(long operation, int count, long firstDue, long lastDue) {
+    List<Change> changes =
+        LongStream.range(operation, operation + count)
+            .mapToObj(number -> Changes.of(ledger.workload(), number))
+            .toList();
+    unanswered.incrementAndGet();
+    writer
+        .write(changes)
+        .whenComplete((saved, failure) -> {
+          if (failure == null) {
+            ledger.saved(
+                new Saved(
+                    Event.now(), operation, count, saved.first(), saved.last(), firstDue, lastDue));
+          } else {
+            var _ = ledger.stall("a write failed: " + failure);
+          }
+          unanswered.decrementAndGet();
+        });
+  }
+}

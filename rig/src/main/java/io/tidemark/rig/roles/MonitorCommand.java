@@ -1,0 +1,95 @@
+package io.tidemark.rig.roles;
+
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Fault;
+import io.tidemark.rig.history.Recorder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs beside an origin or a relay on its machine. */
+@Command(
+    name = "monitor",
+    description =
+        "Records a node's CPU, memory and bytes until it exits, and can kill or freeze it on a timer.")
+public final class MonitorCommand implements Callable<Integer> {
+  private enum Signal {
+    KILL,
+    FREEZE
+  }
+
+  @Mixin private TraceOptions trace;
+
+  @Option(names = "--role", required = true, description = "origin or relay.")
+  private String role;
+
+  @Option(names = "--pid", required = true, description = "The node's process.")
+  private long pid;
+
+  @Option(names = "--dir", required = true, description = "The node's folder.")
+  private Path dir;
+
+  @Option(
+      names = "--http",
+      required = true,
+      paramLabel = "URL",
+      description = "The node's HTTP address.")
+  private String url;
+
+  @Option(
+      names = "--credentials",
+      description = "A folder of credentials that may read its status.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--fault",
+      description = "kill or freeze the node at the time given by --fault-at.")
+  private @Nullable Signal fault;
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "SECONDS",
+      description = "Since 1970, on this machine's wall clock.")
+  private long faultAt;
+
+  @Option(names = "--if-leader", description = "Inject the fault only if the node then leads.")
+  private boolean ifLeader;
+
+  @Override
+  public Integer call() throws IOException {
+    try (var api = new NodeApi(url, credentials == null ? null : Credentials.load(credentials));
+        Recorder recorder = trace.open(role)) {
+      Signal signal = fault;
+      if (signal != null) {
+        Thread.ofPlatform().daemon().start(() -> inject(signal, api, recorder));
+      }
+      new Monitor(pid, dir, api, recorder).run(trace.usageEvery);
+    }
+    return 0;
+  }
+
+  private void inject(Signal signal, NodeApi api, Recorder recorder) {
+    // Leadership is read a moment early, or the monitor of the successor might strike as well.
+    Waits.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(faultAt - 1)));
+    if (ifLeader && !api.leads()) {
+      return;
+    }
+    Waits.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(faultAt)));
+    recorder.add(new Fault(Event.now(), trace.name, signal.name().toLowerCase(Locale.ROOT)));
+    try {
+      Commands.signal(pid, signal == Signal.KILL ? "KILL" : "STOP");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

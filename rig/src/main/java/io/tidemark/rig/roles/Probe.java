@@ -1,0 +1,139 @@
+package io.tidemark.rig.roles;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.client.Listener;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.View;
+import io.tidemark.core.Change;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Contents;
+import io.tidemark.rig.history.Event.Read;
+import io.tidemark.rig.history.Event.Ready;
+import io.tidemark.rig.history.Event.Switched;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.model.RowHash;
+import io.tidemark.rig.workload.Workload;
+import io.tidemark.store.TableRow;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an embedded subscriber as a bid server would, and records what it gets. A listener's call
+ * is only the cue to look: what counts as visible is what a view then shows.
+ */
+final class Probe implements Listener {
+  private static final int KEYS_PER_VIEW = 10_000;
+
+  private final Workload workload;
+  private final Recorder recorder;
+  private final VisibleLog visible;
+  private final RandomGenerator random = new SplittableRandom();
+  private volatile @Nullable Subscriber table;
+  private long version;
+
+  Probe(Workload workload, Recorder recorder, VisibleLog visible) {
+    this.workload = workload;
+    this.recorder = recorder;
+    this.visible = visible;
+  }
+
+  /** Begins, once the subscriber is ready. */
+  void watch(Subscriber ready) {
+    table = ready;
+    look();
+    recorder.add(new Ready(Event.now()));
+  }
+
+  /** Stops looking, as the subscriber is about to close. */
+  synchronized void unwatch() {
+    table = null;
+    visible.flush();
+  }
+
+  @Override
+  public void onChanges(long changedVersion, long position, List<Change> changes) {
+    look();
+  }
+
+  @Override
+  public void onSwitch(long newVersion, long position) {
+    look();
+  }
+
+  @Override
+  public void onGap() {
+    look();
+  }
+
+  private synchronized void look() {
+    Subscriber watched = table;
+    if (watched == null) {
+      return;
+    }
+    try (View view = watched.view()) {
+      long now = Event.now();
+      visible.add(now, view.position());
+      if (view.version() != version) {
+        version = view.version();
+        recorder.add(new Switched(now, version));
+      }
+    }
+  }
+
+  /** Records one row, and returns whether the run is over. */
+  boolean read(Subscriber from) {
+    int key = workload.probeKey(random);
+    long asked = Event.now();
+    try (View view = from.view()) {
+      long staleness = view.staleness().known() ? view.staleness().millis() : Event.UNKNOWN;
+      recorder.add(
+          new Read(
+              asked,
+              view.version(),
+              view.position(),
+              staleness,
+              key,
+              RowHash.shortened(hash(view, key))));
+      return view.get(workload.key(workload.endKey())) != null;
+    }
+  }
+
+  /** Records the whole table from one view, which must be small enough to read in its lifetime. */
+  void scan(Subscriber from) {
+    long asked = Event.now();
+    try (View view = from.view()) {
+      long sum = IntStream.range(0, workload.keys()).mapToLong(key -> hash(view, key)).sum();
+      recorder.add(new Contents(asked, view.version(), view.position(), sum));
+    }
+  }
+
+  /** Records a table of any size once writes have ended. Rows under unknown keys spoil the hash. */
+  void scanAtRest(Subscriber from) {
+    long asked = Event.now();
+    long sum = 0;
+    long strangers = from.status().rows();
+    try (View view = from.view()) {
+      for (int key = 0; key < workload.keys(); key++) {
+        long hash = hash(key % KEYS_PER_VIEW == 0 ? view.reopen() : view, key);
+        sum += hash;
+        strangers -= hash == 0 ? 0 : 1;
+      }
+      recorder.add(new Contents(asked, view.version(), view.position(), sum + strangers));
+    }
+  }
+
+  private long hash(View view, int number) {
+    byte[] key = workload.key(number).getBytes(UTF_8);
+    TableRow row = view.get(key);
+    if (row == null) {
+      return 0;
+    }
+    var hash = new RowHash();
+    row.forEach(tag -> hash.tag(tag.name(), tag.value()));
+    return hash.finish(key);
+  }
+}

@@ -1,0 +1,171 @@
+package io.tidemark.rig.roles;
+
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Quantities;
+import io.tidemark.client.Status;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Refused;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.history.Trace;
+import io.tidemark.rig.workload.WorkloadOptions;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.ViewExpiredException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A stand-in for a bid server: it embeds the library, reads, and records what it sees. */
+@Command(
+    name = "subscriber",
+    description = "Embeds a subscriber and records its reads until the driver ends the run.")
+public final class SubscriberCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(SubscriberCommand.class);
+
+  @Mixin private TraceOptions trace;
+  @Mixin private WorkloadOptions workload;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--dir", required = true, description = "The subscriber's folder.")
+  private Path dir;
+
+  @Option(names = "--zone", description = "Its failure domain.")
+  private String zone = "z1";
+
+  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where peers fetch chunks.")
+  private String listen = "127.0.0.1:0";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "How peers reach it, if that differs.")
+  private @Nullable String advertise;
+
+  @Option(names = "--insecure", description = "Listen beyond loopback without credentials.")
+  private boolean insecure;
+
+  @Option(
+      names = "--memory-cap",
+      converter = Quantities.Bytes.class,
+      description = "The cap on its table, such as 3GB.")
+  private @Nullable Long memoryCap;
+
+  @Option(names = "--read-every", description = "The mean time between sampled reads.")
+  private Duration readEvery = Duration.ofMillis(100);
+
+  @Option(
+      names = "--scan-every",
+      description = "How often to record the whole table; only for small ones.")
+  private @Nullable Duration scanEvery;
+
+  @Option(
+      names = "--stride",
+      description = "Record only the longest wait among each so many changes.")
+  private int stride = 1;
+
+  @Option(names = "--rate", description = "The driver's changes a second, for --stride.")
+  private int rate = 2000;
+
+  @Option(
+      names = "--leave-after",
+      description = "Leave after this long even if the run has not ended.")
+  private Duration leaveAfter = Duration.ofHours(24);
+
+  private volatile boolean terminated;
+
+  @Override
+  public Integer call() throws IOException {
+    var left = new CompletableFuture<Boolean>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              terminated = true;
+              left.join();
+            }));
+    try (Recorder recorder = trace.open(Trace.SUBSCRIBER)) {
+      var probe =
+          new Probe(workload.workload(), recorder, new VisibleLog(recorder::add, stride, rate));
+      try (Subscriber table = builder().listener(probe).start()) {
+        run(table, probe, recorder);
+        probe.unwatch();
+      }
+    } finally {
+      left.complete(true);
+    }
+    return 0;
+  }
+
+  private SubscriberBuilder builder() {
+    var builder =
+        Subscriber.builder().origins(cluster.urls()).credentials(cluster.credentialsFolder());
+    builder
+        .directory(dir)
+        .name(trace.name)
+        .zone(zone)
+        .listen(listen)
+        .advertise(advertise)
+        .insecure(insecure);
+    return memoryCap == null ? builder : builder.memoryCapBytes(memoryCap);
+  }
+
+  private void run(Subscriber table, Probe probe, Recorder recorder) throws IOException {
+    var meter = new UsageMeter(ProcessHandle.current().pid(), dir);
+    var random = new SplittableRandom();
+    Instant leave = Instant.now().plus(leaveAfter);
+    long usageDue = Event.now();
+    long scanDue = Event.now();
+    boolean ready = false;
+    for (boolean over = false; !over && !terminated && Instant.now().isBefore(leave); ) {
+      try {
+        if (ready) {
+          Waits.sleep(Duration.ofNanos(random.nextLong(2 * readEvery.toNanos())));
+          over = probe.read(table);
+        } else {
+          table.awaitReady(Duration.ofMillis(250));
+          probe.watch(table);
+          ready = true;
+        }
+        if (over) {
+          recordUsage(table, meter, recorder);
+          probe.scanAtRest(table);
+        } else if (scanEvery != null && Event.now() >= scanDue) {
+          scanDue = Event.now() + scanEvery.toNanos() / 1000;
+          probe.scan(table);
+        }
+      } catch (TimeoutException | ViewExpiredException e) {
+        // Neither breaks a promise: it is still loading, or it was frozen with a view open.
+        LOG.debug("no read: {}", e.getMessage());
+        over = false;
+      } catch (DivergedException | NotReadyException e) {
+        recorder.add(new Refused(Event.now(), String.valueOf(e.getMessage())));
+        over = false;
+      } catch (InterruptedException e) {
+        throw new java.io.InterruptedIOException();
+      }
+      if (!over && Event.now() >= usageDue) {
+        usageDue = Event.now() + trace.usageEvery.toNanos() / 1000;
+        recordUsage(table, meter, recorder);
+      }
+    }
+  }
+
+  private static void recordUsage(Subscriber table, UsageMeter meter, Recorder recorder)
+      throws IOException {
+    Status status = table.status();
+    recorder.add(
+        meter.sample(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads()));
+  }
+}

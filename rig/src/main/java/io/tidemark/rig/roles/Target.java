@@ -1,0 +1,41 @@
+package io.tidemark.rig.roles;
+
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** How to reach the cluster under test. */
+public record Target(List<String> urls, @Nullable Path credentialsFolder) {
+  public @Nullable Credentials credentials() throws IOException {
+    return credentialsFolder == null ? null : Credentials.load(credentialsFolder);
+  }
+
+  private List<String> flags() {
+    var flags = new ArrayList<>(List.of("--origin", String.join(",", urls)));
+    if (credentialsFolder != null) {
+      flags.addAll(List.of("--credentials", credentialsFolder.toString()));
+    }
+    return flags;
+  }
+
+  /** Runs a {@code tidemark} command as a process of its own, and returns its JSON result. */
+  JsonNode command(List<String> arguments) throws IOException {
+    var all = new ArrayList<>(arguments);
+    all.addAll(flags());
+    all.add("--json");
+    return Json.mapper()
+        .readTree(
+            Commands.run(
+                Commands.tidemark(
+                    Commands.jvmFlags(
+                        arguments.getFirst().equals("publish") ? "transfer" : "command"),
+                    all),
+                ""));
+  }
+}

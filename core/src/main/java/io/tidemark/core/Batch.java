@@ -51,11 +51,20 @@ public record Batch(
    * @throws MalformedException if they are not the ones that the chain was made from
    */
   public List<Write> writes() {
-    byte[] raw = Decoder.whole(packed, in -> Compression.unpack(in, Limits.BATCH_BYTES));
-    Decoder.require(link(after, chainBefore, raw, raw.length) == chain, "batch fails its chain");
-    List<Write> writes = Decoder.whole(raw, in -> in.list(Write::decode));
+    List<Write> writes = Decoder.whole(unpack(), in -> in.list(Write::decode));
     Decoder.require(count(writes) == count, "batch has the wrong count");
     return writes;
+  }
+
+  /** Throws {@link MalformedException} unless the writes are those that the chain was made from. */
+  public void verify() {
+    unpack();
+  }
+
+  private byte[] unpack() {
+    byte[] raw = Decoder.whole(packed, in -> Compression.unpack(in, Limits.BATCH_BYTES));
+    Decoder.require(link(after, chainBefore, raw, raw.length) == chain, "batch fails its chain");
+    return raw;
   }
 
   /** The changes of all {@link #writes()}, in order. */

@@ -1,89 +1,90 @@
 package io.tidemark.stream;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.Tick;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
-import java.util.List;
+import io.tidemark.stream.history.History;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.tree.Uplink;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the stream. Starts when made. Beside catalog, head and upstream, Feed's methods are for
- * the loop; the rest for any thread.
+ * A subscriber's end of the stream. It starts when it is made. The methods that it adds to {@link
+ * Feed} are safe on any thread, as is {@link #upstream}.
  */
-@SuppressWarnings("DoNotCallSuggester")
-public final class Follower implements Feed {
+public final class Follower extends LocalFeed {
+  private static final Duration TRIM_EVERY = Duration.ofSeconds(10);
+
+  private final Env env;
+  private final Uplink uplink;
+  private final long diskBytes;
+
+  /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Follower(
-      Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {}
-
-  @Override
-  public @Nullable Catalog catalog() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long head() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<List<Batch>> read(long after) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public @Nullable Tick tickAt(long position) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public List<StateDigest> agreedDigests() {
-    throw new UnsupportedOperationException();
+      Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
+    this.env = env;
+    this.uplink = new Uplink(env, disk, self, directory, bulk, settings);
+    this.diskBytes = settings.diskBytes();
+    env.loop().execute(uplink::start);
+    env.every(TRIM_EVERY, () -> trim(0));
   }
 
   @Override
   public CompletableFuture<ShardDigests> shardDigests(long version) {
-    throw new UnsupportedOperationException();
+    return history().shardDigests(version);
   }
 
   @Override
   public @Nullable String upstream() {
-    throw new UnsupportedOperationException();
+    return uplink.upstream();
   }
 
-  @Override
-  public Runnable listen(Runnable listener) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** The supplier is called on the loop, a few times a second. */
+  /**
+   * Sets what is reported up the tree. The supplier is called on the loop, a few times a second.
+   */
   public void report(Supplier<Health> health) {
-    throw new UnsupportedOperationException();
+    uplink.report(health);
   }
 
+  /** Lets the log up to this position go from the disk. */
   public void keepLogAfter(long position) {
-    throw new UnsupportedOperationException();
+    env.loop().execute(() -> trim(position));
   }
 
+  /** What is wrong with the disk or with finding the origins; null if nothing is. */
   public @Nullable String problem() {
-    throw new UnsupportedOperationException();
+    return uplink.problem();
   }
 
   /** Tells the origins that this node is going, then closes. */
   public CompletableFuture<Void> leave() {
-    throw new UnsupportedOperationException();
+    return onLoop(env, () -> uplink.announceLeaving().thenCompose(_ -> uplink.close()));
   }
 
   /** Completes once the log is written out. */
   public CompletableFuture<Void> close() {
-    throw new UnsupportedOperationException();
+    return onLoop(env, uplink::close);
+  }
+
+  @Override
+  Live live() {
+    return uplink.live();
+  }
+
+  @Override
+  History history() {
+    return uplink.history();
+  }
+
+  private void trim(long through) {
+    if (!uplink.isClosed() && (through > 0 || uplink.log().bytes() > diskBytes)) {
+      uplink.log().trim(through, head(), diskBytes);
+    }
   }
 }

@@ -4,12 +4,22 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.history.History;
+import io.tidemark.stream.history.HistoryServer;
+import io.tidemark.stream.history.Refill;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.BlockingReader;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.tree.Children;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,138 +28,277 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An origin's durable log, and the root of the stream. Beside catalog, head and upstream, Feed's
- * methods are for the loop; the rest for any thread.
+ * An origin's durable, gapless log, and the root of the stream. Gaps and damage are filled from the
+ * other origins. The methods that it adds to {@link Feed} are safe on any thread, as is {@link
+ * #upstream}, and their futures complete on the loop.
  */
-@SuppressWarnings("DoNotCallSuggester")
-public final class OriginFeed implements Feed {
-  /** Opens the log, which blocks. */
+public final class OriginFeed extends LocalFeed {
+  private static final Duration MEND_EVERY = Duration.ofSeconds(1);
+  private static final Duration SCRUB_EVERY = Duration.ofSeconds(10);
+
+  private final Env env;
+  private final Node self;
+  private final Bulk bulk;
+  private final Live live;
+  private final BatchLog log;
+  private final History history;
+  private final Refill refill;
+  private final Children children;
+  private final HistoryServer historyServer;
+
+  private volatile Consumer<List<Report>> reports = _ -> {};
+  private volatile LongFunction<@Nullable ShardDigests> shardDigests = _ -> null;
+  private volatile boolean serving;
+
+  // On the loop.
+  private List<Node> peers = List.of();
+  private long droppedThrough;
+  private long appendedAfter = Long.MAX_VALUE;
+  private long appendedThrough;
+  private boolean closed;
+
+  /** Takes over the disk folder and opens the log in it, which blocks. */
   public OriginFeed(Env env, Disk disk, Node self, Bulk bulk, StreamSettings settings)
-      throws IOException {}
-
-  @Override
-  public @Nullable Catalog catalog() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long head() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<List<Batch>> read(long after) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public @Nullable Tick tickAt(long position) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public List<StateDigest> agreedDigests() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<ShardDigests> shardDigests(long version) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public @Nullable String upstream() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Runnable listen(Runnable listener) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Append every applied batch, replayed ones too. */
-  public void append(Batch batch) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void tick(Tick tick) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void agreed(StateDigest digest) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Also passed on to Bulk. */
-  public void catalog(Catalog catalog) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void serving(boolean caughtUp) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Completes once all appended so far is durable; fails if the disk does. */
-  public CompletableFuture<Void> sync() {
-    throw new UnsupportedOperationException();
+      throws IOException {
+    this.env = env;
+    this.self = self;
+    this.bulk = bulk;
+    live = new Live(env.clock(), settings.windowBytes(Role.ORIGIN));
+    log = new BatchLog(env, disk, settings.segmentBytes(), true);
+    log.become("saved", true);
+    log.lastBlocking();
+    history = new History(env, Role.ORIGIN, live, log, bulk, this::otherOrigins, settings);
+    refill = new Refill(live, log, history);
+    children =
+        new Children(
+            env, self, live, () -> serving, fromBelow -> reports.accept(fromBelow), settings);
+    historyServer = new HistoryServer(env, live, history, null, this::shardDigests, settings);
+    env.loop().execute(this::start);
   }
 
   /**
-   * Copies what the disk lacks of this range from peers, and syncs. Fails in a bounded time without
-   * progress.
+   * Takes every batch that Raft applies, in order. One that is replayed is compared with the disk.
    */
-  public CompletableFuture<Void> fill(long after, long through, List<Node> peers) {
-    throw new UnsupportedOperationException();
+  public void append(Batch batch) {
+    log.add(List.of(batch));
+    env.loop()
+        .execute(() -> {
+          appendedAfter = Math.min(appendedAfter, batch.after());
+          appendedThrough = Math.max(appendedThrough, batch.through());
+          advanceTo(batch.after(), batch.chainBefore());
+          if (batch.after() == live.head()) {
+            live.window().append(batch);
+            live.changed();
+          }
+        });
   }
 
+  /** Takes one of this origin's own ticks, once it is applied. */
+  public void tick(Tick tick) {
+    env.loop()
+        .execute(() -> {
+          advanceTo(tick.position(), tick.chain());
+          live.tick(tick);
+          live.changed();
+        });
+  }
+
+  public void agreed(StateDigest digest) {
+    env.loop()
+        .execute(() -> {
+          live.agreed(digest);
+          live.changed();
+        });
+  }
+
+  /** Sends a catalog down the tree, and on to the bulk plane. */
+  public void catalog(Catalog catalog) {
+    env.loop()
+        .execute(() -> {
+          if (!catalog.equals(live.catalog())) {
+            live.catalog(catalog);
+            bulk.catalog(catalog);
+            live.changed();
+          }
+        });
+  }
+
+  /** Children are refused until the origin has caught up. */
+  public void serving(boolean caughtUp) {
+    serving = caughtUp;
+  }
+
+  /** Completes once all that was appended is durable; fails if the disk does. */
+  public CompletableFuture<Void> sync() {
+    return onLoop(env, () -> store(appendedAfter, appendedThrough));
+  }
+
+  /**
+   * Copies what the disk lacks of this range from these origins, and syncs. Fails when it gets
+   * stuck.
+   */
+  public CompletableFuture<Void> fill(long after, long through, List<Node> from) {
+    return onLoop(
+        env,
+        () -> {
+          peers = List.copyOf(from);
+          return store(after, through)
+              .thenCompose(_ ->
+                  after >= through || through <= live.head()
+                      ? CompletableFuture.completedFuture(null)
+                      : history
+                          .readHeld(through - 1, through)
+                          .thenAccept(last -> {
+                            last.forEach(batch -> advanceTo(batch.through(), batch.chain()));
+                            live.changed();
+                          }));
+        });
+  }
+
+  /** Deletes the segments that end by this position. */
   public void dropThrough(long position) {
-    throw new UnsupportedOperationException();
+    env.loop()
+        .execute(() -> {
+          droppedThrough = Math.max(droppedThrough, position);
+          log.trim(position, position, 0);
+        });
   }
 
   /** The disk holds nothing at or before this position. */
   public long after() {
-    throw new UnsupportedOperationException();
+    return log.held().after();
   }
 
+  /** The size of the log on disk. */
   public long bytes() {
-    throw new UnsupportedOperationException();
+    return log.bytes();
   }
 
   /**
-   * Blocks. A batch end at or before which everything was saved before this time; errs early, by up
-   * to a segment.
+   * The position before the first batch that was saved at or after this time. Blocks.
+   *
+   * @throws UncheckedIOException if the disk fails
    */
   public long positionAt(long wallMillis) {
-    throw new UnsupportedOperationException();
+    try {
+      return log.positionAt(wallMillis);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
-   * For workers: blocks, and throws UncheckedIOException. Starts with the batch that contains after
-   * + 1.
+   * The batches from the one that contains {@code after + 1} to the one that contains {@code
+   * through}. The iterator blocks, and throws {@link UncheckedIOException} if no origin has the
+   * next one.
    */
   public Iterator<Batch> batches(long after, long through) {
-    throw new UnsupportedOperationException();
+    return new BlockingReader(
+        log, position -> onLoop(env, () -> history.read(position, through)), after, through);
   }
 
+  /** How many children it is the primary of. */
   public int children() {
-    throw new UnsupportedOperationException();
+    return children.following();
   }
 
+  /** What is wrong with the disk; null if nothing is. */
   public @Nullable String problem() {
-    throw new UnsupportedOperationException();
+    return log.problem();
   }
 
-  /** Called on the loop. */
+  /** Sets who gets the reports that reach this origin. It is called on the loop. */
   public void onReports(Consumer<List<Report>> consumer) {
-    throw new UnsupportedOperationException();
+    reports = consumer;
   }
 
-  /** Called on the loop with a version. */
+  /** Sets who gives a version's shard digests, or null if it cannot. It is called on the loop. */
   public void onShardDigests(LongFunction<@Nullable ShardDigests> source) {
-    throw new UnsupportedOperationException();
+    shardDigests = source;
   }
 
+  @Override
+  public CompletableFuture<ShardDigests> shardDigests(long version) {
+    ShardDigests digests = shardDigests.apply(version);
+    return digests != null
+        ? CompletableFuture.completedFuture(digests)
+        : CompletableFuture.failedFuture(
+            new IOException("version " + version + " is not loaded at " + self.name()));
+  }
+
+  /** The same from another origin, for repairing this one's own table. Used from the loop. */
+  public CompletableFuture<ShardDigests> peerShardDigests(long version) {
+    return history.shardDigests(version);
+  }
+
+  @Override
+  public String upstream() {
+    return self.name();
+  }
+
+  /** Completes once the log is durable and closed. */
   public CompletableFuture<Void> close() {
-    throw new UnsupportedOperationException();
+    return onLoop(
+        env,
+        () -> {
+          closed = true;
+          children.drain();
+          children.dropAll();
+          historyServer.close();
+          history.forget();
+          return log.close();
+        });
+  }
+
+  @Override
+  Live live() {
+    return live;
+  }
+
+  @Override
+  History history() {
+    return history;
+  }
+
+  private void start() {
+    live.listen(children::wake);
+    children.listen();
+    historyServer.listen();
+    env.every(
+        MEND_EVERY,
+        () -> {
+          if (serving && !closed && live.catalog() != null) {
+            refill.mend(droppedThrough);
+          }
+        });
+    env.every(
+        SCRUB_EVERY,
+        () -> {
+          if (!closed) {
+            log.scrubNext();
+          }
+        });
+  }
+
+  /** Raft skips ahead when it restores or installs a snapshot. */
+  private void advanceTo(long position, long chain) {
+    if (position > live.head()) {
+      live.window().jump(position, chain);
+    }
+  }
+
+  private CompletableFuture<Void> store(long after, long through) {
+    return log.flush()
+        .thenCompose(_ -> refill.fill(Math.max(after, droppedThrough), through))
+        .thenCompose(_ -> log.sync());
+  }
+
+  private List<Node> otherOrigins() {
+    Catalog catalog = live.catalog();
+    List<Node> known = catalog == null ? List.of() : catalog.nodes(Role.ORIGIN);
+    return closed
+        ? List.of()
+        : (peers.isEmpty() ? known : peers)
+            .stream().filter(node -> !node.name().equals(self.name())).toList();
   }
 }

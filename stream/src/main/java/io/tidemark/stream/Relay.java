@@ -6,41 +6,180 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.history.History;
+import io.tidemark.stream.history.HistoryServer;
+import io.tidemark.stream.history.Refill;
+import io.tidemark.stream.history.Sealer;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.tree.Children;
+import io.tidemark.stream.tree.Uplink;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the stream and serves it to children. Starts when made. Safe on any thread. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Follows the stream and serves it to children. It is live as soon as it has a parent, and fills in
+ * behind that the log that newcomers need. It starts when it is made. Safe on any thread.
+ */
 public final class Relay {
+  private static final Duration TEND_EVERY = Duration.ofSeconds(1);
+  private static final Duration DRAIN_STEP = Duration.ofMillis(100);
+  private static final int DRAIN_STEPS = 30;
+  private static final long BEHIND_MILLIS = 5000;
+
+  private final Env env;
+  private final Bulk bulk;
+  private final StreamSettings settings;
+  private final Uplink uplink;
+  private final Live live;
+  private final Children children;
+  private final HistoryServer historyServer;
+  private final Refill refill;
+
+  /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Relay(
-      Env env, Bulk bulk, Disk disk, Node self, Directory directory, StreamSettings settings) {}
+      Env env, Bulk bulk, Disk disk, Node self, Directory directory, StreamSettings settings) {
+    this.env = env;
+    this.bulk = bulk;
+    this.settings = settings;
+    uplink = new Uplink(env, disk, self, directory, bulk, settings);
+    live = uplink.live();
+    History history = uplink.history();
+    children = new Children(env, self, live, uplink::isRooted, uplink::pass, settings);
+    historyServer =
+        new HistoryServer(
+            env,
+            live,
+            history,
+            new Sealer(env, live, history, bulk, settings),
+            history::shardDigests,
+            settings);
+    refill = new Refill(live, uplink.log(), history);
+    env.loop().execute(this::start);
+  }
 
   public @Nullable Catalog catalog() {
-    throw new UnsupportedOperationException();
+    return live.catalog();
   }
 
   public long position() {
-    throw new UnsupportedOperationException();
+    return live.head();
   }
 
+  /** How many children it is the primary of. */
   public int children() {
-    throw new UnsupportedOperationException();
+    return children.following();
   }
 
+  /** The name of its primary; null when cut off. */
   public @Nullable String upstream() {
-    throw new UnsupportedOperationException();
+    return uplink.upstream();
   }
 
   public Health health() {
-    throw new UnsupportedOperationException();
+    Catalog catalog = live.catalog();
+    long tickNanos = live.newestTickNanos();
+    long staleMillis =
+        tickNanos == Live.NEVER
+            ? Health.NONE
+            : Math.ceilDiv(env.clock().nanos() - tickNanos, 999_000);
+    Health.State state = Health.State.LIVE;
+    String reason = "";
+    if (catalog == null) {
+      state = Health.State.LOADING;
+      reason = "it has no catalog yet";
+    } else if (upstream() == null) {
+      state = Health.State.CUT_OFF;
+      reason = "no parent answers";
+    } else if (staleMillis == Health.NONE || staleMillis > BEHIND_MILLIS) {
+      state = Health.State.BEHIND;
+      reason = "no recent tick has come from the origins";
+    }
+
+    return new Health(
+            state,
+            catalog == null ? null : catalog.logId(),
+            Health.NONE,
+            live.head(),
+            staleMillis,
+            Health.NONE,
+            false,
+            Health.NONE,
+            Health.NONE,
+            reason)
+        .withReason(uplink.problem())
+        .withReason(bulk.problem());
   }
 
   /** Leaves the tree, waits a few seconds at most for its children to move, then closes. */
   public CompletableFuture<Void> leave() {
-    throw new UnsupportedOperationException();
+    return LocalFeed.onLoop(
+        env,
+        () -> {
+          children.drain();
+          return uplink
+              .announceLeaving()
+              .thenCompose(_ -> drained(DRAIN_STEPS))
+              .thenCompose(_ -> stop());
+        });
   }
 
+  /** Completes once the log is written out. */
   public CompletableFuture<Void> close() {
-    throw new UnsupportedOperationException();
+    return LocalFeed.onLoop(env, this::stop);
+  }
+
+  private void start() {
+    uplink.report(this::health);
+    uplink.feed(children);
+    live.listen(children::wake);
+    children.listen();
+    historyServer.listen();
+    uplink.start();
+    env.every(TEND_EVERY, this::tendLog);
+  }
+
+  private CompletableFuture<Void> stop() {
+    children.drain();
+    children.dropAll();
+    historyServer.close();
+    return uplink.close();
+  }
+
+  private CompletableFuture<Void> drained(int stepsLeft) {
+    if (stepsLeft == 0 || children.following() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var step = new CompletableFuture<Void>();
+    env.loop().schedule(DRAIN_STEP, () -> step.complete(null));
+    return step.thenCompose(_ -> drained(stepsLeft - 1));
+  }
+
+  /** Keeps what a newcomer would replay, whatever its size, and older log while there is room. */
+  private void tendLog() {
+    Catalog catalog = live.catalog();
+    if (catalog == null || uplink.isClosed()) {
+      return;
+    }
+    long needed =
+        Math.max(
+            catalog.logAfter(),
+            catalog.versions().stream()
+                .filter(version -> version.number() >= catalog.live())
+                .map(Catalog.Version::snapshot)
+                .filter(Objects::nonNull)
+                .mapToLong(Catalog.Transfer::position)
+                .min()
+                .orElse(live.head()));
+    BatchLog log = uplink.log();
+    long room = log.problem() == null ? settings.diskBytes() : 0;
+    if (log.held().after() < catalog.logAfter() || log.bytes() > room) {
+      log.trim(catalog.logAfter(), needed, room);
+    }
+    if (upstream() != null) {
+      refill.mend(needed);
+    }
   }
 }

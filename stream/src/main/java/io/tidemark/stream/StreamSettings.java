@@ -1,8 +1,71 @@
 package io.tidemark.stream;
 
-/** The stream's tunables. */
-public record StreamSettings() {
+import io.tidemark.core.Role;
+import java.time.Duration;
+
+/**
+ * The stream's tunables.
+ *
+ * @param windowBytes the recent log that a relay or origin keeps in memory, and as much again for
+ *     older stretches that children asked for. A subscriber keeps a thirty-second of it
+ * @param segmentBytes the size of one file of the log
+ * @param diskBytes the log that a relay or subscriber keeps on disk. A relay passes it only for the
+ *     log that newcomers need
+ * @param frameInterval the least time between frames to a subscriber
+ * @param patience how long a standby may be ahead before a child switches to it
+ * @param historyBytesPerSecond what a parent spends on children that are catching up
+ * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
+ * @param originSubscribers how many subscribers an origin admits while the cluster has relays
+ */
+public record StreamSettings(
+    long windowBytes,
+    long segmentBytes,
+    long diskBytes,
+    Duration frameInterval,
+    Duration patience,
+    long historyBytesPerSecond,
+    long sealedChanges,
+    int originSubscribers) {
+
   public static StreamSettings defaults() {
-    return new StreamSettings();
+    return new StreamSettings(
+        32 << 20,
+        16 << 20,
+        4L << 30,
+        Duration.ofMillis(20),
+        Duration.ofMillis(80),
+        32 << 20,
+        1 << 17,
+        32);
+  }
+
+  /** The same with other sizes, which lets a short log reach the rare paths. */
+  public StreamSettings withSizes(long windowBytes, long segmentBytes, long sealedChanges) {
+    return new StreamSettings(
+        windowBytes,
+        segmentBytes,
+        diskBytes,
+        frameInterval,
+        patience,
+        historyBytesPerSecond,
+        sealedChanges,
+        originSubscribers);
+  }
+
+  public StreamSettings withFrameInterval(Duration interval) {
+    return new StreamSettings(
+        windowBytes,
+        segmentBytes,
+        diskBytes,
+        interval,
+        patience,
+        historyBytesPerSecond,
+        sealedChanges,
+        originSubscribers);
+  }
+
+  /** The size of the window in a node of this role. */
+  public long windowBytes(Role role) {
+    return role == Role.SUBSCRIBER ? windowBytes / 32 : windowBytes;
   }
 }

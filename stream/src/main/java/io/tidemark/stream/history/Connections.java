@@ -1,0 +1,101 @@
+package io.tidemark.stream.history;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's outgoing history connections, opened on first use and closed when idle or stuck. */
+final class Connections {
+  private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
+
+  private record Open(Request.Question question, Consumer<Response.Answer> then) {}
+
+  private final Env env;
+  private final Role role;
+  private final Map<Node, Connection> connections = new LinkedHashMap<>();
+  private long nextId;
+
+  Connections(Env env, Role role) {
+    this.env = env;
+    this.role = role;
+  }
+
+  /** Asks one node. The callback runs once, later, with its answer or with why there is none. */
+  void ask(
+      Node node, @Nullable UUID logId, Request.Question question, Consumer<Response.Answer> then) {
+    Connection connection = connections.computeIfAbsent(node, Connection::new);
+    if (connection.open.isEmpty()) {
+      connection.quietSinceNanos = env.clock().nanos();
+    }
+    connection.open.put(nextId, new Open(question, then));
+    connection.link.send(new Request(nextId++, role, logId, question).toBytes());
+  }
+
+  void closeAll() {
+    List.copyOf(connections.values()).forEach(connection -> connection.onClose("closed"));
+  }
+
+  private final class Connection implements Link.Receiver {
+    final Node node;
+    final Link link;
+    final Map<Long, Open> open = new LinkedHashMap<>();
+    long quietSinceNanos;
+    boolean closed;
+
+    Connection(Node node) {
+      this.node = node;
+      this.link = env.network().connect(node.address(), Plane.HISTORY, this);
+      env.loop().schedule(QUIET_LIMIT, this::closeIfQuiet);
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      Response response;
+      Open asked;
+      try {
+        Decoder.require(link.peerMayBe(node.role()), "its credentials are for another role");
+        response = Response.fromBytes(frame);
+        asked = open.get(response.id());
+        if (asked == null || !response.fits(asked.question())) {
+          throw new MalformedException("it answered something else");
+        }
+      } catch (MalformedException e) {
+        onClose(String.valueOf(e.getMessage()));
+        return;
+      }
+      open.remove(response.id());
+      quietSinceNanos = env.clock().nanos();
+      asked.then().accept(response.answer());
+    }
+
+    @Override
+    public void onClose(String reason) {
+      if (!closed) {
+        closed = true;
+        link.close();
+        connections.remove(node);
+        open.values().forEach(asked -> asked.then().accept(new Response.Unavailable(reason)));
+      }
+    }
+
+    void closeIfQuiet() {
+      Duration left = QUIET_LIMIT.minusNanos(env.clock().nanos() - quietSinceNanos);
+      if (!closed && left.isPositive()) {
+        env.loop().schedule(left, this::closeIfQuiet);
+      } else {
+        onClose("no answer");
+      }
+    }
+  }
+}

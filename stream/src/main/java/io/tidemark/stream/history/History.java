@@ -1,0 +1,267 @@
+package io.tidemark.stream.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.bulk.Download;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import io.tidemark.stream.Feed;
+import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Stretches;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads any part of the log, from the nearest place that has it. Futures complete on the loop. */
+public final class History {
+  private static final Logger LOG = LoggerFactory.getLogger(History.class);
+  private static final Duration DISK_DEADLINE = Duration.ofSeconds(3);
+  private static final Duration SHUN_SEALED = Duration.ofSeconds(30);
+
+  /** A fetch from upstream that others may wait for. */
+  private record Fetch(long through, CompletableFuture<List<Batch>> result) {}
+
+  private final Env env;
+  private final Role role;
+  private final Live live;
+  private final BatchLog log;
+  private final Bulk bulk;
+  private final Supplier<List<Node>> sources;
+  private final Connections connections;
+  private final StretchCache cache;
+  private final Map<Long, CompletableFuture<List<Batch>>> diskReads = new HashMap<>();
+  private final TreeMap<Long, Fetch> fetches = new TreeMap<>();
+  private final Map<Long, CompletableFuture<ShardDigests>> digestFetches = new HashMap<>();
+
+  /** Counts the logs that were forgotten, so that a late answer about one is not kept. */
+  private int era;
+
+  private long sealedFromNanos;
+
+  /** The sources are those to ask for what this node lacks, best first. */
+  public History(
+      Env env,
+      Role role,
+      Live live,
+      BatchLog log,
+      Bulk bulk,
+      Supplier<List<Node>> sources,
+      StreamSettings settings) {
+    this.env = env;
+    this.role = role;
+    this.live = live;
+    this.log = log;
+    this.bulk = bulk;
+    this.sources = sources;
+    this.connections = new Connections(env, role);
+    this.cache = new StretchCache(settings.windowBytes(role));
+  }
+
+  /** Reads as {@link Feed#read} promises. */
+  public CompletableFuture<List<Batch>> readExactly(long after) {
+    long head = live.head();
+    if (after >= head) {
+      return completedFuture(List.of());
+    }
+    return read(after, head, role == Role.SUBSCRIBER)
+        .thenCompose(batches ->
+            batches.getFirst().after() == after
+                ? completedFuture(batches)
+                : failedFuture(new IOException("no batch ends at position " + after)));
+  }
+
+  /**
+   * At least one batch, from the one that contains the next position, and starting below {@code
+   * through}.
+   */
+  public CompletableFuture<List<Batch>> read(long after, long through) {
+    return read(after, through, false);
+  }
+
+  /** As {@link #read}, but gives nothing rather than ask upstream. */
+  public CompletableFuture<List<Batch>> readHeld(long after, long through) {
+    List<Batch> batches = live.window().read(after, through, Batches.READ_BYTES);
+    if (batches.isEmpty()) {
+      batches = cache.read(after, through);
+    }
+    if (!batches.isEmpty() || !log.held().hasAfter(after)) {
+      return completedFuture(batches);
+    }
+    return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));
+  }
+
+  /** Asks upstream for a version's shard digests, once for all who ask meanwhile. */
+  public CompletableFuture<ShardDigests> shardDigests(long version) {
+    CompletableFuture<ShardDigests> fetch = digestFetches.get(version);
+    if (fetch == null) {
+      fetch =
+          ask(new Request.Digests(version))
+              .thenApply(reply -> ((Response.Digests) reply.answer()).digests());
+      digestFetches.put(version, fetch);
+      return fetch.whenComplete((_, _) -> digestFetches.remove(version));
+    }
+    return fetch.copy();
+  }
+
+  /**
+   * Forgets what was read and fails what is being read, as it may be of a log that was replaced.
+   */
+  public void forget() {
+    era++;
+    cache.clear();
+    diskReads.clear();
+    fetches.clear();
+    connections.closeAll();
+  }
+
+  int era() {
+    return era;
+  }
+
+  private CompletableFuture<List<Batch>> read(long after, long through, boolean takesSealed) {
+    return readHeld(after, through)
+        .thenCompose(held -> {
+          Map.Entry<Long, Fetch> earlier = fetches.lowerEntry(after);
+          if (!held.isEmpty() || earlier == null || earlier.getValue().through() <= after) {
+            return orFetch(held, after, through, takesSealed);
+          }
+          // A crowd asks from nearby positions, and the fetch that is under way may cover this one.
+          return earlier
+              .getValue()
+              .result()
+              .handle((_, _) -> after)
+              .thenCompose(_ -> readHeld(after, through))
+              .thenCompose(again -> orFetch(again, after, through, takesSealed));
+        });
+  }
+
+  private CompletableFuture<List<Batch>> orFetch(
+      List<Batch> held, long after, long through, boolean takesSealed) {
+    if (!held.isEmpty()) {
+      return completedFuture(held);
+    }
+    if (after < live.logAfter() && role != Role.SUBSCRIBER) {
+      return failedFuture(
+          new IOException("the origins have dropped the log through position " + live.logAfter()));
+    }
+    Fetch fetch = fetches.get(after);
+    if (fetch == null) {
+      long end = gapEnd(after, through);
+      boolean sealed =
+          takesSealed && log.problem() == null && env.clock().nanos() >= sealedFromNanos;
+      var started = new Fetch(end, fetch(after, end, sealed));
+      fetches.put(after, started);
+      return started.result().whenComplete((_, _) -> fetches.remove(after, started));
+    }
+    return fetch.result().thenApply(batches -> Batches.take(batches, through, Batches.READ_BYTES));
+  }
+
+  /** Where what this node holds or is fetching starts again. */
+  private long gapEnd(long after, long through) {
+    long end =
+        Math.min(
+            through,
+            Math.min(
+                cache.next(after), Objects.requireNonNullElse(fetches.higherKey(after), through)));
+    if (live.window().after() > after) {
+      end = Math.min(end, live.window().after());
+    }
+    Stretches.Stretch gap = log.held().firstGap(after, end);
+    return gap != null && gap.after() == after ? gap.through() : end;
+  }
+
+  private CompletableFuture<List<Batch>> fetch(long after, long through, boolean takesSealed) {
+    int askedIn = era;
+    return ask(new Request.Log(after, through, takesSealed))
+        .thenCompose(reply -> {
+          if (era != askedIn) {
+            return failedFuture(new IOException("the log was replaced"));
+          }
+          if (reply.answer() instanceof Response.Sealed sealed) {
+            return takeSealed(sealed.manifest(), reply.from(), after, through);
+          }
+          List<Batch> batches =
+              Batches.take(((Response.Log) reply.answer()).batches(), through, Batches.READ_BYTES);
+          cache.put(batches);
+          log.add(batches);
+          return completedFuture(batches);
+        });
+  }
+
+  private CompletableFuture<List<Batch>> takeSealed(
+      ChunkId manifest, Node holder, long after, long through) {
+    int askedIn = era;
+    Download download =
+        bulk.fetch(manifest, Chunks.Fetch.CATCH_UP, chunk -> chunk.to() > after, holder);
+    return SealedDownload.run(
+            env,
+            download,
+            batches -> {
+              if (era == askedIn) {
+                log.add(batches);
+              }
+              return log.flush();
+            })
+        .exceptionally(failure -> {
+          LOG.info(
+              "sealed log after position {} did not arrive, so asking for it directly: {}",
+              after,
+              Failures.describe(failure));
+          sealedFromNanos = env.clock().nanos() + SHUN_SEALED.toNanos();
+          return null;
+        })
+        .thenCompose(_ -> readHeld(after, through))
+        .thenCompose(held -> held.isEmpty() ? fetch(after, through, false) : completedFuture(held));
+  }
+
+  /** Gives nothing if the disk fails or hangs, so that the reader goes upstream. */
+  private CompletableFuture<List<Batch>> readDisk(long after) {
+    CompletableFuture<List<Batch>> open = diskReads.get(after);
+    if (open != null) {
+      return open;
+    }
+    var result = new CompletableFuture<List<Batch>>();
+    int askedIn = era;
+    diskReads.put(after, result);
+    Loop.Timer deadline = env.loop().schedule(DISK_DEADLINE, () -> result.complete(List.of()));
+    log.read(after, Long.MAX_VALUE)
+        .whenComplete((batches, failure) -> {
+          deadline.cancel();
+          diskReads.remove(after, result);
+          boolean found = failure == null && era == askedIn && !batches.isEmpty();
+          if (found && role != Role.SUBSCRIBER) {
+            cache.put(batches);
+          }
+          result.complete(found ? batches : List.of());
+        });
+    return result;
+  }
+
+  private CompletableFuture<Errand.Reply> ask(Request.Question question) {
+    Catalog catalog = live.catalog();
+    UUID logId = catalog == null ? null : catalog.logId();
+    return Errand.run(env, sources, (node, then) -> connections.ask(node, logId, question, then));
+  }
+}

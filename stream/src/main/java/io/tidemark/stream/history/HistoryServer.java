@@ -1,0 +1,200 @@
+package io.tidemark.stream.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Limits;
+import io.tidemark.core.Role;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers children's requests for old log and shard digests. Large answers are paced within a
+ * budget that leaves the link to the live stream, and past it a child is told when to come back.
+ * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
+ * frames.
+ */
+public final class HistoryServer {
+  private static final long SMALL_CHANGES = 4096;
+  private static final int SMALL_BYTES = 64 << 10;
+  private static final long MOST_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MOST_LARGE_AT_ONCE = 16;
+  private static final int MOST_OPEN_PER_LINK = 256;
+  private static final long MOST_QUEUED_BYTES = 4 << 20;
+  private static final int MOST_REQUEST_BYTES = 128;
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
+  private static final Response.Busy BUSY = new Response.Busy(400);
+
+  private final Env env;
+  private final Live live;
+  private final History history;
+  private final @Nullable Sealer sealer;
+  private final LongFunction<CompletableFuture<ShardDigests>> digests;
+  private final long bytesPerSecond;
+  private final Set<Client> clients = new LinkedHashSet<>();
+
+  /** When the answers so far will have used up the budget. */
+  private long spentUntilNanos;
+
+  private int largeAtOnce;
+  private boolean closed;
+
+  /** The sealer is null at an origin, whose children are few. */
+  public HistoryServer(
+      Env env,
+      Live live,
+      History history,
+      @Nullable Sealer sealer,
+      LongFunction<CompletableFuture<ShardDigests>> digests,
+      StreamSettings settings) {
+    this.env = env;
+    this.live = live;
+    this.history = history;
+    this.sealer = sealer;
+    this.digests = digests;
+    this.bytesPerSecond = settings.historyBytesPerSecond();
+  }
+
+  public void listen() {
+    env.network().listen(Plane.HISTORY, Client::new);
+  }
+
+  public void close() {
+    closed = true;
+    List.copyOf(clients).forEach(client -> client.onClose("closed"));
+  }
+
+  private CompletableFuture<? extends Response.Answer> answer(Request request) {
+    Catalog catalog = live.catalog();
+    boolean peer = request.role() == Role.ORIGIN;
+    boolean known = catalog != null && request.logId() != null;
+    if (closed
+        || (known ? !Objects.requireNonNull(catalog).logId().equals(request.logId()) : !peer)) {
+      return completedFuture(new Response.Unavailable("it does not follow that log"));
+    }
+    return switch (request.question()) {
+      case Request.Digests asked ->
+          isSpent()
+              ? completedFuture(BUSY)
+              : digests.apply(asked.version()).thenApply(Response.Digests::new);
+      case Request.Log asked -> {
+        CompletableFuture<ChunkId> sealed =
+            sealer != null && asked.takesSealed()
+                ? sealer.seal(asked.after(), asked.through())
+                : null;
+        yield sealed == null
+            ? read(asked, peer)
+            : sealed
+                .<Response.Answer>thenApply(Response.Sealed::new)
+                .exceptionallyCompose(_ -> read(asked, peer));
+      }
+    };
+  }
+
+  private CompletableFuture<Response.Answer> read(Request.Log asked, boolean peer) {
+    if (!peer && asked.after() >= live.head()) {
+      return completedFuture(new Response.Unavailable("it is itself at position " + live.head()));
+    }
+    int large = asked.through() - asked.after() > SMALL_CHANGES ? 1 : 0;
+    if (large > 0 && (isSpent() || largeAtOnce >= MOST_LARGE_AT_ONCE)) {
+      return completedFuture(BUSY);
+    }
+    int maxBytes = isSpent() ? SMALL_BYTES : Batches.READ_BYTES;
+    largeAtOnce += large;
+    // Origins ask each other, so an origin's question must go no further.
+    return (peer
+            ? history.readHeld(asked.after(), asked.through())
+            : history.read(asked.after(), Math.min(asked.through(), live.head())))
+        .whenComplete((_, _) -> largeAtOnce -= large)
+        .thenApply(batches ->
+            batches.isEmpty()
+                ? new Response.Unavailable("it lacks the log after position " + asked.after())
+                : new Response.Log(Batches.take(batches, asked.through(), maxBytes)));
+  }
+
+  private boolean isSpent() {
+    return spentUntilNanos - env.clock().nanos() > MOST_WAIT_NANOS;
+  }
+
+  /** Charges an answer to the budget, and returns how long it must wait. */
+  private Duration charge(int bytes) {
+    long now = env.clock().nanos();
+    long start = Math.max(now, spentUntilNanos);
+    spentUntilNanos = start + bytes * 1_000_000_000L / bytesPerSecond;
+    return Duration.ofNanos(bytes <= SMALL_BYTES + 64 ? 0 : start - now);
+  }
+
+  private final class Client implements Link.Receiver {
+    final Link link;
+    int open;
+    boolean active;
+
+    Client(Link link) {
+      this.link = link;
+      clients.add(this);
+      env.loop().schedule(IDLE_LIMIT, this::closeIfIdle);
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      Decoder.require(frame.length <= MOST_REQUEST_BYTES, "oversized request");
+      Request request = Request.fromBytes(frame);
+      Decoder.require(link.peerMayBe(request.role()), "its credentials are for another role");
+      Decoder.require(link.queuedBytes() < 4L * Limits.BATCH_BYTES, "it does not read its answers");
+      active = true;
+      if (open >= MOST_OPEN_PER_LINK || link.queuedBytes() > MOST_QUEUED_BYTES) {
+        link.send(new Response(request.id(), BUSY).toBytes());
+        return;
+      }
+      open++;
+      answer(request)
+          .whenComplete((answer, failure) -> {
+            byte[] bytes =
+                new Response(
+                        request.id(),
+                        failure == null
+                            ? answer
+                            : new Response.Unavailable(Failures.describe(failure)))
+                    .toBytes();
+            env.loop()
+                .schedule(
+                    charge(bytes.length),
+                    () -> {
+                      open--;
+                      link.send(bytes);
+                    });
+          });
+    }
+
+    @Override
+    public void onClose(String reason) {
+      link.close();
+      clients.remove(this);
+    }
+
+    void closeIfIdle() {
+      if (active) {
+        active = false;
+        env.loop().schedule(IDLE_LIMIT, this::closeIfIdle);
+      } else {
+        onClose("idle");
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.stream.history;
+
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Stretches;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Closes gaps in the log on disk, from memory or from upstream. */
+public final class Refill {
+  private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
+
+  private final Live live;
+  private final BatchLog log;
+  private final History history;
+  private boolean mending;
+  private long previousHead;
+
+  public Refill(Live live, BatchLog log, History history) {
+    this.live = live;
+    this.log = log;
+    this.history = history;
+  }
+
+  /**
+   * Completes once the range is written, but for what the origins drop meanwhile. Fails when it
+   * gets stuck.
+   */
+  public CompletableFuture<Void> fill(long after, long through) {
+    var done = new CompletableFuture<Void>();
+    step(after, through, done);
+    return done;
+  }
+
+  /**
+   * Fills in the background, up to the head at the previous call: the stream is still writing the
+   * rest.
+   */
+  public void mend(long after) {
+    long through = Math.min(live.head(), Math.max(previousHead, live.window().after()));
+    previousHead = live.head();
+    if (!mending && log.problem() == null && log.held().firstGap(after, through) != null) {
+      mending = true;
+      fill(after, through)
+          .whenComplete((_, failure) -> {
+            mending = false;
+            if (failure != null) {
+              LOG.debug("the log after position {} still has a gap", after, failure);
+            }
+          });
+    }
+  }
+
+  private void step(long after, long through, CompletableFuture<Void> done) {
+    Stretches.Stretch gap = log.held().firstGap(Math.max(after, live.logAfter()), through);
+    if (gap == null) {
+      done.complete(null);
+      return;
+    }
+    int era = history.era();
+    history
+        .read(gap.after(), gap.through())
+        .thenCompose(batches -> {
+          if (era == history.era()) {
+            log.add(batches);
+          }
+          return log.flush();
+        })
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            done.completeExceptionally(failure);
+          } else if (era != history.era() || !log.held().hasAfter(gap.after())) {
+            done.completeExceptionally(
+                new IOException("the log after position " + gap.after() + " was not stored"));
+          } else {
+            step(gap.after(), through, done);
+          }
+        });
+  }
+}

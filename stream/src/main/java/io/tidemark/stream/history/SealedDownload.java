@@ -1,0 +1,71 @@
+package io.tidemark.stream.history;
+
+import io.tidemark.bulk.Download;
+import io.tidemark.core.Batch;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Takes the chunks of a sealed stretch from the bulk plane, one at a time, and unpacks them. */
+final class SealedDownload {
+  private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(5);
+
+  /** How long the chunks stay on offer to siblings that are catching up too. */
+  private static final Duration SHARE_FOR = Duration.ofSeconds(20);
+
+  private final Env env;
+  private final Download download;
+  private final Function<List<Batch>, CompletableFuture<Void>> store;
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+
+  private SealedDownload(
+      Env env, Download download, Function<List<Batch>, CompletableFuture<Void>> store) {
+    this.env = env;
+    this.download = download;
+    this.store = store;
+  }
+
+  /** Completes on the loop once every chunk is stored, and fails if they stop coming. */
+  static CompletableFuture<Void> run(
+      Env env, Download download, Function<List<Batch>, CompletableFuture<Void>> store) {
+    var sealed = new SealedDownload(env, download, store);
+    sealed.done.whenComplete((_, failure) ->
+        env.loop().schedule(failure == null ? SHARE_FOR : Duration.ZERO, download::close));
+    sealed.takeNext();
+    return sealed.done;
+  }
+
+  private void takeNext() {
+    Loop.Timer deadline =
+        env.loop()
+            .schedule(
+                CHUNK_DEADLINE,
+                () -> done.completeExceptionally(new IOException("no chunk came in time")));
+    download
+        .next()
+        .thenComposeAsync(
+            piece ->
+                piece.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : env.offload(() -> Sealer.unpack(piece.get().bytes()))
+                        .thenCompose(store)
+                        .thenApply(_ -> true),
+            env.loop())
+        .whenCompleteAsync(
+            (more, failure) -> {
+              deadline.cancel();
+              if (failure != null) {
+                done.completeExceptionally(failure);
+              } else if (more && !done.isDone()) {
+                takeNext();
+              } else {
+                done.complete(null);
+              }
+            },
+            env.loop());
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.stream.history;
+
+import io.tidemark.core.Batch;
+import io.tidemark.stream.log.Batches;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Stretches of old log that were read lately, so that a crowd costs one read. */
+final class StretchCache {
+  private final long limitBytes;
+  private final TreeMap<Long, List<Batch>> byAfter = new TreeMap<>();
+  private final ArrayDeque<Long> oldestFirst = new ArrayDeque<>();
+  private long bytes;
+
+  StretchCache(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  void put(List<Batch> batches) {
+    long after = batches.getFirst().after();
+    if (byAfter.putIfAbsent(after, batches) == null) {
+      oldestFirst.add(after);
+      bytes += Batches.weight(batches);
+    }
+    while (bytes > limitBytes && oldestFirst.size() > 1) {
+      bytes -= Batches.weight(Objects.requireNonNull(byAfter.remove(oldestFirst.remove())));
+    }
+  }
+
+  /** Some batches after the position; none if it is not cached. */
+  List<Batch> read(long after, long through) {
+    Map.Entry<Long, List<Batch>> stretch = byAfter.floorEntry(after);
+    return stretch == null
+        ? List.of()
+        : Batches.take(Batches.after(stretch.getValue(), after), through, Batches.READ_BYTES);
+  }
+
+  /** Where the next cached stretch starts. */
+  long next(long after) {
+    return Objects.requireNonNullElse(byAfter.higherKey(after), Long.MAX_VALUE);
+  }
+
+  void clear() {
+    byAfter.clear();
+    oldestFirst.clear();
+    bytes = 0;
+  }
+}

@@ -1,0 +1,272 @@
+package io.tidemark.stream.log;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log on disk, written behind the stream by workers. A failing disk leaves gaps and a {@link
+ * #problem}, and never holds the stream up. Safe on any thread; futures complete on the loop.
+ */
+public final class BatchLog {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchLog.class);
+  private static final Duration WRITE_EVERY = Duration.ofMillis(500);
+  private static final long WRITE_AT_BYTES = 512 << 10;
+  private static final long MOST_WAITING_BYTES = 16 << 20;
+  private static final long MOST_WAITING_DURABLE_BYTES = 256 << 20;
+
+  /** Blocking work on the segments. */
+  private interface Job<T> {
+    T run(Segments segments) throws IOException;
+  }
+
+  /** The same, with no result. */
+  private interface Step {
+    void run(Segments segments) throws IOException;
+  }
+
+  private final Env env;
+  private final Disk disk;
+  private final long segmentBytes;
+  private final boolean durable;
+
+  /** Held across disk access, so never taken on the loop. */
+  private final Object diskLock = new Object();
+
+  /** The segments whose files are open; guarded by the disk lock. */
+  private @Nullable Segments opened;
+
+  private volatile Segments segments;
+  private volatile @Nullable String problem;
+
+  // Guarded by this.
+  private boolean keepFiles;
+  private List<Batch> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private boolean timerSet;
+  private boolean writerSent;
+  private boolean closed;
+
+  /** A durable log keeps batches that it failed to write, and tries them again. */
+  public BatchLog(Env env, Disk disk, long segmentBytes, boolean durable) {
+    this.env = env;
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+    this.durable = durable;
+    this.segments = new Segments(disk, "none", segmentBytes, durable);
+    this.opened = segments;
+  }
+
+  /**
+   * From now on holds the log of this name, with its files if they are kept. Others are deleted.
+   */
+  public synchronized void become(String logName, boolean keep) {
+    segments = new Segments(disk, logName, segmentBytes, durable);
+    keepFiles = keep;
+    waiting = new ArrayList<>();
+    waitingBytes = 0;
+  }
+
+  /** The positions that are written. */
+  public Stretches held() {
+    return segments.held();
+  }
+
+  public long bytes() {
+    return segments.bytes();
+  }
+
+  /** Why the last write failed; null if it did not. */
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
+  public synchronized void add(List<Batch> batches) {
+    if (closed || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
+      return;
+    }
+    waiting.addAll(batches);
+    waitingBytes += Batches.weight(batches);
+    arrangeWrite();
+  }
+
+  /** Writes what is queued. */
+  public CompletableFuture<Void> flush() {
+    return change(_ -> {});
+  }
+
+  /** Writes what is queued, and makes everything written durable. */
+  public CompletableFuture<Void> sync() {
+    return change(Segments::sync);
+  }
+
+  /** Some batches after the position; none if it is not written or was damaged. */
+  public CompletableFuture<List<Batch>> read(long after, long through) {
+    return env.offload(() -> onDisk(log -> log.read(after, through, Batches.READ_BYTES)));
+  }
+
+  /** As {@link #read}, on the caller's thread, and including what is queued. */
+  public List<Batch> readBlocking(long after, long through) throws IOException {
+    if (!held().hasAfter(after)) {
+      writeThen(_ -> {});
+    }
+    return onDisk(log -> log.read(after, through, Batches.READ_BYTES));
+  }
+
+  /** Opens the files, and gives the last undamaged batch in them. Blocks. */
+  public Optional<Batch> lastBlocking() throws IOException {
+    return onDisk(Segments::last);
+  }
+
+  /** The last batch end before the first batch that was saved at or after this time. Blocks. */
+  public long positionAt(long wallMillis) throws IOException {
+    writeThen(_ -> {});
+    return onDisk(log -> log.positionAt(wallMillis));
+  }
+
+  /** Deletes the oldest segments that end by one position, and by another while over the size. */
+  public CompletableFuture<Void> trim(long through, long ifLargeThrough, long largeBytes) {
+    // Nothing is written first: on a full disk, this is what makes room.
+    return env.offload(() -> {
+      synchronized (diskLock) {
+        open(segments).trim(through, ifLargeThrough, largeBytes);
+      }
+      return null;
+    });
+  }
+
+  /** Checks one more segment for damage. */
+  public CompletableFuture<Void> scrubNext() {
+    return change(Segments::scrubNext);
+  }
+
+  /** Writes what is queued and closes the files. */
+  public CompletableFuture<Void> close() {
+    synchronized (this) {
+      closed = true;
+    }
+    return change(Segments::close);
+  }
+
+  private CompletableFuture<Void> change(Step step) {
+    return env.offload(() -> {
+      writeThen(step);
+      return null;
+    });
+  }
+
+  private synchronized void arrangeWrite() {
+    if (waiting.isEmpty() || writerSent || closed) {
+      return;
+    }
+    if (waitingBytes >= WRITE_AT_BYTES && problem == null) {
+      sendWriter();
+    } else if (!timerSet) {
+      timerSet = true;
+      env.loop().schedule(WRITE_EVERY, this::onTimer);
+    }
+  }
+
+  private synchronized void onTimer() {
+    timerSet = false;
+    if (!waiting.isEmpty() && !writerSent && !closed) {
+      sendWriter();
+    }
+  }
+
+  private synchronized void sendWriter() {
+    writerSent = true;
+    env.workers()
+        .execute(() -> {
+          try {
+            writeThen(_ -> {});
+          } catch (IOException e) {
+            LOG.debug("writing the log failed, which its problem now says", e);
+          } finally {
+            onWriterDone();
+          }
+        });
+  }
+
+  private synchronized void onWriterDone() {
+    writerSent = false;
+    arrangeWrite();
+  }
+
+  private void writeThen(Step step) throws IOException {
+    synchronized (diskLock) {
+      Segments target;
+      List<Batch> batches;
+      synchronized (this) {
+        target = segments;
+        batches = List.copyOf(waiting);
+      }
+      boolean written = false;
+      try {
+        open(target).write(batches);
+        written = true;
+        step.run(target);
+        if (!batches.isEmpty()) {
+          setProblem(null);
+        }
+
+      } catch (IOException e) {
+        setProblem("the log cannot be written to disk: " + e.getMessage());
+        throw e;
+      } finally {
+        if (written || !durable) {
+          dequeue(target, batches);
+        }
+      }
+    }
+  }
+
+  private synchronized void dequeue(Segments target, List<Batch> batches) {
+    if (target.equals(segments)) {
+      waiting.subList(0, batches.size()).clear();
+      waitingBytes -= Batches.weight(batches);
+    }
+  }
+
+  private <T> T onDisk(Job<T> job) throws IOException {
+    synchronized (diskLock) {
+      return job.run(open(segments));
+    }
+  }
+
+  private Segments open(Segments target) throws IOException {
+    Segments previous = opened;
+    if (!target.equals(previous)) {
+      opened = null;
+      if (previous != null) {
+        previous.close();
+      }
+      target.open(keepsFiles());
+      opened = target;
+    }
+    return target;
+  }
+
+  private synchronized boolean keepsFiles() {
+    return keepFiles;
+  }
+
+  private void setProblem(@Nullable String now) {
+    if (now != null && problem == null) {
+      LOG.warn("{}", now);
+    } else if (now == null && problem != null) {
+      LOG.info("the log is being written to disk again");
+    }
+    problem = now;
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidemark.stream.log;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive batches, in {@link Block}s. While it grows its name gives where it
+ * starts; once closed, also where it ends, so that opening a long log reads no closed file.
+ */
+final class Segment {
+  private static final Pattern NAME = Pattern.compile("(.+)_(\\d{18})_(\\d{18}|open)\\.log");
+  private static final int INDEX_EVERY_BYTES = 64 << 10;
+
+  private final Disk disk;
+  private final String logName;
+  private final long after;
+
+  /** Offsets of some blocks by the position they follow. Reads extend it as they pass. */
+  private final TreeMap<Long, Long> index = new TreeMap<>();
+
+  private String name;
+  private long through;
+  private long syncedThrough;
+  private long bytes;
+  private Disk.@Nullable File growing;
+
+  private Segment(Disk disk, String logName, String name, long after, long through) {
+    this.disk = disk;
+    this.logName = logName;
+    this.name = name;
+    this.after = after;
+    this.through = through;
+    this.syncedThrough = through;
+    index.put(after, 0L);
+  }
+
+  static Segment create(Disk disk, String logName, long after) throws IOException {
+    var segment =
+        new Segment(disk, logName, "%s_%018d_open.log".formatted(logName, after), after, after);
+    disk.delete(segment.name);
+    segment.growing = disk.open(segment.name);
+    return segment;
+  }
+
+  static boolean isSegment(String fileName) {
+    return NAME.matcher(fileName).matches();
+  }
+
+  /**
+   * The segment in a file, closed at its last whole block if it was growing; null if of another
+   * log.
+   */
+  static @Nullable Segment find(Disk disk, String logName, String fileName, boolean durable)
+      throws IOException {
+    Matcher parts = NAME.matcher(fileName);
+    if (!parts.matches() || !parts.group(1).equals(logName)) {
+      return null;
+    }
+    boolean wasGrowing = parts.group(3).equals("open");
+    var segment =
+        new Segment(
+            disk,
+            logName,
+            fileName,
+            Long.parseLong(parts.group(2)),
+            wasGrowing ? Long.MAX_VALUE : Long.parseLong(parts.group(3)));
+    try (Disk.File file = disk.open(fileName)) {
+      segment.bytes = file.size();
+      if (wasGrowing && durable) {
+        file.sync();
+      }
+    }
+    if (wasGrowing) {
+      segment.closeAt(segment.wholeThrough());
+    }
+    return segment;
+  }
+
+  long after() {
+    return after;
+  }
+
+  long through() {
+    return through;
+  }
+
+  long syncedThrough() {
+    return syncedThrough;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Appends one block. After a failure the next block overwrites what was left of this one. */
+  void append(List<Batch> batches) throws IOException {
+    Encoder block = Block.encode(batches);
+    Objects.requireNonNull(growing).write(bytes, block.array(), 0, block.length());
+    note(through, bytes);
+    bytes += block.length();
+    through = batches.getLast().through();
+  }
+
+  void sync() throws IOException {
+    if (growing != null && syncedThrough < through) {
+      growing.sync();
+      syncedThrough = through;
+    }
+  }
+
+  /** Ends the segment for good at this position. One that is left empty is deleted. */
+  void closeAt(long position) throws IOException {
+    through = position;
+    Disk.File file = growing;
+    growing = null;
+    if (file != null) {
+      file.close();
+    }
+    String closedName = "%s_%018d_%018d.log".formatted(logName, after, through);
+    if (through == after) {
+      disk.delete(name);
+    } else if (!closedName.equals(name)) {
+      disk.rename(name, closedName);
+      name = closedName;
+    }
+  }
+
+  /** Batches after the position, stopping at damage or soon past either limit. */
+  List<Batch> read(long position, long limit, int maxBytes) throws IOException {
+    var found = new ArrayList<Batch>();
+    var foundBytes = new AtomicLong();
+    walk(
+        Objects.requireNonNull(index.floorEntry(position)),
+        batch -> {
+          if (batch.through() > position) {
+            found.add(batch);
+            foundBytes.addAndGet(Batches.weight(batch));
+          }
+          return batch.through() < limit && foundBytes.get() < maxBytes;
+        });
+    return found;
+  }
+
+  /** Reads the whole file, and returns how far it is undamaged. */
+  long wholeThrough() throws IOException {
+    return walk(Map.entry(after, 0L), _ -> true);
+  }
+
+  /**
+   * Visits batches from an entry of the index while the visitor agrees. Returns the position
+   * reached.
+   */
+  private long walk(Map.Entry<Long, Long> from, Predicate<Batch> visitor) throws IOException {
+    long position = from.getKey();
+    long offset = from.getValue();
+    try (Disk.File file = disk.open(name)) {
+      long fileBytes = file.size();
+      for (Block block;
+          position < through && (block = Block.read(file, offset, fileBytes)) != null;
+          offset = block.end()) {
+        note(position, offset);
+        for (Batch batch : block.batches()) {
+          if (batch.after() != position || batch.through() > through) {
+            return position;
+          }
+          position = batch.through();
+          if (!visitor.test(batch)) {
+            return position;
+          }
+        }
+      }
+    }
+    return position;
+  }
+
+  private void note(long position, long offset) {
+    if (offset - index.lastEntry().getValue() >= INDEX_EVERY_BYTES) {
+      index.put(position, offset);
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package io.tidemark.stream.log;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segments of one log in a folder. Every call may block, and one thread calls at a time. */
+final class Segments {
+  private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
+
+  /** The live head grows one segment, and each gap that is being filled another. */
+  private static final int MOST_GROWING = 4;
+
+  private final Disk disk;
+  private final String logName;
+  private final long segmentBytes;
+  private final boolean durable;
+  private final Stretches held = new Stretches();
+  private final AtomicLong bytes = new AtomicLong();
+  private final TreeMap<Long, Segment> byAfter = new TreeMap<>();
+
+  /** Least recently written first. */
+  private final List<Segment> growing = new ArrayList<>();
+
+  private long scrubbedThrough;
+
+  /** A durable log syncs each segment before closing it, and checks what is written twice. */
+  Segments(Disk disk, String logName, long segmentBytes, boolean durable) {
+    this.disk = disk;
+    this.logName = logName;
+    this.segmentBytes = segmentBytes;
+    this.durable = durable;
+  }
+
+  /** Safe on any thread. */
+  Stretches held() {
+    return held;
+  }
+
+  /** Safe on any thread. */
+  long bytes() {
+    return bytes.get();
+  }
+
+  /** Takes up this log's files if they are to be kept, and deletes all other segments. */
+  void open(boolean keep) throws IOException {
+    var found = new ArrayList<Segment>();
+    for (String name : disk.list()) {
+      Segment segment = keep ? Segment.find(disk, logName, name, durable) : null;
+      if (segment == null && Segment.isSegment(name)) {
+        disk.delete(name);
+      } else if (segment != null && segment.through() > segment.after()) {
+        // A power loss can undo a rename or a deletion, and so bring back an overlap.
+        Segment previous = found.isEmpty() ? null : found.getLast();
+        if (previous != null && previous.through() >= segment.through()) {
+          // Two names that became one are the same file.
+          if (previous.after() != segment.after() || previous.through() != segment.through()) {
+            segment.closeAt(segment.after());
+          }
+          continue;
+        }
+        if (previous != null && previous.through() > segment.after()) {
+          previous.closeAt(segment.after());
+        }
+        found.add(segment);
+      }
+    }
+    for (Segment segment : found) {
+      if (segment.through() > segment.after()) {
+        byAfter.put(segment.after(), segment);
+        held.add(segment.after(), segment.through());
+        bytes.addAndGet(segment.bytes());
+      }
+    }
+  }
+
+  /** Writes those of the batches that are not yet held. They need not be consecutive. */
+  void write(List<Batch> batches) throws IOException {
+    var block = new ArrayList<Batch>();
+    long blockBytes = 0;
+    List<Batch> stored = List.of();
+    for (Batch batch : batches) {
+      if (!block.isEmpty()
+          && (blockBytes >= Block.TARGET_BYTES || batch.after() != block.getLast().through())) {
+        append(block);
+        block.clear();
+        blockBytes = 0;
+      }
+      if (durable && !isFree(batch)) {
+        stored = dropIfDifferent(batch, stored);
+      }
+      if (isFree(batch)) {
+        block.add(batch);
+        blockBytes += Batches.weight(batch);
+      }
+    }
+    if (!block.isEmpty()) {
+      append(block);
+    }
+  }
+
+  /**
+   * Some batches after the position; none if it is not held. Damage that it meets becomes a gap.
+   */
+  List<Batch> read(long after, long through, int maxBytes) throws IOException {
+    Map.Entry<Long, Segment> entry = byAfter.floorEntry(after);
+    if (entry == null || entry.getValue().through() <= after) {
+      return List.of();
+    }
+    List<Batch> batches = entry.getValue().read(after, through, maxBytes);
+    if (batches.isEmpty()) {
+      cutDamage(entry.getValue());
+    }
+    return Batches.take(batches, through, maxBytes);
+  }
+
+  Optional<Batch> last() throws IOException {
+    while (held.through() > 0) {
+      List<Batch> last = read(held.through() - 1, Long.MAX_VALUE, 1);
+      if (!last.isEmpty()) {
+        return Optional.of(last.getFirst());
+      }
+    }
+    return Optional.empty();
+  }
+
+  void sync() throws IOException {
+    for (Segment segment : List.copyOf(growing)) {
+      sync(segment);
+    }
+    disk.sync();
+  }
+
+  /** Deletes the oldest segments that end by one position, and by another while over the size. */
+  void trim(long through, long ifLargeThrough, long largeBytes) throws IOException {
+    while (!byAfter.isEmpty()) {
+      Segment oldest = byAfter.firstEntry().getValue();
+      if (oldest.through()
+          > (bytes.get() > largeBytes ? Math.max(through, ifLargeThrough) : through)) {
+        return;
+      }
+      cut(oldest, oldest.after());
+    }
+  }
+
+  /** Reads the next segment in turn, so that damage is found while peers still have the log. */
+  void scrubNext() throws IOException {
+    Map.Entry<Long, Segment> next = byAfter.ceilingEntry(scrubbedThrough);
+    scrubbedThrough = next == null ? 0 : next.getValue().through();
+    if (next != null) {
+      cutDamage(next.getValue());
+    }
+  }
+
+  /**
+   * The start of the last segment whose first batch was saved before this time, or of the first.
+   */
+  long positionAt(long wallMillis) throws IOException {
+    List<Long> starts = List.copyOf(byAfter.keySet());
+    int low = 0;
+    for (int high = starts.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      List<Batch> first = read(starts.get(middle), Long.MAX_VALUE, 1);
+      if (!first.isEmpty() && first.getFirst().savedAtMillis() < wallMillis) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    long position = starts.isEmpty() ? 0 : starts.get(low);
+    while (true) {
+      List<Batch> batches = read(position, Long.MAX_VALUE, Batches.READ_BYTES);
+      for (Batch batch : batches) {
+        if (batch.savedAtMillis() >= wallMillis) {
+          return position;
+        }
+        position = batch.through();
+      }
+      if (batches.isEmpty()) {
+        return position;
+      }
+    }
+  }
+
+  void close() throws IOException {
+    while (!growing.isEmpty()) {
+      finish(growing.getFirst());
+    }
+  }
+
+  private boolean isFree(Batch batch) {
+    return new Stretches.Stretch(batch.after(), batch.through())
+        .equals(held.firstGap(batch.after(), batch.through()));
+  }
+
+  /**
+   * A restored origin's log may run past its Raft log, and then differ from what Raft goes on to
+   * save. Raft decides. Takes and returns the batches last read, to spare a read for each.
+   */
+  private List<Batch> dropIfDifferent(Batch batch, List<Batch> lastRead) throws IOException {
+    List<Batch> stored = Batches.after(lastRead, batch.after());
+    if (stored.isEmpty() || stored.getFirst().after() > batch.after()) {
+      stored = read(batch.after(), Long.MAX_VALUE, Batches.READ_BYTES);
+    }
+    if (isFree(batch) || (!stored.isEmpty() && stored.getFirst().chain() == batch.chain())) {
+      return stored;
+    }
+    LOG.warn(
+        "the log on disk differs from what was saved after position {}: replacing it",
+        batch.after());
+    long keep = stored.isEmpty() ? batch.after() : stored.getFirst().after();
+    for (Segment segment : List.copyOf(byAfter.values())) {
+      if (segment.through() > keep) {
+        sync(segment);
+        cut(segment, Math.max(segment.after(), keep));
+      }
+    }
+    return List.of();
+  }
+
+  private void append(List<Batch> block) throws IOException {
+    long after = block.getFirst().after();
+    Segment segment =
+        growing.stream().filter(open -> open.through() == after).findAny().orElse(null);
+    if (segment == null) {
+      if (growing.size() == MOST_GROWING) {
+        finish(growing.getFirst());
+      }
+      segment = Segment.create(disk, logName, after);
+      byAfter.put(after, segment);
+    }
+    growing.remove(segment);
+    growing.add(segment);
+    long before = segment.bytes();
+    segment.append(block);
+    bytes.addAndGet(segment.bytes() - before);
+    held.add(after, segment.through());
+    if (segment.bytes() >= segmentBytes) {
+      finish(segment);
+    }
+  }
+
+  private void finish(Segment segment) throws IOException {
+    if (durable) {
+      sync(segment);
+    }
+    cut(segment, segment.through());
+  }
+
+  private void sync(Segment segment) throws IOException {
+    try {
+      segment.sync();
+    } catch (IOException e) {
+      // The system may have dropped the pages that it failed to write, and would not say so twice.
+      cut(segment, segment.syncedThrough());
+      throw e;
+    }
+  }
+
+  private void cutDamage(Segment segment) throws IOException {
+    long whole = segment.wholeThrough();
+    if (whole < segment.through()) {
+      LOG.warn(
+          "the log on disk is damaged after position {}: dropping it through {}",
+          whole,
+          segment.through());
+      if (durable) {
+        sync(segment);
+      }
+      cut(segment, whole);
+    }
+  }
+
+  /**
+   * Closes a segment at a position. The books change first, so they are right if the disk fails.
+   */
+  private void cut(Segment segment, long position) throws IOException {
+    growing.remove(segment);
+    held.remove(position, segment.through());
+    if (position == segment.after()) {
+      byAfter.remove(position, segment);
+      bytes.addAndGet(-segment.bytes());
+    }
+    segment.closeAt(position);
+  }
+}

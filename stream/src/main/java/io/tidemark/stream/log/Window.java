@@ -1,0 +1,124 @@
+package io.tidemark.stream.log;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Limits;
+import io.tidemark.core.io.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The newest batches, without gaps, in memory. All children's cursors share it. */
+public final class Window {
+  /** Batches this young stay although the window is full, as their readers are still on the way. */
+  private static final long YOUNG_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** When a batch came, and how many bytes had come before it. */
+  private record Arrival(long nanos, long bytesBefore) {}
+
+  private final Clock clock;
+  private final long limitBytes;
+
+  // Entries below the start are evicted. They are removed in bulk, as removal shifts the rest.
+  private final ArrayList<Batch> batches = new ArrayList<>();
+  private final ArrayList<Arrival> arrivals = new ArrayList<>();
+  private int start;
+
+  private long totalBytes;
+  private long chain = Batch.FIRST_CHAIN;
+  private volatile long head;
+
+  public Window(Clock clock, long limitBytes) {
+    this.clock = clock;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Safe on any thread. */
+  public long head() {
+    return head;
+  }
+
+  /** The chain at the head. */
+  public long chain() {
+    return chain;
+  }
+
+  /** The window holds everything after this position. */
+  public long after() {
+    return start < batches.size() ? batches.get(start).after() : head;
+  }
+
+  /** Adds the batch that follows the head. */
+  public void append(Batch batch) {
+    long now = clock.nanos();
+    evict(now);
+    batches.add(batch);
+    arrivals.add(new Arrival(now, totalBytes));
+    totalBytes += Batches.weight(batch);
+    chain = batch.chain();
+    head = batch.through();
+  }
+
+  /** Empties the window and puts its head at this position. */
+  public void jump(long position, long chainThere) {
+    batches.clear();
+    arrivals.clear();
+    start = 0;
+    chain = chainThere;
+    head = position;
+  }
+
+  /** Some batches after the position; none if it is outside the window. */
+  public List<Batch> read(long after, long through, int maxBytes) {
+    return after < after()
+        ? List.of()
+        : Batches.take(Batches.after(held(), after), through, maxBytes);
+  }
+
+  /** Whether the window covers this position, and no batch ends there with this chain. */
+  public boolean contradicts(long position, long chainThere) {
+    if (position >= head || position < after()) {
+      return position == head && chainThere != chain;
+    }
+    Batch next = batches.get(indexAfter(position));
+    return next.after() != position || next.chainBefore() != chainThere;
+  }
+
+  /**
+   * Whether a reader here has lost the window, or trails the head by both a second and so many
+   * bytes.
+   */
+  public boolean isFarBehind(long position, long bytes) {
+    if (position >= head || position < after()) {
+      return position < head;
+    }
+    Arrival next = arrivals.get(indexAfter(position));
+    return totalBytes - next.bytesBefore() > bytes && clock.nanos() - next.nanos() > YOUNG_NANOS;
+  }
+
+  private List<Batch> held() {
+    return batches.subList(start, batches.size());
+  }
+
+  private int indexAfter(long position) {
+    return start + Batches.indexAfter(held(), position);
+  }
+
+  private void evict(long now) {
+    while (start < batches.size()) {
+      Arrival oldest = arrivals.get(start);
+      long grace = now - oldest.nanos() < YOUNG_NANOS ? Limits.BATCH_BYTES : 0;
+      if (totalBytes - oldest.bytesBefore() <= limitBytes + grace) {
+        break;
+      }
+      start++;
+    }
+    if (start > 0
+        && (start == batches.size()
+            || arrivals.get(start).bytesBefore() - arrivals.getFirst().bytesBefore()
+                > limitBytes / 16)) {
+      batches.subList(0, start).clear();
+      arrivals.subList(0, start).clear();
+      start = 0;
+    }
+  }
+}

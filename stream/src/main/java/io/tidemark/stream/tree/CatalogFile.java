@@ -1,0 +1,102 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Failures;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The newest catalog on disk, so that a node finds the tree again with every origin down. */
+final class CatalogFile {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
+  private static final String NAME = "catalog";
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  private final Env env;
+  private final Disk disk;
+  private final Duration delay;
+  private @Nullable Catalog unsaved;
+  private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
+  private boolean timerSet;
+  private boolean atOnce;
+  private boolean closed;
+
+  /** Saves wait about the delay, so that a new catalog does not make a whole fleet sync at once. */
+  CatalogFile(Env env, Disk disk, Duration delay) {
+    this.env = env;
+    this.disk = disk;
+    this.delay = delay;
+  }
+
+  /** Gives nothing if the file is missing or cannot be read. */
+  CompletableFuture<Optional<Catalog>> load() {
+    return env.offload(() -> Optional.ofNullable(disk.load(NAME)).map(Catalog::fromBytes))
+        .exceptionally(failure -> {
+          LOG.warn("starting without the catalog and log on disk: {}", Failures.describe(failure));
+          return Optional.empty();
+        });
+  }
+
+  void saveNextAtOnce() {
+    atOnce = true;
+  }
+
+  void save(Catalog catalog) {
+    unsaved = catalog;
+    if (atOnce) {
+      atOnce = false;
+      flush();
+    } else {
+      flushAfter(delay);
+    }
+  }
+
+  /** Completes once what is unsaved has been tried. */
+  CompletableFuture<Void> close() {
+    flush();
+    closed = true;
+    return saves;
+  }
+
+  private void flushAfter(Duration wait) {
+    if (!timerSet) {
+      timerSet = true;
+      env.loop()
+          .schedule(
+              env.jitter(wait),
+              () -> {
+                saves.thenRun(() -> {
+                  timerSet = false;
+                  flush();
+                });
+              });
+    }
+  }
+
+  private void flush() {
+    Catalog catalog = unsaved;
+    if (catalog == null || closed) {
+      return;
+    }
+    saves =
+        saves
+            .thenCompose(_ ->
+                env.offload(() -> {
+                  disk.save(NAME, catalog.toBytes());
+                  return catalog;
+                }))
+            .handle((_, failure) -> {
+              if (failure != null) {
+                flushAfter(RETRY);
+              } else if (catalog.equals(unsaved)) {
+                unsaved = null;
+              }
+              return null;
+            });
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Clock;
+import io.tidemark.core.io.Link;
+import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A parent's connection to one child: its cursor in the window, and what it may say. */
+final class Child implements Link.Receiver {
+  /** Past this, a child gets nothing more until it has read what it has. */
+  private static final long MOST_QUEUED_BYTES = 256 << 10;
+
+  private static final int MOST_SUBSCRIBER_BYTES = 16 << 10;
+  private static final int MOST_RELAY_BYTES = 16 << 20;
+
+  private final Clock clock;
+  private final Link link;
+  private final Children owner;
+
+  @Nullable Node node;
+  @Nullable Lane lane;
+  @Nullable Catalog sentCatalog;
+  boolean following;
+
+  /** It has, or has been sent, everything through this position. */
+  long cursor;
+
+  long heardNanos;
+  private boolean skipped;
+  private boolean closed;
+
+  Child(Clock clock, Link link, Children owner) {
+    this.clock = clock;
+    this.link = link;
+    this.owner = owner;
+    this.heardNanos = clock.nanos();
+  }
+
+  /** Whether it can take more now. If not, it is served again when it has caught up on reading. */
+  boolean hasRoom() {
+    skipped = link.queuedBytes() > MOST_QUEUED_BYTES;
+    return !skipped;
+  }
+
+  void send(List<byte[]> wire) {
+    for (int i = 0; i < wire.size(); i++) {
+      link.send(wire.get(i));
+    }
+  }
+
+  void refuse(String reason, Duration retryAfter) {
+    link.send(new Down.Refusal(reason, (int) retryAfter.toMillis()).toBytes());
+    onClose(reason);
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (closed) {
+      return;
+    }
+    heardNanos = clock.nanos();
+    try {
+      Decoder.require(
+          frame.length <= (isRelay() ? MOST_RELAY_BYTES : MOST_SUBSCRIBER_BYTES),
+          "an oversized message");
+      handle(Up.fromBytes(frame));
+    } catch (MalformedException e) {
+      refuse(String.valueOf(e.getMessage()), Duration.ofSeconds(5));
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    if (skipped && !closed) {
+      owner.serveNow(this);
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {
+    if (!closed) {
+      closed = true;
+      link.close();
+      owner.remove(this);
+    }
+  }
+
+  boolean isRelay() {
+    return node != null && node.role() == Role.RELAY;
+  }
+
+  private void handle(Up message) {
+    Decoder.require(
+        message instanceof Up.Ping || (node == null) == (message instanceof Up.Hello),
+        "a message out of turn");
+    switch (message) {
+      case Up.Hello hello -> {
+        Decoder.require(
+            link.peerMayBe(hello.node().role()),
+            "its credentials are not those of a " + hello.node().role().word());
+        owner.greet(this, hello.node());
+      }
+      case Up.Ping ping -> {
+        if (link.queuedBytes() < 2L * Limits.BATCH_BYTES) {
+          link.send(new Down.Pong(ping.childNanos(), heardNanos).toBytes());
+        }
+      }
+      case Up.Follow follow -> {
+        // What was sent before a spell as standby still arrives, in order, so it is not sent again.
+        cursor = Math.max(cursor, follow.after());
+        owner.assign(this, true);
+        owner.serveNow(this);
+      }
+      case Up.Standby _ -> owner.assign(this, false);
+      case Up.Reports up -> {
+        for (Report report : up.reports()) {
+          Decoder.require(
+              isRelay() ? report.node().role() != Role.ORIGIN : report.node().equals(node),
+              "a report for another node");
+        }
+        owner.pass(up.reports());
+      }
+    }
+  }
+}

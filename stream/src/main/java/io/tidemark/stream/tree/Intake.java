@@ -1,0 +1,102 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.Tick;
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Window;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** Takes parents' frames into the node's log, if they belong to the history that it follows. */
+final class Intake {
+  /** How far a tick must postdate the head to count as proof against it. */
+  private static final long MARGIN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Clock clock;
+  private final Live live;
+  private final BatchLog log;
+  private final Lineage lineage;
+
+  /** The head had been saved by this time. */
+  private long headNanos;
+
+  Intake(Clock clock, Live live, BatchLog log, Lineage lineage) {
+    this.clock = clock;
+    this.live = live;
+    this.log = log;
+    this.lineage = lineage;
+    this.headNanos = clock.nanos();
+  }
+
+  /**
+   * Takes a frame, or returns false if it is of another history. Batches count from any parent, as
+   * a former primary's may still be arriving. Ticks count from the primary alone: each would cost a
+   * relay a frame to every child.
+   */
+  boolean take(Parent parent, Down.Frame frame, boolean primary) {
+    Window window = live.window();
+    List<Batch> fresh = Batches.after(frame.batches(), window.head());
+    if (isForeign(parent, frame, fresh)) {
+      lineage.onForeign(parent.catalog(), parent.tickNanos());
+      return false;
+    }
+    if (!fresh.isEmpty()) {
+      fresh.forEach(window::append);
+      log.add(fresh);
+      headNanos = clock.nanos();
+    }
+    boolean news = !fresh.isEmpty();
+    if (primary) {
+      Tick tick = parent.tick();
+      Tick newest = live.newestTick();
+      if (tick != null && tick.position() <= window.head()) {
+        Decoder.require(
+            !window.contradicts(tick.position(), tick.chain()), "a tick that is not of its log");
+        live.tick(tick);
+      }
+      List<StateDigest> digests = live.lastDigests();
+      frame.digests().forEach(live::agreed);
+      news |= !Objects.equals(newest, live.newestTick()) || !digests.equals(live.lastDigests());
+      lineage.onPrimaryCatalog(parent.catalog(), parent.tickNanos());
+    }
+    if (news) {
+      live.changed();
+    }
+    return true;
+  }
+
+  void jump(Down.Jump jump) {
+    Window window = live.window();
+    long left = window.head();
+    long chain = window.chain();
+    if (jump.position() > left) {
+      window.jump(jump.position(), jump.chain());
+      headNanos = clock.nanos();
+      lineage.checkSeam(left, chain);
+      live.changed();
+    }
+  }
+
+  private boolean isForeign(Parent parent, Down.Frame frame, List<Batch> fresh) {
+    Window window = live.window();
+    if (!lineage.isOfThisLog(parent.catalog()) || window.contradicts(frame.head(), frame.chain())) {
+      return true;
+    }
+    if (!fresh.isEmpty()) {
+      Batch next = fresh.getFirst();
+      Decoder.require(next.after() <= window.head(), "batches past a gap");
+      return next.after() != window.head() || next.chainBefore() != window.chain();
+    }
+    // A tick says that nothing past it was saved by then. If this node had more, the log went back.
+    Tick tick = parent.tick();
+    return tick != null
+        && tick.position() < window.head()
+        && tick.atNanos() > headNanos + MARGIN_NANOS;
+  }
+}

@@ -1,0 +1,255 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Env;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.history.History;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which log a node follows, and which catalog of it.
+ *
+ * <p>A node gives up what it holds only for a parent with a fresh tick, which proves a working
+ * majority of origins behind it. So a relay left on a dead log pulls nobody back. For a log of
+ * another id the {@link Directory} must name it too; for another history of the same id, as after a
+ * restore, the node's own must have stopped.
+ */
+final class Lineage {
+  private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
+  private static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration FIRST_LOOKUP_GAP = Duration.ofMillis(500);
+  private static final Duration SEAM_RETRY = Duration.ofSeconds(2);
+
+  /** Who needs to know. */
+  interface Listener {
+    void onCatalog(Catalog catalog);
+
+    /** The catalog whose nodes are the ones to connect to. */
+    void onTree(Catalog catalog);
+
+    /** The log was replaced, so every connection is of no more use. */
+    void onReplaced();
+  }
+
+  private final Env env;
+  private final Live live;
+  private final BatchLog log;
+  private final History history;
+  private final CatalogFile file;
+  private final Directory directory;
+  private final Listener listener;
+  private final int mostLookupDoublings;
+
+  /** The directory's last answer, if this node could not take it as its catalog. */
+  private @Nullable Catalog hint;
+
+  private boolean lookingUp;
+  private boolean doubting = true;
+  private int lookups;
+  private long nextLookupNanos;
+  private long primaryLevelNanos;
+  private volatile @Nullable String problem;
+  private int era;
+
+  Lineage(
+      Env env,
+      Role role,
+      Live live,
+      BatchLog log,
+      History history,
+      CatalogFile file,
+      Directory directory,
+      Listener listener) {
+    this.env = env;
+    this.live = live;
+    this.log = log;
+    this.history = history;
+    this.file = file;
+    this.directory = directory;
+    this.listener = listener;
+    this.mostLookupDoublings = role == Role.RELAY ? 1 : 4;
+  }
+
+  /** Takes up the catalog and the log that the disk holds, if it holds any. Never fails. */
+  CompletableFuture<Void> restore() {
+    return file.load()
+        .thenCompose(catalog -> {
+          if (catalog.isEmpty()) {
+            return CompletableFuture.<Void>completedFuture(null);
+          }
+          log.become(catalog.get().logId().toString(), true);
+          return env.offload(log::lastBlocking)
+              .<Void>handle((last, failure) -> {
+                if (failure == null) {
+                  last.ifPresent(batch -> live.window().jump(batch.through(), batch.chain()));
+                } else {
+                  log.become(catalog.get().logId().toString(), false);
+                }
+                announce(catalog.get());
+                return null;
+              });
+        });
+  }
+
+  /** Why the directory could not be asked, while that matters. Safe on any thread. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  boolean isOfThisLog(Catalog theirs) {
+    Catalog own = live.catalog();
+    return own != null && own.logId().equals(theirs.logId());
+  }
+
+  /** Asks the directory at the start, on meeting another log, and now and then while cut off. */
+  void review(boolean rooted) {
+    long now = env.clock().nanos();
+    if (!doubting && (rooted || isFresh(live.newestTickNanos()))) {
+      lookups = 0;
+      problem = null;
+    } else if (!lookingUp && now >= nextLookupNanos) {
+      lookingUp = true;
+      directory.lookup().whenCompleteAsync(this::onLookup, env.loop());
+    }
+  }
+
+  /** Called with every frame of the primary's. */
+  void onPrimaryCatalog(Catalog theirs, long tickNanos) {
+    long now = env.clock().nanos();
+    long own = Objects.requireNonNull(live.catalog()).revision();
+    if (theirs.revision() >= own || !isFresh(tickNanos)) {
+      primaryLevelNanos = now;
+    }
+    // A live primary that stays on an older catalog shows that this node's is of a lost history.
+    if (theirs.revision() > own
+        || (primaryLevelNanos != 0 && now - primaryLevelNanos > BEHIND_FOR_NANOS)) {
+      adopt(theirs);
+    } else if (primaryLevelNanos == 0) {
+      primaryLevelNanos = now;
+    }
+  }
+
+  /** Called when a parent turns out to follow another log, or another history of this one. */
+  void onForeign(Catalog theirs, long tickNanos) {
+    boolean named = hint != null && hint.logId().equals(theirs.logId());
+    boolean yields = isOfThisLog(theirs) ? tickNanos - live.newestTickNanos() > FRESH_NANOS : named;
+    if (yields && isFresh(tickNanos)) {
+      LOG.warn(
+          "the log was replaced or went back: forgetting log {} at position {}, following log {}",
+          Objects.requireNonNull(live.catalog()).logId(),
+          live.head(),
+          theirs.logId());
+      listener.onReplaced();
+      live.forget();
+      forgetHeld(theirs);
+      hint = null;
+      adopt(theirs);
+    } else if (!named) {
+      doubting = true;
+    }
+  }
+
+  /**
+   * After a jump, checks that what the node held before it is of the same history as what follows.
+   */
+  void checkSeam(long position, long chain) {
+    if (position == 0 || position < live.logAfter()) {
+      return;
+    }
+    int askedIn = era;
+    history
+        .read(position, position + 1)
+        .whenComplete((batches, failure) -> {
+          if (era != askedIn) {
+            return;
+          }
+          if (failure != null) {
+            env.loop()
+                .schedule(
+                    env.jitter(SEAM_RETRY),
+                    () -> {
+                      if (era == askedIn) {
+                        checkSeam(position, chain);
+                      }
+                    });
+          } else if (batches.getFirst().after() != position
+              || batches.getFirst().chainBefore() != chain) {
+            LOG.warn("the log through position {} is of another history: forgetting it", position);
+            forgetHeld(Objects.requireNonNull(live.catalog()));
+          }
+        });
+  }
+
+  /** Ends the checks that are under way. */
+  void close() {
+    era++;
+  }
+
+  private void onLookup(@Nullable Catalog found, @Nullable Throwable failure) {
+    lookingUp = false;
+    nextLookupNanos =
+        env.clock().nanos()
+            + env.jitter(
+                    FIRST_LOOKUP_GAP.multipliedBy(
+                        1L << Math.min(lookups++ / 2, mostLookupDoublings)))
+                .toNanos();
+    if (found == null) {
+
+      problem =
+          "no origin gives the catalog: "
+              + (failure == null ? "no answer" : Failures.describe(failure));
+      return;
+    }
+    doubting = false;
+    problem = null;
+    Catalog own = live.catalog();
+    if (own == null) {
+      forgetHeld(found);
+    }
+    boolean sameLog = own == null || isOfThisLog(found);
+    hint = null;
+    if (own == null || (sameLog && found.revision() > own.revision())) {
+      adopt(found);
+    } else if (sameLog && isFresh(live.newestTickNanos())) {
+      listener.onTree(own);
+    } else {
+      hint = found;
+      listener.onTree(found);
+    }
+  }
+
+  private void forgetHeld(Catalog catalog) {
+    era++;
+    log.become(catalog.logId().toString(), false);
+    history.forget();
+    file.saveNextAtOnce();
+  }
+
+  private void adopt(Catalog catalog) {
+    file.save(catalog);
+    announce(catalog);
+  }
+
+  private void announce(Catalog catalog) {
+    live.catalog(catalog);
+    if (hint != null && isOfThisLog(hint)) {
+      hint = null;
+    }
+    listener.onTree(hint == null ? catalog : hint);
+    listener.onCatalog(catalog);
+  }
+
+  private boolean isFresh(long tickNanos) {
+    return env.clock().nanos() - tickNanos < FRESH_NANOS;
+  }
+}

@@ -1,0 +1,219 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Tick;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A child's connection to one parent, and what it has last heard there. */
+final class Parent implements Link.Receiver {
+  /**
+   * What a connection passes on. Any of these may close it, or throw {@link MalformedException}.
+   */
+  interface Owner {
+    void onFrame(Parent parent, Down.Frame frame);
+
+    void onJump(Parent parent, Down.Jump jump);
+
+    void onLost(Parent parent, String reason, Duration retryAfter);
+  }
+
+  /** A parent that lives sends a frame at least twice in this time. */
+  static final long SILENT_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final long PING_EVERY_NANOS = Duration.ofSeconds(4).toNanos();
+
+  final Node node;
+  final DelayMeter delay = new DelayMeter();
+
+  private final Env env;
+  private final Owner owner;
+  private final Link link;
+  private final PeerClock clock = new PeerClock();
+  private final long openedNanos;
+
+  private @Nullable Catalog catalog;
+  private @Nullable Encoder parts;
+  private @Nullable Tick tick;
+  private long head;
+  private boolean answered;
+  private boolean rooted;
+  private boolean draining;
+  private long heardNanos;
+  private long pingDueNanos;
+  private long pingGapNanos = SILENT_NANOS;
+  private boolean closed;
+
+  Parent(Env env, Node self, Node node, Owner owner) {
+    this.env = env;
+    this.node = node;
+    this.owner = owner;
+    this.link = env.network().connect(node.address(), Plane.STREAM, this);
+    openedNanos = env.clock().nanos();
+    heardNanos = openedNanos;
+    // The ping goes first, so that every frame comes after a pong and its tick can be converted.
+    pingIfDue(openedNanos);
+    send(new Up.Hello(self));
+  }
+
+  /** Its catalog, which comes before its first frame. */
+  Catalog catalog() {
+    return Objects.requireNonNull(catalog);
+  }
+
+  /** Its newest tick, on this node's clock. */
+  @Nullable Tick tick() {
+    return tick;
+  }
+
+  long tickNanos() {
+    return tick == null ? Live.NEVER : tick.atNanos();
+  }
+
+  long head() {
+    return head;
+  }
+
+  /** Whether a frame has come. */
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  boolean isRooted() {
+    return rooted;
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  /** Whether a large frame is on its way in. */
+  boolean isMidFrame() {
+    return parts != null;
+  }
+
+  long quietNanos(long now) {
+    return now - heardNanos;
+  }
+
+  long ageNanos(long now) {
+    return now - openedNanos;
+  }
+
+  /** A new connection gets longer, for its handshakes. */
+  boolean isSilent(long now) {
+    return quietNanos(now) > (answered ? SILENT_NANOS : 2 * SILENT_NANOS);
+  }
+
+  /** Forgives its silence, when it was this node that stood still. */
+  void excuse(long now) {
+    heardNanos = now;
+  }
+
+  /**
+   * Early pings come sooner, as the first one waited for the handshakes and so gives a loose bound.
+   */
+  void pingIfDue(long now) {
+    if (now >= pingDueNanos) {
+      pingDueNanos = now + pingGapNanos;
+      pingGapNanos = Math.min(2 * pingGapNanos, PING_EVERY_NANOS);
+      send(new Up.Ping(now));
+    }
+  }
+
+  void send(Up message) {
+    link.send(message.toBytes());
+  }
+
+  long queuedBytes() {
+    return link.queuedBytes();
+  }
+
+  void close() {
+    closed = true;
+    link.close();
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (closed) {
+      return;
+    }
+    heardNanos = env.clock().nanos();
+    try {
+      handle(Down.fromBytes(frame));
+    } catch (MalformedException e) {
+      owner.onLost(this, "it sent bad data: " + e.getMessage(), Duration.ofSeconds(2));
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {
+    if (!closed) {
+      owner.onLost(this, reason, Duration.ZERO);
+    }
+  }
+
+  private void handle(Down message) {
+    switch (message) {
+      case Down.Refusal refusal ->
+          owner.onLost(
+              this, "it refused: " + refusal.reason(), Duration.ofMillis(refusal.retryMillis()));
+      case Down.Pong pong -> {
+        Decoder.require(pong.childNanos() <= heardNanos, "a pong to no ping");
+        if (!clock.isAnchored()) {
+          send(new Up.Ping(heardNanos));
+        }
+        clock.sample(pong.childNanos(), pong.parentNanos());
+      }
+      case Down.NewCatalog news -> {
+        Decoder.require(link.peerMayBe(node.role()), "its credentials are for another role");
+        catalog = news.catalog();
+      }
+      case Down.Jump jump -> {
+        Decoder.require(answered, "a jump before any frame");
+        owner.onJump(this, jump);
+      }
+      case Down.Frame frame -> receive(frame);
+      case Down.Part part -> assemble(part);
+    }
+  }
+
+  private void receive(Down.Frame frame) {
+    Decoder.require(catalog != null && clock.isAnchored(), "a frame before the greeting");
+    Tick sent = frame.tick();
+    if (sent != null) {
+      long atNanos = clock.earliest(sent.atNanos());
+      Decoder.require(
+          atNanos <= heardNanos, "a tick from the future: its clock or this one has jumped");
+      tick = new Tick(sent.position(), sent.chain(), atNanos);
+    }
+    answered = true;
+    head = frame.head();
+    rooted = frame.rooted();
+    draining = frame.draining();
+    delay.onFrame(frame.sentNanos(), heardNanos);
+    owner.onFrame(this, frame);
+  }
+
+  private void assemble(Down.Part part) {
+    Encoder whole = (parts == null ? new Encoder() : parts).raw(part.bytes());
+    Decoder.require(whole.length() <= 2 * Limits.BATCH_BYTES, "an oversized frame");
+    parts = part.last() ? null : whole;
+    if (part.last()) {
+      Down message = Down.fromBytes(whole.toBytes());
+      Decoder.require(!(message instanceof Down.Part), "a part within a part");
+      handle(message);
+    }
+  }
+}

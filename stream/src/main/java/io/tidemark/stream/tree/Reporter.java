@@ -1,0 +1,89 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a node's own report to its primary, and with it the newest from each node below. */
+final class Reporter {
+  private static final long EVERY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MOST_WAITING = 50_000;
+  private static final int MOST_PER_MESSAGE = 500;
+  private static final long MOST_QUEUED_BYTES = 2 << 20;
+
+  private record Key(Role role, String name) {}
+
+  private record Waiting(Report report, long sinceNanos) {}
+
+  private final Clock clock;
+  private final Node self;
+  private final long incarnation;
+  private final Map<Key, Waiting> waiting = new LinkedHashMap<>();
+  private long sequence;
+  private @Nullable Report last;
+  private long dueNanos;
+
+  Reporter(Clock clock, Node self) {
+    this.clock = clock;
+    this.self = self;
+    this.incarnation = clock.wallMillis();
+  }
+
+  /** Keeps reports from below until the next {@link #send}. */
+  void pass(List<Report> reports) {
+    long now = clock.nanos();
+    for (Report report : reports) {
+      var key = new Key(report.node().role(), report.node().name());
+      Waiting earlier = waiting.get(key);
+      if (earlier == null ? waiting.size() < MOST_WAITING : report.supersedes(earlier.report())) {
+        waiting.put(key, new Waiting(report, now));
+      }
+    }
+  }
+
+  /** Adds the node's own report, if it is due or says something new. */
+  void report(Health health, String upstream, int children, boolean leaving) {
+    var report = new Report(self, incarnation, sequence, health, upstream, children, leaving);
+    long now = clock.nanos();
+    if (last == null || now >= dueNanos || isNews(report, last)) {
+      sequence++;
+      last = report;
+      dueNanos = now + EVERY_NANOS - EVERY_NANOS / 10;
+      pass(List.of(report));
+    }
+  }
+
+  void send(Parent primary) {
+    long now = clock.nanos();
+    Iterator<Waiting> rest = waiting.values().iterator();
+    while (rest.hasNext() && primary.queuedBytes() < MOST_QUEUED_BYTES) {
+      var reports = new ArrayList<Report>();
+      while (rest.hasNext() && reports.size() < MOST_PER_MESSAGE) {
+        Waiting next = rest.next();
+        rest.remove();
+        reports.add(next.report().aged((now - next.sinceNanos()) / 1_000_000));
+      }
+      primary.send(new Up.Reports(reports));
+    }
+  }
+
+  private static boolean isNews(Report now, Report before) {
+    Health is = now.health();
+    Health was = before.health();
+    return now.leaving() != before.leaving()
+        || !now.upstream().equals(before.upstream())
+        || is.state() != was.state()
+        || is.version() != was.version()
+        || is.downloaded() != was.downloaded()
+        || is.rejected() != was.rejected();
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.stream.Report;
+import java.util.List;
+
+/** What a child sends its parent. */
+public sealed interface Up {
+  int FORMAT = 1;
+
+  /** The first message. */
+  record Hello(Node node) implements Up {}
+
+  /** Asks for a {@link Down.Pong}. */
+  record Ping(long childNanos) implements Up {}
+
+  /** Makes this parent the primary: it sends the batches after this position. */
+  record Follow(long after) implements Up {}
+
+  /** Makes this parent a standby again. */
+  record Standby() implements Up {}
+
+  record Reports(List<Report> reports) implements Up {}
+
+  default byte[] toBytes() {
+    var out = new Encoder();
+    switch (this) {
+      case Hello hello -> hello.node.encode(out.u8(0).u8(FORMAT));
+      case Ping ping -> out.u8(1).i64(ping.childNanos);
+      case Follow follow -> out.u8(2).varint(follow.after);
+      case Standby _ -> out.u8(3);
+      case Reports reports -> out.u8(4).list(reports.reports, Report::encode);
+    }
+    return out.toBytes();
+  }
+
+  static Up fromBytes(byte[] frame) {
+    return Decoder.whole(
+        frame,
+        in ->
+            switch (in.u8()) {
+              case 0 -> new Hello(Node.decode(in.format("stream", FORMAT)));
+              case 1 -> new Ping(in.i64());
+              case 2 -> new Follow(in.varint());
+              case 3 -> new Standby();
+              case 4 -> new Reports(in.list(Report::decode));
+              default -> throw new MalformedException("unknown message");
+            });
+  }
+}

@@ -1,0 +1,208 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.Report;
+import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.history.History;
+import io.tidemark.stream.log.BatchLog;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's or subscriber's whole way up the tree: its parents, its copy of the log, its reports.
+ */
+public final class Uplink {
+  private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
+  private static final Duration SUBSCRIBER_SAVE_DELAY = Duration.ofSeconds(10);
+  private static final Duration LAST_WORDS = Duration.ofMillis(100);
+
+  private final Env env;
+  private final Bulk bulk;
+  private final Live live;
+  private final BatchLog log;
+  private final History history;
+  private final CatalogFile catalogFile;
+  private final Lineage lineage;
+  private final Parents parents;
+  private final Reporter reporter;
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+
+  private volatile @Nullable Supplier<Health> health;
+  private IntSupplier children = () -> 0;
+  private Runnable onReplaced = () -> {};
+  private boolean leaving;
+  private boolean closed;
+
+  /** Does nothing until it is started. */
+  public Uplink(
+      Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
+    this.env = env;
+    this.bulk = bulk;
+    Role role = self.role();
+    live = new Live(env.clock(), settings.windowBytes(role));
+    log = new BatchLog(env, disk, settings.segmentBytes(), false);
+    history = new History(env, role, live, log, bulk, this::sources, settings);
+    catalogFile =
+        new CatalogFile(env, disk, role == Role.RELAY ? Duration.ZERO : SUBSCRIBER_SAVE_DELAY);
+    lineage = new Lineage(env, role, live, log, history, catalogFile, directory, new Changes());
+    reporter = new Reporter(env.clock(), self);
+    parents =
+        new Parents(
+            env,
+            self,
+            live,
+            new Intake(env.clock(), live, log, lineage),
+            this::onNewPrimary,
+            settings);
+  }
+
+  /** Reads the disk, then finds parents. */
+  public void start() {
+    lineage.restore().thenRun(this::review);
+  }
+
+  public Live live() {
+    return live;
+  }
+
+  public BatchLog log() {
+    return log;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Safe on any thread. */
+  public @Nullable String upstream() {
+    return parents.upstream();
+  }
+
+  /** Whether a parent is being heard that is itself hearing from an origin. */
+  public boolean isRooted() {
+    return parents.isRooted();
+  }
+
+  /** What is wrong with the disk or the directory; null if nothing is. Safe on any thread. */
+  public @Nullable String problem() {
+    String disk = log.problem();
+    return disk != null ? disk : lineage.problem();
+  }
+
+  /** Sets where reports come from. Safe on any thread. */
+  public void report(Supplier<Health> source) {
+    health = source;
+  }
+
+  /** Counts these children in reports, and drops them when the log is replaced. */
+  public void feed(Children served) {
+    children = served::following;
+    onReplaced = served::dropAll;
+  }
+
+  /** Passes reports from below on. */
+  public void pass(List<Report> reports) {
+    reporter.pass(reports);
+  }
+
+  /**
+   * From now on reports say that this node is leaving. Completes once one has had time to go out.
+   */
+  public CompletableFuture<Void> announceLeaving() {
+    leaving = true;
+    sendReports();
+    var sent = new CompletableFuture<Void>();
+    env.loop().schedule(LAST_WORDS, () -> sent.complete(null));
+    return sent;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Completes once the log and the catalog are written out, or the disk has refused them. */
+  public CompletableFuture<Void> close() {
+    if (!closed) {
+      closed = true;
+      parents.disconnect();
+      lineage.close();
+      history.forget();
+      CompletableFuture.allOf(log.close(), catalogFile.close())
+          .whenComplete((_, _) -> done.complete(null));
+    }
+    return done;
+  }
+
+  private List<Node> sources() {
+    return parents.sources();
+  }
+
+  private void review() {
+    if (closed) {
+      return;
+    }
+    env.loop().schedule(REVIEW_EVERY, this::review);
+    parents.review();
+    lineage.review(parents.isRooted());
+    Parent primary = parents.primary();
+    Duration delay = primary == null ? null : primary.delay.take();
+    if (delay != null) {
+      bulk.streamDelay(delay);
+    }
+    sendReports();
+  }
+
+  private void onNewPrimary() {
+    env.loop()
+        .execute(() -> {
+          live.changed();
+          sendReports();
+        });
+  }
+
+  private void sendReports() {
+    Parent primary = parents.primary();
+    if (primary == null) {
+      return;
+    }
+    Supplier<Health> source = health;
+    if (source != null) {
+      reporter.report(source.get(), primary.node.name(), children.getAsInt(), leaving);
+    }
+    reporter.send(primary);
+  }
+
+  private final class Changes implements Lineage.Listener {
+    @Override
+    public void onCatalog(Catalog catalog) {
+      bulk.catalog(catalog);
+      live.changed();
+    }
+
+    @Override
+    public void onTree(Catalog catalog) {
+      if (!closed) {
+        parents.tree(catalog);
+        env.loop().execute(parents::review);
+      }
+    }
+
+    @Override
+    public void onReplaced() {
+      parents.disconnect();
+      onReplaced.run();
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidemark.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
+import io.tidemark.core.Tick;
+import io.tidemark.core.Write;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Stands in for Raft and the control state: saves batches, ticks, and keeps the catalog. */
+final class FakeOrigins implements Directory {
+  private static final Duration COMMIT = Duration.ofMillis(5);
+
+  final Map<String, OriginFeed> feeds = new LinkedHashMap<>();
+  final Map<String, Report> reports = new TreeMap<>();
+
+  /** The log, and the true time at which each batch was saved. */
+  final List<Batch> log = new ArrayList<>();
+
+  final List<Long> savedNanos = new ArrayList<>();
+  UUID logId = new UUID(0, 1);
+  boolean paused;
+  boolean answering = true;
+  int changesPerStep = 20;
+  int lookups;
+  int shardDigestCalls;
+
+  private final Simulation sim;
+  private final StreamSettings settings;
+  private final Map<String, Node> nodes = new TreeMap<>();
+  private long revision;
+  private long logAfter;
+  private List<Catalog.Version> versions = List.of();
+
+  FakeOrigins(Simulation sim, StreamSettings settings) {
+    this.sim = sim;
+    this.settings = settings;
+    step(0);
+  }
+
+  OriginFeed start(Node node) {
+    SimHost host = sim.host(node.name());
+    try {
+      var feed =
+          new OriginFeed(
+              host.env(), host.disk().folder("log"), node, Tree.bulk(host, node), settings);
+      feed.onReports(this::onReports);
+      feed.onShardDigests(version -> {
+        shardDigestCalls++;
+        return version != 1
+            ? null
+            : new ShardDigests(1, head(), Collections.nCopies(Shards.COUNT, Digest.ZERO));
+      });
+      feed.serving(true);
+      feeds.put(node.name(), feed);
+      nodes.put(node.name(), node);
+      publish();
+      return feed;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long head() {
+    return log.isEmpty() ? 0 : log.getLast().through();
+  }
+
+  long chain() {
+    return log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
+  }
+
+  List<Node> members() {
+    return catalog().nodes(Role.ORIGIN);
+  }
+
+  void save(int changes, int valueBytes) {
+    var list = new ArrayList<Change>();
+    for (int i = 0; i < changes; i++) {
+      var value = new byte[valueBytes];
+      sim.random().nextBytes(value);
+      list.add(
+          Change.setTags(
+              ("user-" + sim.random().nextInt(1000)).getBytes(UTF_8),
+              new Tags.Builder().put(new byte[] {'t'}, value).build()));
+    }
+    var batch = Batch.of(head(), chain(), sim.nanos() / 1_000_000, List.of(Write.of(list)));
+    log.add(batch);
+    savedNanos.add(sim.nanos());
+    running().forEach((_, feed) -> feed.append(batch));
+  }
+
+  /** Names a snapshot at the head, which nobody holds: only its position matters to the stream. */
+  void snapshotAtHead() {
+    versions =
+        List.of(
+            new Catalog.Version(
+                1, new Catalog.Transfer(new ChunkId(1, 2, 3, 4), 0, head(), 0), List.of()));
+    publish();
+  }
+
+  void dropThrough(long position) {
+    logAfter = position;
+    publish();
+    running().forEach((_, feed) -> feed.dropThrough(position));
+  }
+
+  /** Goes back to the first batches, as after a restore, and with them to an early catalog. */
+  void goBack(int batches, UUID id) {
+    log.subList(batches, log.size()).clear();
+    savedNanos.subList(batches, savedNanos.size()).clear();
+    logId = id;
+    revision = 0;
+    nodes.values().removeIf(node -> node.role() == Role.RELAY);
+  }
+
+  Catalog catalog() {
+    return new Catalog(
+        logId, revision, List.copyOf(nodes.values()), versions, versions.size(), null, logAfter, 0);
+  }
+
+  void publish() {
+    revision++;
+    Catalog catalog = catalog();
+    running().forEach((_, feed) -> feed.catalog(catalog));
+  }
+
+  @Override
+  public CompletableFuture<Catalog> lookup() {
+    lookups++;
+    return answering
+        ? CompletableFuture.completedFuture(catalog())
+        : CompletableFuture.failedFuture(new IOException("no origin answers"));
+  }
+
+  private Map<String, OriginFeed> running() {
+    var up = new LinkedHashMap<>(feeds);
+    up.keySet().removeIf(name -> !sim.host(name).isUp());
+    return up;
+  }
+
+  private void onReports(List<Report> arrived) {
+    for (Report report : arrived) {
+      Node node = report.node();
+      reports.merge(node.name(), report, (old, next) -> next.supersedes(old) ? next : old);
+      if (node.role() == Role.RELAY
+          && (report.leaving()
+              ? nodes.remove(node.name()) != null
+              : nodes.put(node.name(), node) == null)) {
+        publish();
+      }
+    }
+  }
+
+  /** Every 10 ms a batch; every 100 ms, out of step with the others, a tick from each origin. */
+  private void step(int count) {
+    sim.schedule(Duration.ofMillis(10), () -> step(count + 1));
+    if (paused) {
+      return;
+    }
+    if (changesPerStep > 0 && !feeds.isEmpty()) {
+      save(changesPerStep, 8);
+    }
+    running()
+        .forEach((name, feed) -> {
+          SimHost host = sim.host(name);
+          if (Math.floorMod(count + 3 * name.hashCode(), 10) == 0 && !host.isPaused()) {
+            long stamp = host.clock().nanos();
+            sim.schedule(COMMIT, () -> feed.tick(new Tick(head(), chain(), stamp)));
+          }
+        });
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A simulated tree of origins, relays and subscribers, with writes flowing. Its times are
+ * simulated.
+ */
+final class Tree {
+  static final StreamSettings SMALL =
+      StreamSettings.defaults().withSizes(128 << 10, 32 << 10, 1 << 30);
+
+  final Simulation sim;
+  final FakeOrigins origins;
+  final Map<String, Relay> relays = new LinkedHashMap<>();
+  final Map<String, Reader> readers = new LinkedHashMap<>();
+  final Map<String, Bulk> relayBulks = new LinkedHashMap<>();
+
+  private final StreamSettings settings;
+
+  Tree(int relayCount, int subscriberCount) {
+    this(Long.getLong("seed", System.nanoTime()), relayCount, subscriberCount, SMALL);
+  }
+
+  Tree(long seed, int relayCount, int subscriberCount, StreamSettings settings) {
+    System.out.println("seed " + seed + " (replay with -Dseed=" + seed + ")");
+    this.settings = settings;
+    sim = new Simulation(seed);
+    origins = new FakeOrigins(sim, settings);
+    IntStream.range(0, 3).forEach(i -> startOrigin("origin-" + i));
+    IntStream.range(0, relayCount).forEach(i -> startRelay("relay-" + i));
+    sim.runUntil(() -> origins.reports.size() == relayCount, seconds(5));
+    IntStream.range(0, subscriberCount).forEach(i -> startReader("sub-" + i));
+    sim.runFor(seconds(1));
+    awaitLive();
+    readers.values().forEach(reader -> reader.worstLagNanos = 0);
+  }
+
+  static Duration seconds(double seconds) {
+    return Duration.ofMillis((long) (seconds * 1000));
+  }
+
+  static Bulk bulk(SimHost host, Node node) {
+    return new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
+  }
+
+  /** The number that ends a name gives its zone, of three. */
+  Node node(String name, Role role) {
+    SimHost host = sim.host(name);
+    if (!host.isUp()) {
+      host.restart();
+    }
+    return new Node(
+        name,
+        role,
+        "z" + Integer.parseInt(name.substring(name.indexOf('-') + 1)) % 3,
+        host.address(),
+        "");
+  }
+
+  OriginFeed startOrigin(String name) {
+    return origins.start(node(name, Role.ORIGIN));
+  }
+
+  Relay startRelay(String name) {
+    Node node = node(name, Role.RELAY);
+    SimHost host = sim.host(name);
+    relayBulks.put(name, bulk(host, node));
+    relays.put(
+        name,
+        new Relay(
+            host.env(), relayBulks.get(name), host.disk().folder("log"), node, origins, settings));
+    return relays.get(name);
+  }
+
+  Reader startReader(String name) {
+    readers.put(name, new Reader(sim, origins, node(name, Role.SUBSCRIBER), settings));
+    return readers.get(name);
+  }
+
+  List<SimHost> hosts(String prefix) {
+    return sim.hosts().stream().filter(host -> host.name().startsWith(prefix)).toList();
+  }
+
+  List<Reader> running() {
+    return readers.values().stream()
+        .filter(reader -> reader.host.isUp() && !reader.host.isPaused() && !reader.stopped)
+        .toList();
+  }
+
+  List<Reader> childrenOf(String parent) {
+    return running().stream().filter(reader -> parent.equals(reader.feed.upstream())).toList();
+  }
+
+  /** Waits until every running subscriber has read to the head and has a recent tick. */
+  void awaitLive() {
+    await(
+        () ->
+            running().stream()
+                .allMatch(
+                    reader -> reader.staleness() != null && reader.staleness().toMillis() < 300),
+        seconds(40));
+  }
+
+  /** Looks every 50 ms, which is much cheaper than after every event. */
+  void await(BooleanSupplier condition, Duration limit) {
+    long end = sim.nanos() + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(sim.nanos()).as("still waiting, %s", sim).isLessThan(end);
+      sim.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  /** The longest that any batch took, or has so far taken, to reach a running subscriber. */
+  Duration worstLag() {
+    return Duration.ofNanos(
+        running().stream()
+            .mapToLong(reader -> Math.max(reader.worstLagNanos, reader.trueStaleness().toNanos()))
+            .max()
+            .orElseThrow());
+  }
+
+  int moves() {
+    return readers.values().stream().mapToInt(reader -> reader.moves).sum();
+  }
+
+  /** From now on, fails the run the moment a subscriber could report less staleness than it has. */
+  void checkStalenessAfterEachEvent() {
+    sim.afterEachEvent(() -> {
+      for (Reader reader : readers.values()) {
+        Duration claimed = reader.stopped || !reader.host.isUp() ? null : reader.staleness();
+        // A slow clock measures a little less than the true time; the table allows for that.
+        if (claimed != null
+            && claimed.plus(claimed.dividedBy(1000)).compareTo(reader.trueStaleness()) < 0) {
+          throw new AssertionError(
+              reader.host + " claims " + claimed + " but is " + reader.trueStaleness() + " stale");
+        }
+      }
+    });
+  }
+}

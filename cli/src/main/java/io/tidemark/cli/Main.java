@@ -2,9 +2,11 @@ package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.RelayCommand;
+import io.tidemark.cli.node.SubscriberCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.MalformedException;
@@ -38,9 +40,11 @@ public final class Main {
   private static Map<String, Class<?>> commands() {
     var commands = new LinkedHashMap<String, Class<?>>();
     // Trying it out.
+    commands.put("demo", DemoCommand.class);
     commands.put("local", LocalCommand.class);
 
     // Nodes.
+    commands.put("subscriber", SubscriberCommand.class);
     commands.put("relay", RelayCommand.class);
     commands.put("credentials", CredentialsCommand.class);
 

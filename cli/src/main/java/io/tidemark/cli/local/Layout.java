@@ -110,7 +110,10 @@ public record Layout(
     } else {
       args.addAll(List.of("--origin", eachOrigin(i -> url(base + PORTS_A_NODE * i + 2))));
     }
-    String resp = null;
+    String resp = role == Role.SUBSCRIBER ? address(port + 3) : null;
+    if (resp != null) {
+      args.addAll(List.of("--resp", resp));
+    }
     var jvm = new ArrayList<>(List.of(role.word()));
     if (role == Role.SUBSCRIBER
         && subscribers > Math.max(16, 2 * Runtime.getRuntime().availableProcessors())) {

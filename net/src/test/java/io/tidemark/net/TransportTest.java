@@ -1,0 +1,251 @@
+package io.tidemark.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+  private final BlockingQueue<Object> failures = new LinkedBlockingQueue<>();
+  private final Transport server = new Transport(Address.ANY_LOOPBACK_PORT, null, failures::add);
+  private final Transport client = new Transport(null, null, failures::add);
+
+  TransportTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    client.close();
+    server.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private static class Inbox implements Link.Receiver {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CompletableFuture<String> closed =
+        new CompletableFuture<String>().orTimeout(20, TimeUnit.SECONDS);
+    final AtomicInteger drains = new AtomicInteger();
+
+    @Override
+    public void onFrame(byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void onDrained() {
+      drains.incrementAndGet();
+    }
+
+    @Override
+    public void onClose(String reason) {
+      closed.complete(reason);
+    }
+
+    byte[] next() throws InterruptedException {
+      return frames.poll(20, TimeUnit.SECONDS);
+    }
+  }
+
+  private static <T> T on(Env env, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, env.loop()).orTimeout(20, TimeUnit.SECONDS).join();
+  }
+
+  private Link send(Plane plane, Inbox inbox, byte[]... frames) {
+    return on(
+        client.streamEnv(),
+        () -> {
+          Link link = client.streamEnv().network().connect(server.address(), plane, inbox);
+          Arrays.stream(frames).forEach(link::send);
+          return link;
+        });
+  }
+
+  private void answerWith(Env env, Plane plane, Function<byte[], byte[]> answer) {
+    env.network()
+        .listen(
+            plane,
+            link ->
+                new Inbox() {
+                  @Override
+                  public void onFrame(byte[] frame) {
+                    link.send(answer.apply(frame));
+                  }
+                });
+  }
+
+  @Test
+  void framesOfEverySizeArriveWholeAndInOrder() throws Exception {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    var random = new Random(seed);
+    byte[][] frames = new byte[400][];
+    for (int i = 0; i < frames.length; i++) {
+      // Sizes around a slice's put headers at every place near its end.
+      frames[i] =
+          new byte
+              [i == 7 ? 9 << 20 : i % 3 == 0 ? 65_510 + random.nextInt(40) : random.nextInt(12)];
+      random.nextBytes(frames[i]);
+    }
+    answerWith(server.bulkEnv(), Plane.BULK, frame -> frame);
+    var inbox = new Inbox();
+    Link link = send(Plane.BULK, inbox, frames);
+    for (byte[] frame : frames) {
+      assertThat(Arrays.equals(inbox.next(), frame)).isTrue();
+    }
+    assertThat(on(client.streamEnv(), link::queuedBytes)).isZero();
+    assertThat(inbox.drains).hasPositiveValue();
+  }
+
+  @Test
+  void eachPlaneOfTheOnePortIsServedOnItsOwnLoop() throws Exception {
+    Function<byte[], byte[]> threadName = _ -> Thread.currentThread().getName().getBytes(UTF_8);
+    answerWith(server.streamEnv(), Plane.STREAM, threadName);
+    answerWith(server.bulkEnv(), Plane.BULK, threadName);
+    for (Plane plane : List.of(Plane.STREAM, Plane.BULK)) {
+      var inbox = new Inbox();
+      send(plane, inbox, new byte[1]);
+      assertThat(new String(inbox.next(), UTF_8)).containsIgnoringCase(plane.name());
+    }
+    var unserved = new Inbox();
+    send(Plane.CONTROL, unserved);
+    assertThat(unserved.closed.join()).contains("not serving");
+  }
+
+  @Test
+  void whatIsQueuedWhenALinkClosesStillArrives() throws Exception {
+    var received = new Inbox();
+    server.bulkEnv().network().listen(Plane.BULK, _ -> received);
+    var inbox = new Inbox();
+    Link link = send(Plane.BULK, inbox, new byte[1]);
+    received.next();
+    client
+        .streamEnv()
+        .loop()
+        .execute(() -> {
+          link.send(new byte[300_000]);
+          link.close();
+        });
+    assertThat(received.next()).hasSize(300_000);
+    assertThat(received.closed.join()).isNotEmpty();
+    assertThat(inbox.closed).isNotDone();
+  }
+
+  @Test
+  void aStalledReaderShowsInItsSendersQueue() throws Exception {
+    var resume = new CompletableFuture<Void>();
+    var stalled = new CompletableFuture<Void>();
+    server
+        .bulkEnv()
+        .network()
+        .listen(
+            Plane.BULK,
+            _ -> {
+              stalled.complete(null);
+              resume.join();
+              return new Inbox();
+            });
+    var inbox = new Inbox();
+    Link link = send(Plane.BULK, inbox, new byte[20 << 20]);
+    stalled.get(20, TimeUnit.SECONDS);
+    await()
+        .during(Duration.ofMillis(200))
+        .until(() -> on(client.streamEnv(), link::queuedBytes) > 16 << 20);
+    resume.complete(null);
+    await().until(() -> inbox.drains.get() == 1);
+  }
+
+  @Test
+  void aFrameOverItsPlanesLimitClosesTheLink() {
+    var received = new Inbox();
+    server.streamEnv().network().listen(Plane.HISTORY, _ -> received);
+    send(Plane.HISTORY, new Inbox(), new byte[2 << 20]);
+    assertThat(received.closed.join()).contains("over the limit");
+    assertThat(received.frames).isEmpty();
+  }
+
+  @Test
+  void anUnknownFormatAndAForeignProtocolAreTurnedAway() throws Exception {
+    server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
+    assertThat(exchange(new byte[] {'T', 'D', 'M', 'K', 9, 0, 0, 1}))
+        .hasSize(8)
+        .startsWith('T', 'D', 'M', 'K', 1);
+    assertThat(exchange("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEmpty();
+    assertThat(
+            new Hello(1, Plane.STREAM, false, true)
+                .mismatch(new Hello(9, Plane.STREAM, false, true)))
+        .contains("version 9 is unknown");
+  }
+
+  private byte[] exchange(byte[] request) throws IOException {
+    Address address = Address.parse(server.address());
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout(20_000);
+      socket.getOutputStream().write(request);
+      return socket.getInputStream().readAllBytes();
+    }
+  }
+
+  @Test
+  void anAddressThatIsNoneArrivesAsAClose() {
+    var inbox = new Inbox();
+    on(client.streamEnv(), () -> client.streamEnv().network().connect("", Plane.STREAM, inbox));
+    assertThat(inbox.closed.join()).contains("HOST:PORT");
+  }
+
+  @Test
+  void aTaskThatThrowsIsReportedAndTheLoopGoesOn() throws Exception {
+    client
+        .streamEnv()
+        .loop()
+        .execute(() -> {
+          throw new IllegalStateException("broken");
+        });
+    assertThat(failures.poll(20, TimeUnit.SECONDS)).isInstanceOf(IllegalStateException.class);
+    assertThat(on(client.streamEnv(), () -> 1)).isOne();
+  }
+
+  @Test
+  void aJobThatGoesBySlicesLetsFramesThroughBetweenThem() throws Exception {
+    var slices = new AtomicInteger();
+    answerWith(server.streamEnv(), Plane.STREAM, _ -> new Encoder().varint(slices.get()).toBytes());
+    var inbox = new Inbox();
+    Link link = send(Plane.STREAM, inbox, new byte[1]);
+    inbox.next();
+    server
+        .streamEnv()
+        .loop()
+        .execute(
+            new Runnable() {
+              @Override
+              public void run() {
+                if (slices.incrementAndGet() == 1) {
+                  client.streamEnv().loop().execute(() -> link.send(new byte[1]));
+                  await().until(() -> on(client.streamEnv(), link::queuedBytes) == 0);
+                }
+                LockSupport.parkNanos(2_000_000);
+                server.streamEnv().loop().execute(this);
+              }
+            });
+    assertThat(new Decoder(inbox.next()).varint()).isLessThan(10);
+  }
+}

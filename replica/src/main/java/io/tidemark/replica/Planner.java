@@ -26,6 +26,7 @@ final class Planner {
   private final Table table;
   private final Target target;
   private final Keeper keeper;
+  private final Runnable onSwitch;
   private final Set<ChunkId> shunned = new HashSet<>();
 
   private @Nullable Staging staging;
@@ -38,7 +39,9 @@ final class Planner {
   private long repairs;
   private String problem = "";
 
-  Planner(Parts parts, Target target, Keeper keeper) {
+  /** Runs {@code onSwitch} in the same task as each switch. */
+  Planner(Parts parts, Target target, Keeper keeper, Runnable onSwitch) {
+    this.onSwitch = onSwitch;
     this.parts = parts;
     this.table = parts.table();
     this.target = target;
@@ -197,7 +200,7 @@ final class Planner {
     }
     snapshotLoads += step.kind() == Step.Kind.SNAPSHOT ? 1 : 0;
     repairs += step.kind() == Step.Kind.REPAIR ? 1 : 0;
-    parts.observer().onSwitched(table.version(), table.position());
+    onSwitch.run();
   }
 
   private void shun(Step step, Duration time, String reason) {

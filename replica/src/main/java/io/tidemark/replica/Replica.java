@@ -76,7 +76,7 @@ public final class Replica {
     this.table = table;
     this.target = target;
     this.keeper = keeper.apply(parts);
-    this.planner = new Planner(parts, target, this.keeper);
+    this.planner = new Planner(parts, target, this.keeper, this::onSwitch);
     this.readiness = new Readiness(parts);
     this.standing = new Standing(env.clock(), table, settings.behindAfter());
     this.tidying = new Pacer(env, settings.stagingCores());
@@ -157,6 +157,11 @@ public final class Replica {
       staging.onApplied();
     }
     parts.observer().onApplied(table.version(), table.position(), changes);
+  }
+
+  private void onSwitch() {
+    post();
+    parts.observer().onSwitched(table.version(), table.position());
   }
 
   /** Lets the table fold, compact and reclaim, within the budget. */

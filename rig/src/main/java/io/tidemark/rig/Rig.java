@@ -9,6 +9,7 @@ import io.tidemark.rig.report.ReportCommand;
 import io.tidemark.rig.roles.DriverCommand;
 import io.tidemark.rig.roles.MonitorCommand;
 import io.tidemark.rig.roles.SubscriberCommand;
+import io.tidemark.rig.sim.SimCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       TableCommand.class,
+      SimCommand.class,
       ReportCommand.class,
       FleetCommand.class,
       FaultsCommand.class,

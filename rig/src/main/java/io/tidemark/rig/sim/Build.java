@@ -1,0 +1,121 @@
+package io.tidemark.rig.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot or a delta, made straight from the model's rows. */
+record Build(Manifest manifest, List<byte[]> chunks) {
+  private static final int CHUNKS = 16;
+
+  static Build snapshot(Truth truth, long version) {
+    return of(truth, version, 0, Map.of());
+  }
+
+  static Build delta(Truth truth, long version, long base) {
+    return of(truth, version, base, truth.rows(base));
+  }
+
+  private static Build of(
+      Truth truth, long version, long base, Map<String, Map<String, String>> old) {
+    Map<String, Map<String, String>> rows = truth.rows(version);
+    var keys = new TreeSet<>(rows.keySet());
+    keys.addAll(old.keySet());
+    var byShard = new TreeMap<Integer, Encoder>();
+    for (String key : keys) {
+      addDifference(
+          byShard.computeIfAbsent(shard(key), _ -> new Encoder()),
+          key,
+          old.get(key),
+          rows.get(key));
+    }
+    var lines = new ArrayList<Manifest.Chunk>();
+    var chunks = new ArrayList<byte[]>();
+    for (int first = 0; first < Shards.COUNT; first += Shards.COUNT / CHUNKS) {
+      int end = first + Shards.COUNT / CHUNKS;
+      var entries = new Encoder();
+      byShard.subMap(first, end).values().forEach(shard -> entries.raw(shard.toBytes()));
+      var chunk = new RowChunk(first, end, entries.toBytes());
+      chunks.add(chunk.pack());
+      lines.add(chunk.describe(chunks.getLast()));
+    }
+    long rowBytes =
+        rows.entrySet().stream()
+            .mapToLong(row -> encode(row.getKey(), row.getValue()).length)
+            .sum();
+    var table =
+        new Manifest.Table(
+            truth.logId(),
+            version,
+            base,
+            truth.head(),
+            truth.chain(),
+            digest(rows),
+            rows.size(),
+            rowBytes);
+    return new Build(new Manifest(table, lines), chunks);
+  }
+
+  private static void addDifference(
+      Encoder entries,
+      String key,
+      @Nullable Map<String, String> old,
+      @Nullable Map<String, String> row) {
+    if (row == null) {
+      RowChunk.addTombstone(entries, key.getBytes(UTF_8));
+    } else if (old == null || (!old.equals(row) && shard(key) % 4 == 0)) {
+      byte[] encoded = encode(key, row);
+      RowChunk.addRow(entries, encoded, 0, encoded.length);
+    } else if (!old.equals(row)) {
+      var set = new TreeMap<>(row);
+      set.entrySet().removeAll(old.entrySet());
+      var removed = new TreeMap<>(old);
+      removed.keySet().removeAll(row.keySet());
+      removed.replaceAll((_, _) -> "");
+      RowChunk.addEdit(entries, encode(key, set), Tags.of(removed).encoded());
+    }
+  }
+
+  static Digest digest(Map<String, Map<String, String>> rows) {
+    return shardDigests(rows).values().stream().reduce(Digest.ZERO, Digest::plus);
+  }
+
+  /** The digests of the shards that have rows. */
+  static Map<Integer, Digest> shardDigests(Map<String, Map<String, String>> rows) {
+    var digests = new HashMap<Integer, Digest>();
+    rows.forEach((key, row) -> {
+      byte[] encoded = encode(key, row);
+      digests.merge(shard(key), Digest.ofRow(encoded, 0, encoded.length), Digest::plus);
+    });
+    return digests;
+  }
+
+  private static int shard(String key) {
+    return Shards.of(key.getBytes(UTF_8));
+  }
+
+  private static byte[] encode(String key, Map<String, String> row) {
+    return new Encoder().string(key).raw(Tags.of(row).encoded()).toBytes();
+  }
+
+  Catalog.Transfer transfer() {
+    Manifest.Table table = Objects.requireNonNull(manifest.table());
+    return new Catalog.Transfer(
+        ChunkId.of(manifest.toBytes()), table.base(), table.position(), manifest.bytes());
+  }
+}

@@ -1,0 +1,153 @@
+package io.tidemark.rig.sim;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
+import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** One seed: a fleet starts, suffers faults under load, is healed, and must converge. */
+final class Run {
+  private static final Duration FAULT_TIME = Duration.ofSeconds(25);
+  private static final Duration CONVERGE_WITHIN = Duration.ofSeconds(90);
+
+  private final Simulation sim;
+  private final RandomGenerator random;
+  private final Fleet fleet;
+  private final Consumer<String> story;
+  private final boolean relayFaultsOnly;
+
+  /** Tells the story of each fault as it happens. */
+  Run(long seed, Consumer<String> listener) {
+    sim = new Simulation(seed);
+    random = sim.random();
+    story = line -> listener.accept("%8.3f s  %s".formatted(sim.nanos() / 1e9, line));
+    relayFaultsOnly = random.nextInt(6) == 0;
+    int relays = random.nextInt(12) == 0 ? 12 : random.nextInt(relayFaultsOnly ? 1 : 0, 5);
+    fleet = new Fleet(sim, random.nextInt(1, 4), relays, random.nextInt(2, 7));
+  }
+
+  /**
+   * Runs to the end, and returns the number of events, which is the same for the same seed.
+   *
+   * @throws AssertionError naming the invariant that broke
+   */
+  long execute() {
+    try {
+      sim.network()
+          .delay(
+              Duration.ofNanos(random.nextLong(50_000, 5_000_000)),
+              Duration.ofNanos(random.nextLong(1, 5_000_000)));
+      fleet.start();
+      sim.afterEachEvent(() -> forEachReader(Reader::check));
+      if (relayFaultsOnly) {
+        await("START", this::allLive);
+      }
+      suffer();
+      converge();
+      return sim.events();
+    } finally {
+      fleet.subscribers().forEach(SimSubscriber::freeMemory);
+    }
+  }
+
+  private void suffer() {
+    var faults = new Faults(fleet, story);
+    List<Faults.Kind> kinds =
+        new ArrayList<>(relayFaultsOnly ? Faults.TO_ONE_NODE : List.of(Faults.Kind.values()));
+    // Leaving kinds out makes the rest pile up in ways that an even mix seldom would.
+    kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) == 0);
+    List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
+    long meanGapMillis = random.nextLong(200, 2000);
+    long end = sim.nanos() + FAULT_TIME.toNanos();
+    long healedAt = end;
+    while (sim.nanos() < end) {
+      sim.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
+      Duration lasts =
+          faults.inject(
+              kinds.get(random.nextInt(kinds.size())), victims.get(random.nextInt(victims.size())));
+      healedAt = Math.max(healedAt, sim.nanos() + lasts.toNanos());
+    }
+    sim.runFor(Duration.ofNanos(healedAt - sim.nanos() + 1));
+    story.accept("every fault is healed");
+  }
+
+  private void converge() {
+    await("CATCHES_UP under load", this::allLive);
+    fleet.writing(false);
+    await("CONVERGES", () -> allLive() && allAtHead());
+    if (fleet.subscribers().stream()
+        .map(SimSubscriber::reader)
+        .anyMatch(reader -> reader != null && reader.wasSpoiled())) {
+      sim.runFor(Duration.ofSeconds(10));
+      await("REPAIRS", () -> allLive() && allAtHead());
+    }
+    forEachReader(Reader::requireExact);
+    forEachReader(reader -> {
+      if (relayFaultsOnly && reader.snapshotLoads() != 1) {
+        throw new AssertionError("NO_CASCADE: relay faults made a subscriber reload");
+      }
+    });
+  }
+
+  private boolean allLive() {
+    Catalog catalog = fleet.council().catalog();
+    return catalog.rollout() == null
+        && all(health ->
+            health.state() == Health.State.LIVE
+                && catalog.logId().equals(health.logId())
+                && health.version() == catalog.live()
+                && health.stalenessMillis() < 1000);
+  }
+
+  private boolean allAtHead() {
+    long head = fleet.council().truth().head();
+    return all(health -> health.position() == head && health.verifiedPosition() == head)
+        && fleet.relays().stream().allMatch(relay -> relay.position() == head);
+  }
+
+  private boolean all(Predicate<Health> condition) {
+    return fleet.subscribers().stream()
+        .map(SimSubscriber::health)
+        .allMatch(health -> health != null && condition.test(health));
+  }
+
+  private void await(String invariant, BooleanSupplier reached) {
+    for (long end = sim.nanos() + CONVERGE_WITHIN.toNanos();
+        !reached.getAsBoolean();
+        sim.runFor(Duration.ofMillis(200))) {
+      if (sim.nanos() > end) {
+        String nodes =
+            fleet.subscribers().stream()
+                .map(it -> it.host + " " + it.health())
+                .collect(Collectors.joining("\n  "));
+        var relays = fleet.relays().stream().map(SimRelay::position).toList();
+        throw new AssertionError(
+            "%s: not within %d s. Head %d, version %d, quorum %b, relays at %s\n  %s"
+                .formatted(
+                    invariant,
+                    CONVERGE_WITHIN.toSeconds(),
+                    fleet.council().truth().head(),
+                    fleet.council().catalog().live(),
+                    fleet.hasQuorum(),
+                    relays,
+                    nodes));
+      }
+    }
+  }
+
+  private void forEachReader(Consumer<Reader> action) {
+    for (SimSubscriber subscriber : fleet.subscribers()) {
+      Reader reader = subscriber.reader();
+      if (reader != null) {
+        action.accept(reader);
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.rig.sim;
+
+import io.tidemark.core.Failures;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code rig sim}. */
+@Command(
+    name = "sim",
+    description = "Runs relays, subscribers and the swarm under seeded faults, in simulated time.")
+public final class SimCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed.")
+  private long first = 1;
+
+  @Option(
+      names = "--seeds",
+      description = "How many seeds to run, on all cores. A single one tells its story.")
+  private long seeds = 1;
+
+  @Override
+  public Integer call() {
+    long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
+    System.out.printf("%d passed, %d failed%n", seeds - failed, failed);
+    return failed == 0 ? 0 : 1;
+  }
+
+  private boolean fails(long seed) {
+    try {
+      new Run(seed, seeds == 1 ? System.out::println : _ -> {}).execute();
+      return false;
+    } catch (AssertionError | RuntimeException e) {
+      System.out.printf("FAILED %s%n  replay: bin/rig sim --seed %d%n", Failures.describe(e), seed);
+      if (seeds == 1) {
+        e.printStackTrace(System.out);
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.rig.sim;
+
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Health;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Env;
+import io.tidemark.replica.Observer;
+import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.Subscription;
+import io.tidemark.store.TableSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The production subscriber on a simulated host, with a {@link Reader} beside it. */
+final class SimSubscriber extends Member {
+  /** Reaches checkpoints and reloads within seconds. */
+  private static final ReplicaSettings REPLICA =
+      new ReplicaSettings(
+          Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 40_000, 256L << 20);
+
+  private static final TableSettings TABLE = new TableSettings(1L << 30, Duration.ofSeconds(10));
+
+  private @Nullable Subscription subscription;
+  private @Nullable Reader reader;
+
+  SimSubscriber(Fleet fleet, int number, String zone) {
+    super(fleet, Role.SUBSCRIBER, number, zone);
+  }
+
+  @Override
+  void boot() {
+    freeMemory();
+    Env env = host.env();
+    var settings =
+        new Subscription.Settings(TABLE, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
+    subscription =
+        new Subscription(
+            env,
+            host.env(),
+            host.disk(),
+            node,
+            fleet.directory(this, env),
+            settings,
+            Observer.NONE);
+    reader = new Reader(fleet, host, subscription.replica());
+  }
+
+  /** A simulated process that has ended leaves its table's memory behind. */
+  void freeMemory() {
+    if (subscription != null) {
+      subscription.replica().table().close();
+    }
+  }
+
+  /** The reader of the running process; null while there is none. */
+  @Nullable Reader reader() {
+    return host.isUp() ? reader : null;
+  }
+
+  @Nullable Health health() {
+    return subscription == null || !host.isUp() ? null : subscription.health();
+  }
+}

@@ -149,7 +149,7 @@ final class Faults {
       }
       case RECREATE_LOG -> {
         if (random.nextInt(4) == 0) {
-          fleet.recreateLog();
+          fleet.recreateLog(fleet.newLogId());
           return () -> fleet.council().adopt();
         }
       }

@@ -46,11 +46,14 @@ final class Fleet {
     for (int i = 1; i <= subscriberCount; i++) {
       subscribers.add(new SimSubscriber(this, i, "z" + i % zones));
     }
-    council = newCouncil();
+    council = newCouncil(newLogId());
   }
 
-  private Council newCouncil() {
-    var logId = new UUID(sim.random().nextLong(), sim.random().nextLong());
+  UUID newLogId() {
+    return new UUID(sim.random().nextLong(), sim.random().nextLong());
+  }
+
+  private Council newCouncil(UUID logId) {
     var made =
         new Council(
             logId,
@@ -90,16 +93,20 @@ final class Fleet {
 
   private void publishFirst() {
     if (council.catalog().live() == 0) {
-      council.publish(traffic.rebuild(Map.of(), 1), this::store);
+      publish(traffic.rebuild(Map.of(), 1));
     }
   }
 
   void refresh(double churn) {
     long live = council.catalog().live();
     if (hasQuorum() && live > 0) {
-      council.publish(traffic.rebuild(council.truth().rows(live), churn), this::store);
+      publish(traffic.rebuild(council.truth().rows(live), churn));
     }
   }
+
+  void publish(Map<String, Map<String, String>> rows) {
+ council.publish(rows, this::store);
+ }
 
   void cutSnapshot() {
     if (hasQuorum()) {
@@ -114,9 +121,9 @@ final class Fleet {
   }
 
   /** Loses all three origins with their disks, and forms a new cluster in their place. */
-  void recreateLog() {
+  void recreateLog(UUID logId) {
     council.truth().supersede(sim.nanos());
-    council = newCouncil();
+    council = newCouncil(logId);
     for (SimOrigin origin : origins) {
       origin.host.kill();
       origin.wipe();

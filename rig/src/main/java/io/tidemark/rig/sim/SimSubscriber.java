@@ -1,4 +1,5 @@
 package io.tidemark.rig.sim;
+import java.util.Objects;
 
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
@@ -18,7 +19,10 @@ final class SimSubscriber extends Member {
       new ReplicaSettings(
           Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 40_000, 256L << 20);
 
-  private static final TableSettings TABLE = new TableSettings(1L << 30, Duration.ofSeconds(10));
+  /** What its next process starts with. */
+ TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
+
+ Observer observer = Observer.NONE;
 
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
@@ -32,7 +36,7 @@ final class SimSubscriber extends Member {
     freeMemory();
     Env env = host.env();
     var settings =
-        new Subscription.Settings(TABLE, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
+        new Subscription.Settings(table, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
     subscription =
         new Subscription(
             env,
@@ -40,8 +44,7 @@ final class SimSubscriber extends Member {
             host.disk(),
             node,
             fleet.directory(this, env),
-            settings,
-            Observer.NONE);
+            settings, observer);
     reader = new Reader(fleet, host, subscription.replica());
   }
 
@@ -56,6 +59,10 @@ final class SimSubscriber extends Member {
   @Nullable Reader reader() {
     return host.isUp() ? reader : null;
   }
+
+  Subscription subscription() {
+ return Objects.requireNonNull(subscription);
+ }
 
   @Nullable Health health() {
     return subscription == null || !host.isUp() ? null : subscription.health();

@@ -1,0 +1,46 @@
+package io.tidemark.client;
+
+import io.tidemark.core.Change;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+class ListenerThreadTest {
+  private final List<String> heard = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aListenerThatThrowsStillHearsWhatFollows() {
+    var thread = new ListenerThread(new Listener() {});
+    thread.offer(_ -> Integer.parseInt("no number"), List.of());
+    thread.offer(_ -> heard.add("next"), List.of());
+    await().untilAsserted(() -> assertThat(heard).containsExactly("next"));
+    thread.close();
+  }
+
+  @Test
+  void aBlockedListenerHoldsBoundedMemoryAndIsToldOfTheGap() {
+    var unblock = new CompletableFuture<Void>();
+    var thread =
+        new ListenerThread(
+            new Listener() {
+              @Override
+              public void onGap() {
+                heard.add("gap");
+              }
+            });
+    thread.offer(_ -> unblock.join(), List.of());
+    var changes = Collections.nCopies(150_000, Change.delete("a"));
+    for (int i = 0; i < 10; i++) {
+      thread.offer(_ -> heard.add("changes"), changes);
+    }
+    unblock.complete(null);
+    await().untilAsserted(() -> assertThat(heard).containsExactly("changes", "changes", "gap"));
+    thread.offer(_ -> heard.add("again"), List.of());
+    await().untilAsserted(() -> assertThat(heard).endsWith("again"));
+    thread.close();
+  }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.rig.sim;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+
+class SimulatorTest {
+  @Test
+  void aQuickShareOfSeedsKeepsEveryInvariant() {
+    LongStream.rangeClosed(1, 24).parallel().forEach(seed -> assertThat(new Run(seed, _ -> {}).execute()).isPositive());
+  }
+
+  @Test
+  void aSeedReplaysEventForEvent() {
+    assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
+  }
+}

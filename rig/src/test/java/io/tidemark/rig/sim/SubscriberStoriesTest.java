@@ -1,0 +1,259 @@
+package io.tidemark.rig.sim;
+
+import io.tidemark.core.Change;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.core.Health;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.tidemark.core.Health.State.CUT_OFF;
+import static io.tidemark.core.Health.State.DIVERGED;
+import static io.tidemark.core.Health.State.LIVE;
+import static java.time.Duration.ofSeconds;
+
+import io.tidemark.replica.Observer;
+import io.tidemark.replica.Replica;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.TableView;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** One subscriber's life, with every read checked against the model throughout. */
+class SubscriberStoriesTest {
+  private final Simulation sim = new Simulation(5);
+  private final Fleet fleet = new Fleet(sim, 1, 2, 2);
+  private final SimSubscriber canary = fleet.subscribers().getFirst();
+  private boolean checking = true;
+
+  @BeforeEach
+  void startFleet() {
+    fleet.start();
+    sim.afterEachEvent(
+        () -> {
+          if (checking && canary.reader() != null) {
+            canary.reader().check();
+          }
+        });
+    until(health -> health.state() == LIVE);
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.subscribers().forEach(SimSubscriber::freeMemory);
+  }
+
+  @Test
+  void oneSubscriberFollowsTwoRefreshesByDelta() {
+    refresh();
+    refresh();
+    settle();
+    assertThat(canary.health().version()).isEqualTo(3);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
+  }
+
+  @Test
+  void aSubscriberThatMissedANightChainsDeltas() {
+    fleet.writing(false);
+    settle();
+    fleet.isolate(List.of(canary));
+    refresh();
+    refresh();
+    fleet.healNetwork();
+    settle();
+    assertThat(canary.health().version()).isEqualTo(3);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
+  }
+
+  @Test
+  void aVetoedVersionIsNeverServedAndTheSubscriberSaysSo() {
+    canary.observer =
+        new Observer() {
+          @Override
+          public CompletableFuture<Optional<String>> review(TableView staged) {
+            try (var view = staged.open()) {
+              return CompletableFuture.completedFuture(Optional.of("saw version " + view.version()));
+            }
+          }
+        };
+    canary.start();
+    until(health -> health.state() == LIVE);
+    refresh();
+    Health health = canary.health();
+    assertThat(health.version()).isEqualTo(1);
+    assertThat(health.rejected()).isEqualTo(2);
+    assertThat(health.outdated()).isTrue();
+    assertThat(health.reason()).contains("vetoed: saw version 2");
+  }
+
+  @Test
+  void aRestartAfterPowerLossDownloadsNoSnapshot() {
+    refresh();
+    sim.runFor(ofSeconds(20));
+    canary.host.powerLoss();
+    sim.runFor(ofSeconds(3));
+    canary.start();
+    settle();
+    assertThat(canary.health().version()).isEqualTo(2);
+    assertThat(replica().counts().snapshotLoads()).isZero();
+  }
+
+  @Test
+  void restartedWithNoSourceItServesAfterThirtySecondsWithUnknownStaleness() {
+    sim.runFor(ofSeconds(2));
+    fleet.isolate(List.of(canary));
+    canary.start();
+    sim.runFor(ofSeconds(29));
+    assertThat(replica().ready()).isFalse();
+    sim.runFor(ofSeconds(2));
+    assertThat(replica().ready()).isTrue();
+    assertThat(canary.health().state()).isEqualTo(CUT_OFF);
+    assertThat(canary.health().stalenessMillis()).isEqualTo(Health.NONE);
+  }
+
+  @Test
+  void aReloadReplacesTheTableSoDeletedRowsStayDeleted() {
+    fleet.isolate(List.of(canary));
+    sim.runFor(ofSeconds(20));
+    fleet.writing(false);
+    fleet.council().truth().save(List.of(Change.delete(anyKey())), sim.nanos());
+    fleet.cutSnapshot();
+    fleet.council().dropLog();
+    for (SimRelay relay : fleet.relays()) {
+      relay.host.kill();
+      relay.wipe();
+    }
+    sim.runFor(ofSeconds(3));
+    for (Member member : fleet.members()) {
+      if (!(member instanceof SimSubscriber)) {
+        member.start();
+      }
+    }
+    assertThat(canary.health().state()).isEqualTo(CUT_OFF);
+    assertThat(canary.health().stalenessMillis()).isGreaterThan(20_000);
+    fleet.healNetwork();
+    settle();
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(2);
+  }
+
+  @Test
+  void aRottenByteIsFoundByTheScrubAndOnlyItsShardIsReplaced() {
+    settle();
+    String key = anyKey();
+    canary.reader().rot(key);
+    until(health -> health.state() == DIVERGED);
+    try (var view = replica().table().newView().open()) {
+      assertThatThrownBy(() -> view.get(key.getBytes(UTF_8))).isInstanceOf(DivergedException.class);
+    }
+    assertThat(canary.health().reason()).contains("in 1 shards");
+    settle();
+    assertThat(replica().counts().repairs()).isEqualTo(1);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
+  }
+
+  @Test
+  void aWronglyAppliedChangeIsNoticedWithinASecondAndRepaired() {
+    checking = false;
+    var table = replica().table();
+    table.apply(List.of(Change.increment("never-written", "seen", 1)), table.position());
+    sim.runUntil(() -> canary.health().state() == DIVERGED, ofSeconds(1));
+    until(health -> health.state() == LIVE);
+    settle();
+    try (var view = table.newView().open()) {
+      assertThat(view.get("never-written".getBytes(UTF_8))).isNull();
+    }
+    assertThat(replica().counts().repairs()).isEqualTo(1);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
+  }
+
+  @Test
+  void aRecreatedLogIsLoadedOnlyAfterAdopt() {
+    outlivesNewHistory(fleet.newLogId());
+  }
+
+  @Test
+  void originsThatReusePositionsUnderTheSameIdAreNotTakenForTheOldHistory() {
+    checking = false;
+    outlivesNewHistory(fleet.council().truth().logId());
+  }
+
+  private void outlivesNewHistory(UUID logId) {
+    sim.runFor(ofSeconds(8));
+    fleet.recreateLog(logId);
+    sim.runFor(ofSeconds(1));
+    long position = canary.health().position();
+    sim.runFor(ofSeconds(30));
+    assertThat(fleet.council().truth().head()).isGreaterThan(position);
+    assertThat(canary.health().position()).isEqualTo(position);
+    assertThat(canary.health().state()).isEqualTo(CUT_OFF);
+    assertThat(canary.health().stalenessMillis()).isGreaterThan(30_000);
+    assertThat(canary.health().reason()).contains("adopt");
+    fleet.council().adopt();
+    settle();
+  }
+
+  @Test
+  void aBrokenDiskIsReportedAndTheTableStillLoadsAndRefreshes() {
+    canary.host.disk().broken(true);
+    canary.start();
+    until(health -> health.state() == LIVE);
+    refresh();
+    settle();
+    assertThat(canary.health().version()).isEqualTo(2);
+    assertThat(canary.health().reason()).isNotEmpty();
+    canary.host.disk().broken(false);
+    until(health -> health.reason().isEmpty());
+  }
+
+  @Test
+  void aVersionThatWillNotFitIsNotStagedAndTheOldOneStaysCurrent() {
+    canary.table = canary.table.withMemoryCapBytes(replica().counts().memoryBytes() + (8 << 20));
+    canary.start();
+    until(health -> health.state() == LIVE);
+    var rows = new TreeMap<String, Map<String, String>>();
+    for (int i = 0; i < 400; i++) {
+      rows.put("large-" + i, Map.of("blob", "x".repeat(60_000)));
+    }
+    fleet.publish(rows);
+    until(health -> health.reason().contains("could not load"));
+    sim.runFor(ofSeconds(1));
+    Health health = canary.health();
+    assertThat(health.reason()).contains("memory");
+    assertThat(health.state()).isEqualTo(LIVE);
+    assertThat(health.version()).isEqualTo(1);
+    assertThat(health.outdated()).isTrue();
+  }
+
+  private String anyKey() {
+    return fleet.council().truth().rows(1).keySet().iterator().next();
+  }
+
+  private Replica replica() {
+    return canary.subscription().replica();
+  }
+
+  private void refresh() {
+    fleet.refresh(0.1);
+    sim.runUntil(() -> fleet.council().catalog().rollout() == null, ofSeconds(30));
+  }
+
+  /** Stops the writers, waits for the head to be served and verified, and checks every row. */
+  private void settle() {
+    fleet.writing(false);
+    Council council = fleet.council();
+    until(health -> health.state() == LIVE && health.version() == council.catalog().live() && health.verifiedPosition() == council.truth().head());
+    canary.reader().requireExact();
+  }
+
+  private void until(Predicate<Health> condition) {
+    sim.tryUntil(() -> condition.test(canary.health()), ofSeconds(60));
+    assertThat(canary.health()).matches(condition);
+  }
+}

@@ -1,23 +1,26 @@
 package io.tidemark.client;
 
-import io.tidemark.core.Change;
-import java.time.Duration;
-import io.tidemark.core.Health;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
 
 class FakeSubscriberTest {
   @Test
   void itNeverSaysNoSuchRowBeforeItIsLoaded() {
     try (var table = new FakeSubscriber()) {
       assertThatThrownBy(table::view).isInstanceOf(NotReadyException.class);
-      assertThatThrownBy(() -> table.awaitReady(Duration.ofMillis(5))).isInstanceOf(TimeoutException.class).hasMessageContaining("no table has been published");
+      assertThatThrownBy(() -> table.awaitReady(Duration.ofMillis(5)))
+          .isInstanceOf(TimeoutException.class)
+          .hasMessageContaining("no table has been published");
     }
   }
 

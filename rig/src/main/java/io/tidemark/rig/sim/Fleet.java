@@ -105,8 +105,8 @@ final class Fleet {
   }
 
   void publish(Map<String, Map<String, String>> rows) {
- council.publish(rows, this::store);
- }
+    council.publish(rows, this::store);
+  }
 
   void cutSnapshot() {
     if (hasQuorum()) {

@@ -1,5 +1,4 @@
 package io.tidemark.rig.sim;
-import java.util.Objects;
 
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
@@ -10,6 +9,7 @@ import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The production subscriber on a simulated host, with a {@link Reader} beside it. */
@@ -20,9 +20,9 @@ final class SimSubscriber extends Member {
           Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 40_000, 256L << 20);
 
   /** What its next process starts with. */
- TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
+  TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
 
- Observer observer = Observer.NONE;
+  Observer observer = Observer.NONE;
 
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
@@ -39,12 +39,7 @@ final class SimSubscriber extends Member {
         new Subscription.Settings(table, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
     subscription =
         new Subscription(
-            env,
-            host.env(),
-            host.disk(),
-            node,
-            fleet.directory(this, env),
-            settings, observer);
+            env, host.env(), host.disk(), node, fleet.directory(this, env), settings, observer);
     reader = new Reader(fleet, host, subscription.replica());
   }
 
@@ -61,8 +56,8 @@ final class SimSubscriber extends Member {
   }
 
   Subscription subscription() {
- return Objects.requireNonNull(subscription);
- }
+    return Objects.requireNonNull(subscription);
+  }
 
   @Nullable Health health() {
     return subscription == null || !host.isUp() ? null : subscription.health();

@@ -1,13 +1,16 @@
 package io.tidemark.rig.sim;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
   @Test
   void aQuickShareOfSeedsKeepsEveryInvariant() {
-    LongStream.rangeClosed(1, 24).parallel().forEach(seed -> assertThat(new Run(seed, _ -> {}).execute()).isPositive());
+    LongStream.rangeClosed(1, 24)
+        .parallel()
+        .forEach(seed -> assertThat(new Run(seed, _ -> {}).execute()).isPositive());
   }
 
   @Test

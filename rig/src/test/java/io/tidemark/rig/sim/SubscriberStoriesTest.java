@@ -1,30 +1,30 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Change;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Health;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Replica;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.TableView;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** One subscriber's life, with every read checked against the model throughout. */
 class SubscriberStoriesTest {
@@ -36,12 +36,11 @@ class SubscriberStoriesTest {
   @BeforeEach
   void startFleet() {
     fleet.start();
-    sim.afterEachEvent(
-        () -> {
-          if (checking && canary.reader() != null) {
-            canary.reader().check();
-          }
-        });
+    sim.afterEachEvent(() -> {
+      if (checking && canary.reader() != null) {
+        canary.reader().check();
+      }
+    });
     until(health -> health.state() == LIVE);
   }
 
@@ -79,7 +78,8 @@ class SubscriberStoriesTest {
           @Override
           public CompletableFuture<Optional<String>> review(TableView staged) {
             try (var view = staged.open()) {
-              return CompletableFuture.completedFuture(Optional.of("saw version " + view.version()));
+              return CompletableFuture.completedFuture(
+                  Optional.of("saw version " + view.version()));
             }
           }
         };
@@ -248,7 +248,10 @@ class SubscriberStoriesTest {
   private void settle() {
     fleet.writing(false);
     Council council = fleet.council();
-    until(health -> health.state() == LIVE && health.version() == council.catalog().live() && health.verifiedPosition() == council.truth().head());
+    until(health ->
+        health.state() == LIVE
+            && health.version() == council.catalog().live()
+            && health.verifiedPosition() == council.truth().head());
     canary.reader().requireExact();
   }
 

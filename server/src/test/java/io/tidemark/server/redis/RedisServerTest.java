@@ -1,21 +1,23 @@
 package io.tidemark.server.redis;
-import org.junit.jupiter.api.Assumptions;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tidemark.core.Change;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.client.FakeSubscriber;
+import io.tidemark.core.Change;
 import io.tidemark.net.Address;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
@@ -38,7 +40,14 @@ class RedisServerTest {
   }
 
   private void publish() {
-    table.publish(Map.of("a", Map.of("seen", "1", "é\r\n", "x".repeat(9000)), "b", Map.of("seen", "1"), "empty", Map.of()));
+    table.publish(
+        Map.of(
+            "a",
+            Map.of("seen", "1", "é\r\n", "x".repeat(9000)),
+            "b",
+            Map.of("seen", "1"),
+            "empty",
+            Map.of()));
   }
 
   @Test
@@ -63,12 +72,11 @@ class RedisServerTest {
     var stop = new AtomicBoolean();
     var writer =
         Thread.ofPlatform()
-            .start(
-                () -> {
-                  while (!stop.get()) {
-                    table.apply(Change.increment("a", "seen", 1), Change.increment("b", "seen", 1));
-                  }
-                });
+            .start(() -> {
+              while (!stop.get()) {
+                table.apply(Change.increment("a", "seen", 1), Change.increment("b", "seen", 1));
+              }
+            });
     try (var redis = new Jedis("127.0.0.1", port)) {
       for (int i = 0; i < 500; i++) {
         try (var transaction = redis.multi()) {
@@ -98,9 +106,12 @@ class RedisServerTest {
 
   @Test
   void badInputGetsAnErrorThatStaysOneLine() throws IOException {
-    assertThat(raw("*1\r\n$8\r\nx\r\n+OK\r\n\r\nQUIT\r\n")).isEqualTo("-ERR unknown command 'X  +OK  '\r\n+OK\r\n");
+    assertThat(raw("*1\r\n$8\r\nx\r\n+OK\r\n\r\nQUIT\r\n"))
+        .isEqualTo("-ERR unknown command 'X  +OK  '\r\n+OK\r\n");
     assertThat(raw("*1\r\n$999999999999\r\n")).startsWith("-ERR Protocol error");
-    assertThat(raw("POST / HTTP/1.1\r\nPING\r\n")).startsWith("-ERR Protocol error").doesNotContain("PONG");
+    assertThat(raw("POST / HTTP/1.1\r\nPING\r\n"))
+        .startsWith("-ERR Protocol error")
+        .doesNotContain("PONG");
     assertThat(raw("MULTI\r\nHGET a\r\nEXEC\r\nQUIT\r\n")).contains("wrong number", "-EXECABORT");
   }
 
@@ -110,7 +121,8 @@ class RedisServerTest {
     String socket = dir.resolve("redis.sock").toString();
     try (var _ = new RedisServer(table, socket, null, false)) {
       assertThat(run("redis-cli", "-s", socket, "hget", "b", "seen")).isEqualTo("1\n");
-      assertThat(run("redis-cli", "-3", "-s", socket, "--json", "hgetall", "b")).isEqualTo("{\"seen\":\"1\"}\n");
+      assertThat(run("redis-cli", "-3", "-s", socket, "--json", "hgetall", "b"))
+          .isEqualTo("{\"seen\":\"1\"}\n");
     }
   }
 
@@ -119,16 +131,18 @@ class RedisServerTest {
     publish();
     String script =
         "import redis, sys; print(redis.Redis(port=int(sys.argv[1])).pipeline().hgetall('b').hget('c', 'x').execute())";
-    assertThat(run("/usr/bin/python3", "-c", script, Integer.toString(port))).isEqualTo("[{b'seen': b'1'}, None]\n");
+    assertThat(run("/usr/bin/python3", "-c", script, Integer.toString(port)))
+        .isEqualTo("[{b'seen': b'1'}, None]\n");
   }
 
   @Test
   void itWillNotOpenTheTableToOtherMachinesUnasked() {
-    assertThatThrownBy(() -> new RedisServer(table, "0.0.0.0:0", null, false)).hasMessageContaining("--insecure");
+    assertThatThrownBy(() -> new RedisServer(table, "0.0.0.0:0", null, false))
+        .hasMessageContaining("--insecure");
   }
 
   private String raw(String request) throws IOException {
-    try (var socket = new Socket("127.0.0.1", port)) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }

@@ -7,6 +7,10 @@ import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.RelayCommand;
 import io.tidemark.cli.node.SubscriberCommand;
+import io.tidemark.cli.pipeline.CutCommand;
+import io.tidemark.cli.pipeline.ExportCommand;
+import io.tidemark.cli.pipeline.LogCommand;
+import io.tidemark.cli.pipeline.PublishCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.MalformedException;
@@ -51,6 +55,10 @@ public final class Main {
     // Changes and rows.
 
     // The nightly table.
+    commands.put("cut", CutCommand.class);
+    commands.put("export", ExportCommand.class);
+    commands.put("log", LogCommand.class);
+    commands.put("publish", PublishCommand.class);
 
     // The fleet.
 

@@ -29,9 +29,7 @@ public final class Lines {
       long number = firstLine;
       for (int start = 0; start < length; number++) {
         int end = lineEnd(bytes, start, length);
-        if (Arrays.equals(bytes, start, Math.min(start + MARK.length, end), MARK, 0, MARK.length)) {
-          start += MARK.length;
-        }
+        start = afterMark(bytes, start, end);
         while (start < end
             && (bytes[start] == ' ' || bytes[start] == '\t' || bytes[start] == '\r')) {
           start++;
@@ -98,6 +96,12 @@ public final class Lines {
     }
     nextLine += count;
     return end == 0 ? null : new Block(first, bytes, end);
+  }
+
+  /** Where a range starts once any byte-order mark is skipped. */
+  public static int afterMark(byte[] bytes, int from, int limit) {
+    int end = Math.min(from + MARK.length, limit);
+    return Arrays.equals(bytes, from, end, MARK, 0, MARK.length) ? end : from;
   }
 
   private static int lineEnd(byte[] bytes, int from, int limit) {

@@ -1,0 +1,191 @@
+package io.tidemark.cli.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.Failures;
+import io.tidemark.formats.table.RowSink;
+import io.tidemark.formats.table.TableReader;
+import io.tidemark.server.http.Json;
+import io.tidemark.server.origin.publish.PublishRequest;
+import io.tidemark.server.origin.publish.UploadBlock;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One try at publishing, on one origin: it uploads the rows while following the origin's events.
+ */
+final class Attempt {
+  /** An origin sends an event four times a second. */
+  private static final Duration EVENT_PATIENCE = Duration.ofSeconds(15);
+
+  /** Rides out an election, or a cluster that is still starting. */
+  private static final Duration START_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration BLOCK_PATIENCE = Duration.ofMinutes(1);
+
+  /** More than this outrun an origin's disk, and each holds a block in memory. */
+  private static final int MOST_THREADS = 12;
+
+  /** Hears of the step under way, and how much of it is done. It throws to give up. */
+  interface Watcher {
+    void progress(String step, double share);
+  }
+
+  private final Origins origins;
+  private final PublishRequest request;
+  private final TableReader table;
+  private final AtomicLong rows = new AtomicLong();
+  private volatile boolean ended;
+  private @Nullable URI server;
+
+  Attempt(Origins origins, PublishRequest request, TableReader table) {
+    this.origins = origins;
+    this.request = request;
+    this.table = table;
+  }
+
+  /** The origin that took it, if one did. */
+  @Nullable URI server() {
+    return server;
+  }
+
+  /**
+   * Returns the last event, which has a "result" or an "earlier" version.
+   *
+   * @throws UnavailableException if another attempt may do better
+   */
+  JsonNode run(Duration left, Watcher watcher) throws IOException {
+    Call start =
+        Call.post("/v1/publish")
+            .json(Json.bytes(request))
+            .patience(EVENT_PATIENCE)
+            .retryFor(Collections.min(List.of(left, START_PATIENCE)));
+    try (Reply reply = origins.open(start)) {
+      server = reply.server();
+      var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
+      JsonNode event = next(events);
+      if (!event.has("upload")) {
+        return event;
+      }
+      String path = "/v1/publish/" + event.path("upload").asString();
+      var upload =
+          CompletableFuture.runAsync(
+              () -> upload(reply.server(), path), Thread::startVirtualThread);
+      while ((event = next(events)).has("step")) {
+        if (upload.isDone()) {
+          join(upload);
+          watcher.progress(event.path("step").asString(), event.path("share").asDouble());
+        } else {
+          watcher.progress("uploading", table.progress());
+        }
+      }
+      return outcome(event);
+    } finally {
+      ended = true;
+    }
+  }
+
+  private static void join(CompletableFuture<Void> upload) throws IOException {
+    try {
+      upload.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException unreadable) {
+        throw unreadable.getCause();
+      }
+      throw e.getCause() instanceof RuntimeException own ? own : e;
+    }
+  }
+
+  private JsonNode next(BufferedReader events) {
+    try {
+      String line = events.readLine();
+      if (line == null) {
+        throw new EOFException("the connection ended");
+      }
+      return Json.mapper().readTree(line);
+    } catch (IOException | JacksonException e) {
+      throw new UnavailableException(server + ": " + Failures.describe(e), e);
+    }
+  }
+
+  private JsonNode outcome(JsonNode event) {
+    if (!event.has("error")) {
+      return event;
+    }
+    var refusal = RefusedException.of(event.path("status").asInt(), Json.bytes(event));
+    throw refusal.status() < 500
+        ? refusal
+        : new UnavailableException(server + ": " + refusal.getMessage(), refusal);
+  }
+
+  private void upload(URI origin, String path) {
+    try {
+      table.read(
+          Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors()),
+          () -> new Sender(origin, path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    send(origin, Call.post(path + "/end").query("rows", rows.get()));
+  }
+
+  /** Never sent twice: rows that arrived twice would be taken for duplicate keys. */
+  private void send(URI origin, Call call) {
+    if (ended) {
+      throw new CancellationException();
+    }
+    origins.callAt(origin, call.patience(BLOCK_PATIENCE).retryFor(Duration.ZERO));
+  }
+
+  private final class Sender implements RowSink {
+    private final UploadBlock block = new UploadBlock();
+    private final URI origin;
+    private final String path;
+    private long count;
+
+    Sender(URI origin, String path) {
+      this.origin = origin;
+      this.path = path;
+    }
+
+    @Override
+    public void row(int file, long place, byte[] row, int length) {
+      block.add(file, place, row, length);
+      count++;
+      if (block.isFull()) {
+        flush();
+      }
+    }
+
+    private void flush() {
+      send(origin, Call.post(path + "/rows").body(Call.BINARY, block.pack()));
+    }
+
+    @Override
+    public void finish() {
+      if (!block.isEmpty()) {
+        flush();
+      }
+      rows.addAndGet(count);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.cli.pipeline;
+
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Takes, lists and releases cuts. */
+@Command(
+    name = "cut",
+    description =
+        "Name the head of the log as a cut for a build to read, and hold the log from there.",
+    subcommands = {CutCommand.ListCuts.class, CutCommand.Release.class},
+    footer = {
+      "",
+      "Examples:",
+      "  P=$(tidemark cut --json | jq .position)",
+      "  tidemark cut list",
+      "  tidemark cut release $P"
+    })
+public final class CutCommand extends Action {
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = {"--for", "--ttl"},
+      paramLabel = "DURATION",
+      description = "How long to hold the log. Default: 48h.")
+  @Nullable Duration lifetime;
+
+  @Override
+  public Integer call() throws IOException {
+    // Named here, so that a retry finds the cut that a lost answer was about.
+    Call call =
+        Call.post("/v1/cuts")
+            .query("name", "cut-" + UUID.randomUUID())
+            .query("lifetime_ms", lifetime == null ? null : lifetime.toMillis());
+    JsonNode cut = ask(cluster, call);
+    return result(cut, "Cut at " + describe(cut));
+  }
+
+  private static JsonNode ask(ClusterOptions cluster, Call call) throws IOException {
+    try (Origins origins = cluster.connect()) {
+      return Json.mapper().readTree(origins.call(call));
+    }
+  }
+
+  private static String describe(JsonNode cut) {
+    return "position %d, held until %s (%s)"
+        .formatted(
+            cut.path("position").asLong(),
+            cut.path("expires").asString(),
+            cut.path("name").asString());
+  }
+
+  @Command(name = "list", description = "List the cuts that hold the log.")
+  static final class ListCuts extends Action {
+    @Mixin ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+      JsonNode answer = ask(cluster, Call.get("/v1/cuts"));
+      String lines =
+          answer
+              .path("cuts")
+              .valueStream()
+              .map(CutCommand::describe)
+              .collect(Collectors.joining("\n"));
+      return result(answer, lines.isEmpty() ? "No cuts." : lines);
+    }
+  }
+
+  @Command(name = "release", description = "Release a cut before it expires.")
+  static final class Release extends Action {
+    @Mixin ClusterOptions cluster;
+
+    @Parameters(paramLabel = "CUT", description = "A cut's name, or a position for all cuts there.")
+    String cut;
+
+    @Override
+    public Integer call() throws IOException {
+      if (!cut.matches("[\\w-]+")) {
+        throw usage("give a cut's position or name, as `tidemark cut list` shows them");
+      }
+      JsonNode answer = ask(cluster, Call.of("DELETE", "/v1/cuts/" + cut));
+      return result(answer, "Released " + answer.path("cuts").size() + " cut(s).");
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.cli.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.Failures;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that prints JSON Lines from an origin. It fails if they are cut short. */
+abstract class LinesCommand extends Action {
+  /** An origin may first have to sort hours of log, and says nothing meanwhile. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private static final int BUFFER = 1 << 18;
+
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      description = "Write to this file, which appears only once it is whole.")
+  @Nullable Path output;
+
+  /** Copies the answer to the output, and returns the exit code. */
+  final int print(Call call) throws IOException {
+    try (Origins origins = cluster.connect()) {
+      origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.
+      try (Reply reply = origins.open(call.patience(PATIENCE))) {
+        String version = reply.header("Tidemark-Version");
+        if (version != null) {
+          progress("exporting version " + version);
+        }
+        return output == null ? show(reply.body()) : save(reply.body(), output);
+      } catch (IOException e) {
+        throw new Failure(
+            "the output is incomplete (" + Failures.describe(e) + "): run the command again", e);
+      }
+    }
+  }
+
+  private int show(InputStream lines) throws IOException {
+    var text = new InputStreamReader(lines, UTF_8);
+    var buffer = new char[BUFFER];
+    for (int count; (count = text.read(buffer)) >= 0; ) {
+      out().write(buffer, 0, count);
+      if (out().checkError()) {
+        throw new IOException("standard output is closed or full");
+      }
+    }
+    return 0;
+  }
+
+  private int save(InputStream lines, Path file) throws IOException {
+    Path partial = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
+    partial.toFile().deleteOnExit();
+    try {
+      long bytes = Files.copy(lines, partial);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      return result(
+          Json.object("file", file.toString(), "bytes", bytes),
+          "Wrote " + Text.printable(file.toString()) + ".");
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+}

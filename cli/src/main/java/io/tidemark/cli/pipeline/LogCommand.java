@@ -1,0 +1,42 @@
+package io.tidemark.cli.pipeline;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints a range of the log. */
+@Command(
+    name = "log",
+    description = "Print the changes in a range of the log, in order, as JSON Lines.",
+    footer = {"", "Example:", "  tidemark log --after $YESTERDAY --through $P > changes.jsonl"})
+public final class LogCommand extends LinesCommand {
+  @Option(
+      names = "--after",
+      required = true,
+      paramLabel = "A",
+      description = "Start just after this position.")
+  long after;
+
+  @Option(
+      names = "--through",
+      paramLabel = "B",
+      description = "End with this position. Default: the head.")
+  @Nullable Long through;
+
+  @Option(names = "--positions", description = "Add each change's position, source and offset.")
+  boolean positions;
+
+  @Override
+  public Integer call() throws IOException {
+    if (after < 0 || (through != null && through < after)) {
+      throw usage("--after must be 0 or more, and --through no less than that");
+    }
+    return print(
+        Call.get("/v1/log")
+            .query("after", after)
+            .query("through", through)
+            .query("positions", positions));
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.formats.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.SchemaNode;
+import io.tidemark.formats.FormatException;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+
+/** Turns the values of one Parquet column into the bytes of keys, names and tags. */
+enum ParquetValues {
+  /** Text or binary, taken raw: decoding would replace bytes that are not UTF-8. */
+  BYTES,
+  UNSIGNED,
+  FLOATING,
+  /** Integers, booleans, decimals, dates, times and UUIDs. */
+  PRINTED;
+
+  static ParquetValues of(SchemaNode column) {
+    if (!(column instanceof SchemaNode.PrimitiveNode leaf)
+        || leaf.repetitionType() == RepetitionType.REPEATED) {
+      throw new FormatException(
+          "the column "
+              + TableOptions.quote(column.name())
+              + " is nested: if it holds the tags as a map or a list of name-value structs, give --tags-column");
+    }
+    PhysicalType type = leaf.type();
+    return switch (leaf.logicalType()) {
+      case LogicalType.IntType whole when !whole.isSigned() -> UNSIGNED;
+      case LogicalType.Float16Type _ -> FLOATING;
+      case LogicalType.DecimalType _, LogicalType.UuidType _ -> PRINTED;
+      case LogicalType.IntervalType _ ->
+          throw new FormatException(
+              "the column "
+                  + TableOptions.quote(column.name())
+                  + " holds intervals: cast it to text");
+      case null, default ->
+          switch (type) {
+            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> BYTES;
+            case FLOAT, DOUBLE -> FLOATING;
+            case BOOLEAN, INT32, INT64, INT96 -> PRINTED;
+          };
+    };
+  }
+
+  /** Whether {@link #bytes} takes the stored value, and not the one that its logical type gives. */
+  boolean raw() {
+    return this == BYTES || this == UNSIGNED;
+  }
+
+  byte[] bytes(Object value) {
+    if (value instanceof byte[] bytes) {
+      return bytes;
+    }
+    String text =
+        switch (value) {
+          case Long number when this == UNSIGNED -> Long.toUnsignedString(number);
+          case Integer number when this == UNSIGNED -> Integer.toUnsignedString(number);
+          case BigDecimal number -> number.toPlainString();
+          // Data frames store whole numbers with gaps as doubles, and a counter must read "3".
+          case Number number when this == FLOATING && Double.isFinite(number.doubleValue()) ->
+              new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+          case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+          case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+          default -> value.toString();
+        };
+    return text.getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.formats.table;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.tidemark.formats.FormatException;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** One file of a table. Its name gives its format and its compression. */
+public record TableFile(Path path, Format format, Packing packing, long bytes) {
+  /** How rows are written. */
+  public enum Format {
+    JSONL,
+    CSV,
+    PARQUET
+  }
+
+  /** How the whole file is compressed. */
+  public enum Packing {
+    PLAIN,
+    GZIP,
+    ZSTD
+  }
+
+  private static final Map<String, Format> FORMATS =
+      Map.of(
+          "jsonl",
+          Format.JSONL,
+          "ndjson",
+          Format.JSONL,
+          "json",
+          Format.JSONL,
+          "csv",
+          Format.CSV,
+          "parquet",
+          Format.PARQUET);
+  private static final Map<String, Packing> PACKINGS =
+      Map.of("gz", Packing.GZIP, "zst", Packing.ZSTD, "zstd", Packing.ZSTD);
+
+  /**
+   * The given files, and the parts in the given folders at any depth.
+   *
+   * @param format for files whose names do not give one
+   */
+  public static List<TableFile> find(List<Path> paths, @Nullable Format format) throws IOException {
+    var files = new ArrayList<TableFile>();
+    for (Path path : paths) {
+      List<Path> parts = Files.isDirectory(path) ? parts(path) : List.of(path);
+      if (parts.isEmpty()) {
+        throw new FormatException(path + ": the folder holds no part of a table");
+      }
+      for (Path part : parts) {
+        files.add(of(part, format));
+      }
+    }
+    var seen = new HashSet<Path>();
+    for (TableFile file : files) {
+      if (!seen.add(file.path.toAbsolutePath().normalize())) {
+        throw new FormatException(file.path + " is given twice");
+      }
+    }
+    return files;
+  }
+
+  private static List<Path> parts(Path folder) throws IOException {
+    var parts = new TreeSet<Path>();
+    Files.walkFileTree(
+        folder,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+            if (inner.endsWith("_delta_log")) {
+              throw new FormatException(
+                  folder
+                      + " is a Delta table, whose folder also holds rows that were replaced: export it first");
+            } else if (inner.endsWith("_temporary")
+                && !Files.exists(inner.resolveSibling("_SUCCESS"))) {
+              throw new FormatException(
+                  inner + " shows that the job has not finished writing its parts");
+            }
+            return inner.equals(folder) || isPart(inner)
+                ? FileVisitResult.CONTINUE
+                : FileVisitResult.SKIP_SUBTREE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (isPart(file)) {
+              parts.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return List.copyOf(parts);
+  }
+
+  private static boolean isPart(Path path) {
+    String name = path.getFileName().toString();
+    return !name.startsWith(".")
+        && !name.startsWith("_")
+        && !name.endsWith(".crc")
+        && !name.endsWith("_$folder$");
+  }
+
+  private static TableFile of(Path path, @Nullable Format otherwise) throws IOException {
+    if (!Files.exists(path)) {
+      throw new NoSuchFileException(path.toString());
+    } else if (!Files.isRegularFile(path)) {
+      throw new FormatException(
+          path + " is not a regular file, so a retry could not read it again");
+    }
+    var endings =
+        new ArrayList<>(
+            List.of(path.getFileName().toString().toLowerCase(Locale.ROOT).split("\\.", -1)));
+    Packing packing = PACKINGS.getOrDefault(endings.getLast(), Packing.PLAIN);
+    if (packing != Packing.PLAIN && endings.size() > 1) {
+      endings.removeLast();
+    }
+    Format format = FORMATS.getOrDefault(endings.getLast(), otherwise);
+    if (format == null) {
+      throw new FormatException(
+          path
+              + " does not end in .jsonl, .csv or .parquet (then perhaps .gz or .zst): rename or move it, or give --format");
+    }
+    return new TableFile(path, format, packing, Files.size(path));
+  }
+
+  /** How a place in this file begins, before its number. */
+  public String placePrefix() {
+    return path + (format == Format.PARQUET ? " row" : " line");
+  }
+
+  /** Opens the content, and tells {@code progress} of the file's bytes as they are read. */
+  InputStream open(LongConsumer progress) throws IOException {
+    if (bytes == 0 && packing != Packing.PLAIN) {
+      throw new EOFException();
+    }
+    InputStream in =
+        new FilterInputStream(Files.newInputStream(path)) {
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            int count = super.read(into, offset, length);
+            progress.accept(Math.max(0, count));
+            return count;
+          }
+        };
+    try {
+      return switch (packing) {
+        case PLAIN -> in;
+        case GZIP -> new GZIPInputStream(in, 1 << 16);
+        case ZSTD -> new ZstdInputStream(in);
+      };
+    } catch (IOException e) {
+      in.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.formats.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FormatException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the columns of CSV and Parquet become rows.
+ *
+ * @param tagsColumn a nested Parquet column that holds all tags; null if every column is a tag
+ */
+public record TableOptions(String keyColumn, @Nullable String tagsColumn) {
+  public static final TableOptions DEFAULTS = new TableOptions("key", null);
+
+  private static final int NAMES_SHOWN = 8;
+
+  /** Where a column is, given the names of all, which must differ. */
+  static int indexOf(String column, List<String> columns, String advice) {
+    var seen = new HashSet<String>();
+    for (String name : columns) {
+      if (!name.isEmpty() && !seen.add(name)) {
+        throw new FormatException("two columns are named " + quote(name));
+      }
+    }
+    if (!columns.contains(column)) {
+      String shown =
+          columns.stream()
+              .limit(NAMES_SHOWN)
+              .map(TableOptions::quote)
+              .collect(Collectors.joining(", "));
+      throw new FormatException(
+          "no column is named %s, only %s%s: %s"
+              .formatted(
+                  quote(column), shown, columns.size() > NAMES_SHOWN ? " and more" : "", advice));
+    }
+    return columns.indexOf(column);
+  }
+
+  static String quote(String column) {
+    return BytesJson.quote(column.getBytes(UTF_8));
+  }
+}

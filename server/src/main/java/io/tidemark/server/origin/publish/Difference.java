@@ -1,0 +1,49 @@
+package io.tidemark.server.origin.publish;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowChunk;
+import java.util.List;
+
+/**
+ * How a new version differs from a base, both at one position.
+ *
+ * @param stagedBytes the size of the added and changed rows, which a refresh holds beside the base
+ */
+record Difference(long added, long removed, long changed, long stagedBytes) {
+  static final Difference NONE = new Difference(0, 0, 0, 0);
+
+  /** Writes the delta's entries for one shard, given each version's rows in that shard. */
+  static Difference write(Encoder entries, Rows base, List<Row> olds, Rows next, List<Row> news) {
+    var delta = new RowDelta();
+    long added = 0;
+    long changed = 0;
+    long staged = 0;
+    for (Row row : news) {
+      Row old = base.get(row);
+      if (old == null) {
+        RowChunk.addRow(entries, row.array(), row.offset(), row.length());
+        added++;
+        staged += row.length();
+      } else if (!old.sameTags(row)) {
+        delta.add(entries, old, row);
+        changed++;
+        staged += row.length();
+      }
+    }
+    long removed = olds.size() - (news.size() - added);
+    for (int i = 0; removed > 0 && i < olds.size(); i++) {
+      if (next.get(olds.get(i)) == null) {
+        RowChunk.addTombstone(entries, olds.get(i).key());
+      }
+    }
+    return new Difference(added, removed, changed, staged);
+  }
+
+  Difference plus(Difference other) {
+    return new Difference(
+        added + other.added,
+        removed + other.removed,
+        changed + other.changed,
+        stagedBytes + other.stagedBytes);
+  }
+}

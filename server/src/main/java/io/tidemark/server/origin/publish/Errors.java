@@ -1,0 +1,48 @@
+package io.tidemark.server.origin.publish;
+
+import io.tidemark.server.http.ApiException;
+import io.tidemark.server.origin.control.RefusedException;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns what went wrong in this package into the error that a caller sees. */
+final class Errors {
+  private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
+
+  private Errors() {}
+
+  /** A refusal is final. Anything else is this origin's trouble, so another may do better. */
+  static ApiException explain(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return switch (cause) {
+      case ApiException e -> e;
+      case RefusedException e -> new ApiException(409, e.code(), String.valueOf(e.getMessage()));
+      case WrongStampException e ->
+          new ApiException(409, "wrong_stamp", String.valueOf(e.getMessage()));
+      default -> {
+        if (!(cause instanceof CancellationException)) {
+          LOG.warn("work on a table failed: {}", cause.toString());
+          LOG.debug("its cause", cause);
+        }
+        yield ApiException.unavailable(
+            Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+      }
+    };
+  }
+
+  /** Waits for the origins to do something that takes no longer than a request should. */
+  static <T> T await(Future<T> future) {
+    try {
+      return new Job().await(future);
+    } catch (RuntimeException e) {
+      throw explain(e);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.server.origin.publish;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What the sampled rows say about where a build stands along one axis of the log. */
+final class Evidence {
+  /** A G statistic that chance passes about once in four billion tries. */
+  private static final double CONVINCING = 40;
+
+  /** Fewer rows than this prove nothing either way. */
+  private static final int FEW = 15;
+
+  /** A value that more builds than this hold anyway is no evidence. */
+  private static final double TELLING = 0.6;
+
+  /** The least share of set values that a build which reflects the log must hold. */
+  private static final double SETS_HELD = 0.1;
+
+  /**
+   * The same with counters. A pipeline that corrects counters by a few makes many of them agree
+   * with some other moment, though never most of them on both sides of the stamp.
+   */
+  private static final double COUNTERS_HELD = 0.6;
+
+  /** A place at which the build may stand, and the position of the change there. */
+  record Fit(long place, long position) {}
+
+  /** Of some rows, how many the build agrees with and how many it would by chance. */
+  private record Tally(int rows, double agreeing, double byChance) {
+    double held() {
+      return rows == 0 ? 0 : (agreeing - byChance) / (rows - byChance);
+    }
+
+    boolean beatsChance(double least) {
+      return held() >= least && surprise(byChance / rows) >= CONVINCING;
+    }
+
+    double differenceFrom(Tally other) {
+      double pooled = (agreeing + other.agreeing) / Math.max(1, rows + other.rows);
+      return surprise(pooled) + other.surprise(pooled);
+    }
+
+    private double surprise(double rate) {
+      return term(agreeing, rows * rate) + term(rows - agreeing, rows * (1 - rate));
+    }
+
+    private static double term(double seen, double expected) {
+      return seen < 1e-9 ? 0 : 2 * seen * Math.log(seen / expected);
+    }
+  }
+
+  /** Each sampled row's cells. A row has one vote, as a pipeline changes its tags together. */
+  private final List<List<Cell>> rows = new ArrayList<>();
+
+  private final long stamp;
+
+  Evidence(long stamp) {
+    this.stamp = stamp;
+  }
+
+  void add(List<Cell> row) {
+    rows.add(row);
+  }
+
+  boolean isThin() {
+    return rows.size() < 2 * FEW;
+  }
+
+  /** The place at which the log agrees best with the build; the stamp, unless another is better. */
+  Fit best() {
+    record Move(long place, long position, double gain) {}
+    var moves = new ArrayList<Move>();
+    for (List<Cell> row : rows) {
+      for (Cell cell : row) {
+        double before = 0;
+        for (Cell.Step step : cell.steps) {
+          if (step.place() != Cell.BEFORE) {
+            moves.add(new Move(step.place(), step.position(), score(step) - before));
+          }
+          before = score(step);
+        }
+      }
+    }
+    moves.sort(Comparator.comparingLong(Move::place));
+    var best = new Fit(stamp, 0);
+    double score = 0;
+    double atStamp = 0;
+    double highest = 0;
+    for (int i = 0; i < moves.size(); i++) {
+      Move move = moves.get(i);
+      score += move.gain();
+      atStamp = move.place() <= stamp ? score : atStamp;
+      if (score > highest && (i + 1 == moves.size() || moves.get(i + 1).place() > move.place())) {
+        highest = score;
+        best = new Fit(move.place(), move.position());
+      }
+    }
+    return highest > atStamp ? best : new Fit(stamp, 0);
+  }
+
+  /**
+   * Weighted so that the sum rises while the build holds a ninth of the changes, and falls where it
+   * agrees only by chance. Agreement that is to be expected anyway just breaks ties.
+   */
+  private static double score(Cell.Step step) {
+    return step.agrees() ? Math.clamp((1 - step.chance()) / (2 * step.chance()), 1.0 / 64, 8) : -1;
+  }
+
+  /** Whether the build plainly stands at this place and not at the stamp. */
+  boolean refutesStamp(long fit) {
+    return fit < stamp
+        ? isLate(fit, false) || isLate(fit, true)
+        : fit > stamp && (isEarly(fit, false) || isEarly(fit, true));
+  }
+
+  /** Stretches of equal length are compared, so that hot rows weigh the same in each. */
+  private boolean isLate(long fit, boolean counters) {
+    Tally older = tally(2 * fit - stamp, fit, fit, counters);
+    Tally last = tally(fit, stamp, stamp, counters);
+    return older.beatsChance(counters ? COUNTERS_HELD : SETS_HELD)
+        && last.held() <= older.held() / 5
+        && older.differenceFrom(last) >= CONVINCING;
+  }
+
+  private boolean isEarly(long fit, boolean counters) {
+    Tally older = tally(2 * stamp - fit, stamp, fit, counters);
+    Tally later = tally(stamp, fit, fit, counters);
+    Tally beyond = tally(fit, 2 * fit - stamp, 2 * fit - stamp, counters);
+    double least = counters || older.rows() < FEW ? COUNTERS_HELD : SETS_HELD;
+    // Writers that repeat what a row already held also leave later changes in the build, but a
+    // smaller share than of the older ones, and with no end.
+    boolean repeats =
+        (later.held() < 0.8 * older.held() && later.differenceFrom(older) > CONVINCING / 4)
+            || (beyond.rows() >= FEW && beyond.held() > later.held() / 3);
+    return later.beatsChance(least)
+        && !repeats
+        && (!counters || older.held() >= COUNTERS_HELD)
+        && tally(stamp, fit, stamp, counters).agreeing() <= later.agreeing() / 5;
+  }
+
+  /**
+   * Whether the build holds the changes before the stamp, and the best fit is too near to differ.
+   */
+  boolean confirmsStamp(long fit) {
+    long end = Math.max(fit, stamp);
+    return tally(Math.min(fit, stamp), end, end, true).rows() < 4 * FEW
+        && (tally(Cell.BEFORE, stamp, stamp, false).beatsChance(SETS_HELD)
+            || tally(Cell.BEFORE, stamp, stamp, true).beatsChance(COUNTERS_HELD));
+  }
+
+  /** Compares the cells that change in a stretch with the build, as they stood at some place. */
+  private Tally tally(long after, long through, long place, boolean counters) {
+    int voters = 0;
+    double agreeing = 0;
+    double byChance = 0;
+    for (List<Cell> row : rows) {
+      int cells = 0;
+      double agree = 0;
+      double chance = 0;
+      for (Cell cell : row) {
+        Cell.Step step = cell.changesIn(after, through) ? cell.at(place) : null;
+        if (step != null && step.chance() <= TELLING && (counters || !step.counted())) {
+          cells++;
+          agree += step.agrees() ? 1 : 0;
+          chance += step.chance();
+        }
+      }
+      if (cells > 0) {
+        voters++;
+        agreeing += agree / cells;
+        byChance += chance / cells;
+      }
+    }
+    return new Tally(voters, agreeing, byChance);
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.server.origin.publish;
+
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/**
+ * One piece of long work: its progress, and the flag that stops it. Threads are never interrupted,
+ * as that would close the file channels that they share with the log.
+ */
+final class Job {
+  /** How long to wait for a part of this origin that should answer at once. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  /** What the job is doing, and how much of that is done, from 0 to 1. */
+  record Progress(String step, double share) {}
+
+  private volatile Progress progress = new Progress("starting", 0);
+  private volatile boolean cancelled;
+
+  Progress progress() {
+    return progress;
+  }
+
+  /** Records progress, or throws if the job has been cancelled. */
+  void report(String step, double share) {
+    progress = new Progress(step, share);
+    check();
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  void check() {
+    if (cancelled) {
+      throw new CancellationException("the work was cancelled");
+    }
+  }
+
+  /** As {@link #await(Future)}, and disposes of a result that comes after the wait has ended. */
+  <T> T await(CompletableFuture<T> future, Consumer<T> dispose) {
+    try {
+      return await(future);
+    } catch (RuntimeException e) {
+      future.thenAccept(dispose);
+      throw e;
+    }
+  }
+
+  /** Waits for a result, and throws the failure's own exception where that is unchecked. */
+  <T> T await(Future<T> future) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return future.get(100, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        check();
+        if (System.nanoTime() - deadline > 0) {
+          throw new CompletionException("no progress while " + progress.step(), e);
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException own
+            ? own
+            : new CompletionException(e.getCause());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new CompletionException(e);
+      }
+    }
+  }
+}

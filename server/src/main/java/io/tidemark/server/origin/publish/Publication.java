@@ -1,0 +1,136 @@
+package io.tidemark.server.origin.publish;
+
+import io.tidemark.server.origin.control.History;
+import io.tidemark.server.origin.control.Published;
+import io.tidemark.server.origin.control.RefusedException;
+import io.tidemark.server.origin.control.Terms;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One publish, from its stamp through its upload and checks to its commit. */
+final class Publication implements Closeable {
+  /**
+   * Another publish or a rollback may take the version's number, which the chunks' manifests name.
+   */
+  private static final int ATTEMPTS = 3;
+
+  private static final double MOST_SHRINKAGE = 0.3;
+  private static final double MOST_GROWTH = 0.7;
+
+  /** Kept free beyond what the snapshot will take, so that a publish never stops writes. */
+  private static final long SPARE_DISK_BYTES = 256 << 20;
+
+  private final Site site;
+  private final PublishRequest request;
+  private final Job job;
+  private final LogLease lease;
+  private final Spill spill;
+  private final Map<String, Long> sources;
+  private final AtomicLong uploadedBytes = new AtomicLong();
+
+  /** Refuses a stamp that cannot be used before any rows are sent. */
+  Publication(Site site, PublishRequest request, Job job) throws IOException {
+    this.site = site;
+    this.request = request;
+    this.job = job;
+    lease = new LogLease(site, job);
+    try {
+      // In this order, whatever a source sends later lies after the position that was checked.
+      long head = job.await(site.versions().sync());
+      sources = site.sources().get();
+      Seam.check(request.stamp(), lease.after(), head, sources);
+      spill = new Spill(site.scratch());
+    } catch (IOException | RuntimeException e) {
+      lease.close();
+      throw e;
+    }
+  }
+
+  /** Takes one {@link UploadBlock}. Safe on any thread. */
+  void add(byte[] block) throws IOException {
+    long needed = 2 * uploadedBytes.addAndGet(block.length) + SPARE_DISK_BYTES;
+    if (Files.getFileStore(site.scratch()).getUsableSpace() < needed) {
+      throw new IOException("this origin's disk has too little room for the build");
+    }
+    spill.append(block);
+  }
+
+  /** Checks the build, and unless this is a dry run, publishes it. */
+  PublishResult finish(long sentRows) throws IOException {
+    Long expected = request.expectRows();
+    if (expected != null && expected != sentRows) {
+      throw new RefusedException(
+          "unexpected_rows",
+          "the table has %d rows, not the %d expected: a part may be missing"
+              .formatted(sentRows, expected));
+    }
+    var rows = new UploadedRows(spill, request.files());
+    long head = job.await(site.versions().sync());
+    Seam seam = Seam.locate(request.stamp(), site.log(), lease.after(), head, sources, job);
+    String audit = request.forceSeam() ? "forced" : audit(rows, seam, head);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return build(rows, sentRows, seam, audit);
+      } catch (RefusedException e) {
+        if (!e.code().equals("version_moved") || attempt == ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private String audit(UploadedRows rows, Seam seam, long head) {
+    Verdict verdict =
+        new SeamAudit(site.log(), site.live(), rows, site.workers(), job)
+            .run(seam, lease.after(), head);
+    if (verdict.wrong()) {
+      throw new WrongStampException(verdict, seam.stamp());
+    }
+    return verdict.confirmed() ? "confirmed" : "could_not_tell";
+  }
+
+  private PublishResult build(UploadedRows rows, long sentRows, Seam seam, String audit)
+      throws IOException {
+    job.await(site.versions().sync());
+    History history = site.versions().history();
+    long base = history.latest().map(Published::number).orElse(0L);
+    var plan = new Draft.Plan(history.next(), rows, seam, history.bases(false), !request.dryRun());
+    try (Draft draft = Draft.build(site, plan, job)) {
+      if (draft.givenRows() != sentRows) {
+        throw new IOException(sentRows + " rows were sent, but " + draft.givenRows() + " arrived");
+      }
+      if (base != 0 && !request.forceSize()) {
+        checkSize("rows", draft.totals().rows(), draft.totalsOf(base).rows(), base);
+        checkSize("bytes", draft.totals().bytes(), draft.totalsOf(base).bytes(), base);
+      }
+      var terms = new Terms(request.id(), 0, request.hold(), request.oneWave());
+      Long version = request.dryRun() ? null : draft.commit(terms).number();
+      return PublishResult.of(version, draft, base, audit);
+    }
+  }
+
+  private static void checkSize(String unit, long next, long old, long base) {
+    boolean small = old - next > old * MOST_SHRINKAGE;
+    if (small || next - old > old * MOST_GROWTH) {
+      throw new RefusedException(
+          "size_changed",
+          "the size check failed: the table has %d %s, over %.0f%% %s version %d's %d. If that is right, add --force=size"
+              .formatted(
+                  next,
+                  unit,
+                  100 * (small ? MOST_SHRINKAGE : MOST_GROWTH),
+                  small ? "below" : "above",
+                  base,
+                  old));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lease.close();
+    spill.close();
+  }
+}

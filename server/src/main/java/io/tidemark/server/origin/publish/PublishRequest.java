@@ -1,0 +1,43 @@
+package io.tidemark.server.origin.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Limits;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a publisher asks for, before it sends any rows.
+ *
+ * @param id a retry with the same one publishes once
+ * @param at the last position that the build reflects; with offsets, of changes with no source
+ * @param offsets for each source the last offset in the build
+ * @param files for messages, how places in each file begin, such as "part-3.csv line"
+ */
+public record PublishRequest(
+    String id,
+    long at,
+    @Nullable Map<String, Long> offsets,
+    List<String> files,
+    @Nullable Long expectRows,
+    boolean forceSize,
+    boolean forceSeam,
+    boolean dryRun,
+    boolean hold,
+    boolean oneWave) {
+  private static final int ID_BYTES = 200;
+
+  public PublishRequest {
+    Limits.check("an id", id.getBytes(UTF_8).length, ID_BYTES);
+    if (at < 0
+        || (offsets != null && offsets.values().stream().anyMatch(end -> end < Stamp.NOTHING))) {
+      throw new IllegalArgumentException("a position must be 0 or more, and an offset -1 or more");
+    }
+    files = List.copyOf(files);
+  }
+
+  Stamp stamp() {
+    return new Stamp(at, offsets);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.server.origin.publish;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a publish made, or in a dry run would make. Rows are counted after rolling forward.
+ *
+ * @param version null in a dry run
+ * @param position the position that it was rolled forward to
+ * @param seam "confirmed", "could_not_tell" or "forced"
+ * @param base the version that it is compared with; 0 if there is none
+ * @param snapshotBytes as it travels, as is {@code deltaBytes}
+ * @param memoryBytes what a subscriber needs to serve it
+ * @param refreshMemoryBytes what a subscriber needs while it stages it beside the base
+ */
+public record PublishResult(
+    @Nullable Long version,
+    long position,
+    String seam,
+    long rows,
+    long rowBytes,
+    long base,
+    long added,
+    long removed,
+    long changed,
+    long snapshotBytes,
+    long deltaBytes,
+    long memoryBytes,
+    long refreshMemoryBytes) {
+
+  static PublishResult of(@Nullable Long version, Draft draft, long base, String seam) {
+    Totals next = draft.totals();
+    Totals old = base == 0 ? Totals.ZERO : draft.totalsOf(base);
+    Difference difference =
+        base == 0 ? new Difference(next.rows(), 0, 0, next.bytes()) : draft.differenceFrom(base);
+    return new PublishResult(
+        version,
+        draft.position(),
+        seam,
+        next.rows(),
+        next.bytes(),
+        base,
+        difference.added(),
+        difference.removed(),
+        difference.changed(),
+        draft.snapshotBytes(),
+        base == 0 ? 0 : draft.deltaBytes(base),
+        memory(next.rows(), next.bytes()),
+        memory(
+            old.rows() + difference.added() + difference.changed(),
+            old.bytes() + difference.stagedBytes()));
+  }
+
+  /** An estimate: the store's slack, and an index entry and a header for each row. */
+  private static long memory(long rows, long rowBytes) {
+    return rowBytes + rowBytes / 5 + 48 * rows;
+  }
+}

@@ -1,0 +1,29 @@
+package io.tidemark.server.origin.publish;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog;
+import io.tidemark.server.origin.control.Versions;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The parts of an origin that publishing works with.
+ *
+ * @param sources the offset at which each source stands
+ * @param scratch a folder for spills
+ */
+record Site(
+    Versions versions,
+    Log log,
+    Chunks chunks,
+    LiveRows live,
+    Supplier<Map<String, Long>> sources,
+    Path scratch,
+    Workers workers) {
+
+  Catalog catalog() {
+    return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");
+  }
+}

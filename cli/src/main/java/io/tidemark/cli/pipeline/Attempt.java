@@ -90,7 +90,7 @@ final class Attempt {
       var upload =
           CompletableFuture.runAsync(
               () -> upload(reply.server(), path), Thread::startVirtualThread);
-      while ((event = next(events)).has("step")) {
+      for (event = next(events); event.has("step"); event = next(events)) {
         if (upload.isDone()) {
           join(upload);
           watcher.progress(event.path("step").asString(), event.path("share").asDouble());

@@ -37,7 +37,8 @@ public final class TableReader {
   /** How much of the files' bytes has been read, from 0 to 1. Safe on any thread. */
   public double progress() {
     return Math.min(
-        1, bytesRead.get() / Math.max(1.0, files.stream().mapToLong(TableFile::bytes).sum()));
+        1,
+        bytesRead.get() / (double) Math.max(1, files.stream().mapToLong(TableFile::bytes).sum()));
   }
 
   /**

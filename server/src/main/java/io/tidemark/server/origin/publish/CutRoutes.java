@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Takes, lists and releases cuts. A cut is a hold on the head and on the live version's snapshot.
  */
 record CutRoutes(Versions versions) {
-  private static final Duration LIFETIME = Duration.ofHours(48);
+  private static final Duration LIFETIME = Duration.ofDays(2);
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(30);
 
   /** Keeps the names that callers choose apart from those of other holds. */

@@ -21,7 +21,12 @@ enum FaultKind {
   /** It is cut off along with a random half of the others. */
   SPLIT,
   /** It loses its link to one origin or relay. */
-  CUT_LINK;
+  CUT_LINK,
+  /**
+   * A byte of the table changes in the memory of an origin or a subscriber. It has a round to
+   * itself.
+   */
+  ROT;
 
   boolean damagesDisk() {
     return Set.of(WIPE, RESTORE, TRUNCATE, CORRUPT).contains(this);

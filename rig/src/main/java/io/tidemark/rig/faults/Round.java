@@ -4,7 +4,9 @@ import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.history.Outage;
 import io.tidemark.rig.roles.Waits;
+import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,11 @@ import java.util.random.RandomGenerator;
  * what the promises allow for.
  */
 final class Round {
+  private static final Duration REPAIR_TIME = Duration.ofSeconds(10);
+
+  /** Long enough for a subscriber to record its whole table before another fault can end it. */
+  private static final Duration PROOF_TIME = Duration.ofSeconds(3);
+
   private final Cluster cluster;
   private final List<FaultKind> kinds;
   private final RandomGenerator random;
@@ -42,11 +49,15 @@ final class Round {
   List<FaultKind> play() throws IOException {
     for (int left = random.nextInt(1, 4); left > 0; left--) {
       FaultKind kind = any(kinds);
+      if (kind == FaultKind.ROT && injected.isEmpty()) {
+        rot();
+        return List.of(kind);
+      }
       Member victim = victim();
       var details = new SplittableRandom(random.nextLong());
       boolean secondDisk =
           kind.damagesDisk() && victim.place().kind() == Kind.ORIGIN && originDiskHarmed;
-      if (victim.running() && !secondDisk) {
+      if (victim.running() && !secondDisk && kind != FaultKind.ROT) {
         injected.add(kind);
         log.accept(kind + " " + victim.name() + inject(kind, victim, details));
       }
@@ -65,6 +76,22 @@ final class Round {
     }
     log.accept("healed");
     return injected;
+  }
+
+  /** Wrong answers are excused for as long as a scrub and a repair may take, and no longer. */
+  private void rot() throws IOException {
+    Member victim = any(cluster.members(Kind.ORIGIN, Kind.SIDECAR, Kind.EMBEDDED));
+    Workload workload = cluster.workload();
+    victim.note(victim.place().kind() == Kind.ORIGIN ? "origin's rot" : Outage.ROT);
+    int key = workload.rows() - 1 - random.nextInt(workload.rows() / 2);
+    // The row may have been deleted.
+    while (Rot.strike(victim, workload.key(key)) == 0) {
+      key--;
+    }
+    log.accept("ROT " + victim.name() + " key " + key);
+    Waits.sleep(REPAIR_TIME);
+    victim.heal();
+    Waits.sleep(PROOF_TIME);
   }
 
   /** Origins are struck most, and the leader most of all. */

@@ -100,6 +100,10 @@ public final class Cluster implements AutoCloseable {
     return members.stream().map(member -> member.place().host()).toList();
   }
 
+  public Workload workload() {
+    return layout.workload();
+  }
+
   public List<Member> members(Kind... kinds) {
     return members.stream()
         .filter(member -> List.of(kinds).contains(member.place().kind()))

@@ -3,6 +3,14 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.demo.DemoCommand;
+import io.tidemark.cli.fleet.StatusCommand;
+import io.tidemark.cli.fleet.CheckCommand;
+import io.tidemark.cli.fleet.GetCommand;
+import io.tidemark.cli.fleet.VersionsCommand;
+import io.tidemark.cli.fleet.RolloutCommand;
+import io.tidemark.cli.fleet.RollbackCommand;
+import io.tidemark.cli.fleet.ForgetCommand;
+import io.tidemark.cli.fleet.AdoptCommand;
 import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.RelayCommand;
@@ -61,6 +69,14 @@ public final class Main {
     commands.put("publish", PublishCommand.class);
 
     // The fleet.
+    commands.put("status", StatusCommand.class);
+    commands.put("check", CheckCommand.class);
+    commands.put("get", GetCommand.class);
+    commands.put("versions", VersionsCommand.class);
+    commands.put("rollout", RolloutCommand.class);
+    commands.put("rollback", RollbackCommand.class);
+    commands.put("forget", ForgetCommand.class);
+    commands.put("adopt", AdoptCommand.class);
 
     return commands;
   }

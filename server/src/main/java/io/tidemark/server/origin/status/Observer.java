@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Observer(
     String self,
-    Clock clock,
+    LongSupplier wallMillis,
     ControlState state,
     FleetWatch watch,
     LongSupplier head,
@@ -80,7 +80,7 @@ public record Observer(
         Census.LIMIT.toMillis(),
         catalog.adoptShare(),
         totals,
-        RolloutStatus.current(control, catalog.logId(), survey).orElse(null),
+        RolloutStatus.newest(control).map(version -> RolloutStatus.of(version, control, catalog.logId(), survey)).orElse(null),
         feeds,
         origins,
         relays,
@@ -91,7 +91,7 @@ public record Observer(
     return history
         .get(version.terms().rollbackOf())
         .map(restored -> ageMillis(history, restored))
-        .orElseGet(() -> Math.max(0, clock.wallMillis() - version.publishedMillis()));
+        .orElseGet(() -> Math.max(0, wallMillis.getAsLong() - version.publishedMillis()));
   }
 
   private FleetStatus.Origin origin(Node node) {

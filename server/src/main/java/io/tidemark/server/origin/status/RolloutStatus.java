@@ -39,13 +39,12 @@ public record RolloutStatus(
 
   public record Laggard(String name, String reason) {}
 
-  /** The rollout in progress, or else the last one. */
-  static Optional<RolloutStatus> current(Control control, UUID logId, Survey survey) {
+  /** The version being rolled out, or else the last one published. */
+  static Optional<Published> newest(Control control) {
     return control
         .releases()
         .rolling()
-        .or(() -> control.history().get(control.history().next() - 1))
-        .map(version -> of(version, control, logId, survey));
+        .or(() -> control.history().get(control.history().next() - 1));
   }
 
   static RolloutStatus of(Published version, Control control, UUID logId, Survey survey) {

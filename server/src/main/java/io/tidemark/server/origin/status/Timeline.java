@@ -25,7 +25,7 @@ public final class Timeline {
   }
 
   private synchronized void add(FleetStatus.Totals totals) {
-    long now = observer.clock().wallMillis();
+    long now = observer.wallMillis().getAsLong();
     samples.add(new Sample(now, totals.subscribers(), totals.live(), totals.reportedMs()));
     if (samples.size() > CAPACITY) {
       samples.removeFirst();

@@ -92,12 +92,7 @@ public final class Story implements Clock {
   /** A leader that has just started, and so has heard nothing. */
   public void newLeader() {
     watch = new FleetWatch(this, Roster.MAX_NODES);
-    deciders =
-        List.of(
-            new RosterKeeper(SETTINGS),
-            new RolloutPilot(SETTINGS),
-            new AdoptionPilot(SETTINGS),
-            new Housekeeper(SETTINGS, () -> millis, at -> headByMillis.floorEntry(at).getValue()));
+    deciders = Decider.all(SETTINGS, () -> millis, at -> headByMillis.floorEntry(at).getValue());
   }
 
   public void apply(Command command) {

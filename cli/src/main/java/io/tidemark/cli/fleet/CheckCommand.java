@@ -1,0 +1,45 @@
+package io.tidemark.cli.fleet;
+
+import io.tidemark.core.Failures;
+import java.io.IOException;
+import java.util.Map;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+
+@Command(
+    description = "Judge the fleet in one line. Exits 0 ok, 1 warning, 2 critical, 3 unknown.",
+    footer = {"", "  tidemark check --max-version-age 26h"})
+public final class CheckCommand extends Action {
+  private static final int UNKNOWN = 3;
+
+  @Mixin ClusterOptions cluster;
+  @Mixin FleetQuery query;
+
+  @Override
+  public Integer call() {
+    cluster.urls();
+    try (Origins origins = cluster.connect()) {
+      JsonNode answer = query.ask(origins, 5);
+      FleetStatus fleet = Replies.as(FleetStatus.class, answer);
+      result(answer, FleetText.verdict(fleet));
+      return fleet.verdict().ordinal();
+    } catch (IOException | RuntimeException e) {
+      String problem = Failures.describe(e);
+      result(Map.of("verdict", "unknown", "message", problem), "UNKNOWN: " + Text.printable(problem));
+      return UNKNOWN;
+    }
+  }
+}

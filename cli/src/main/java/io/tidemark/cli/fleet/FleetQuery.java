@@ -1,0 +1,52 @@
+package io.tidemark.cli.fleet;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+
+/** The flags and the request that {@code status} and {@code check} share. */
+final class FleetQuery {
+  @Option(
+      names = "--max-version-age",
+      paramLabel = "DURATION",
+      description = "Warn when the live table is older than this. Default: 36h.")
+  @Nullable Duration maxVersionAge;
+
+  @Option(
+      names = "--max-source-silence",
+      paramLabel = "DURATION",
+      description = "Warn when a source has not written for this long. Default: 5m.")
+  @Nullable Duration maxSourceSilence;
+
+  /** Prefers an origin that is in touch with a majority, since one that is cut off sees little. */
+  JsonNode ask(Origins origins, int worst) {
+    Call call =
+        Call.get("/v1/fleet")
+            .query("worst", worst)
+            .query("max_version_age_ms", maxVersionAge == null ? null : maxVersionAge.toMillis())
+            .query("max_source_silence_ms", maxSourceSilence == null ? null : maxSourceSilence.toMillis())
+            .patience(Duration.ofSeconds(2))
+            .retryFor(Duration.ZERO);
+    try {
+      return Replies.tree(origins.call(call.query("current", true)));
+    } catch (UnavailableException e) {
+      return Replies.tree(origins.call(call));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.cli.fleet;
+
+import java.time.Duration;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    description = "Go back to an earlier table, as a new version that keeps every change since.",
+    footer = {"", "  tidemark rollback --wait", "  tidemark rollback --to 41 --one-wave"})
+public final class RollbackCommand extends Action {
+  @Spec CommandSpec command;
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = "--to",
+      paramLabel = "V",
+      description = "The version to restore. Default: the previous one, unless the last was a rollback.")
+  @Nullable Long to;
+
+  @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
+  boolean oneWave;
+
+  @Option(names = "--wait", description = "Return once every live subscriber serves it.")
+  boolean await;
+
+  @Option(names = "--timeout", paramLabel = "DURATION", description = "For --wait. Default: 1h.")
+  Duration timeout = Duration.ofHours(1);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (to != null && to < 1) {
+      throw usage("--to takes a version's number: see 'tidemark versions'");
+    }
+    Call call =
+        Call.post("/v1/rollback")
+            .query("id", UUID.randomUUID())
+            .query("to", to)
+            .query("one_wave", oneWave ? true : null)
+            .patience(Duration.ofSeconds(10))
+            .retryFor(Duration.ofSeconds(30));
+    try (Origins origins = cluster.connect()) {
+      JsonNode answer = Replies.tree(origins.call(call));
+      if (!answer.has("version")) {
+        progress("rolling the earlier table forward");
+      }
+      while (!answer.has("version")) {
+        answer = Replies.tree(origins.call(call));
+      }
+      long version = answer.path("version").asLong();
+      if (await) {
+        RolloutWait.await(origins, version, timeout, command.commandLine().getErr());
+      }
+      return result(answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.cli.fleet;
+
+import java.util.Collections;
+import java.time.Duration;
+import io.tidemark.core.Failures;
+import java.util.List;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+import io.tidemark.client.UnavailableException;
+import java.io.PrintWriter;
+
+/** What {@code --wait} waits for. */
+public final class RolloutWait {
+  private static final Duration FIRST_POLL = Duration.ofMillis(50);
+  private static final Duration PROGRESS = Duration.ofSeconds(2);
+
+  private RolloutWait() {}
+
+  /**
+   * Returns once every live subscriber serves the version, or its canaries do if it is held. Rides
+   * out an outage of the origins.
+   *
+   * @throws Failure if the rollout is halted, or the time runs out
+   */
+  public static void await(Origins origins, long version, Duration timeout, PrintWriter progress)
+      throws InterruptedException {
+    long started = System.nanoTime();
+    Duration toldAt = Duration.ZERO;
+    String told = "";
+    while (true) {
+      String line;
+      try {
+        RolloutStatus rollout =
+            Replies.as(RolloutStatus.class, Replies.tree(origins.call(Call.get("/v1/rollout").query("version", version))));
+        if (!rollout.note().isEmpty()) {
+          throw new Failure("version %d was stopped: %s".formatted(version, rollout.note()));
+        }
+        line = FleetText.rollout(rollout);
+        if (rollout.done()) {
+          progress.println(Text.printable(line));
+          return;
+        }
+        line += rollout.waitingFor().isEmpty() ? "" : "; waiting for " + FleetText.laggards(rollout);
+      } catch (UnavailableException e) {
+        line = Failures.describe(e);
+      }
+      Duration waited = Duration.ofNanos(System.nanoTime() - started);
+      if (waited.compareTo(timeout) > 0) {
+        throw new Failure("version %d is published, but the wait for it timed out: %s".formatted(version, line));
+      }
+      if (!line.equals(told) && waited.minus(toldAt).compareTo(PROGRESS) > 0) {
+        progress.println(Text.printable(line));
+        told = line;
+        toldAt = waited;
+      }
+      Thread.sleep(Collections.min(List.of(FIRST_POLL.plus(waited.dividedBy(100)), PROGRESS)));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.cli.fleet;
+
+import java.time.Duration;
+import io.tidemark.core.Failures;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+import io.tidemark.client.UnavailableException;
+import java.io.Console;
+
+@Command(
+    description = "Show the fleet: a verdict, totals and the worst nodes.",
+    footer = {"", "  tidemark status --watch", "  tidemark status --json | jq '.subscribers[] | select(.state != \"live\")'"})
+public final class StatusCommand extends Action {
+  private static final Duration REFRESH = Duration.ofSeconds(1);
+  private static final String CLEAR_SCREEN = "\033[H\033[J";
+
+  @Mixin ClusterOptions cluster;
+  @Mixin FleetQuery query;
+
+  @Option(names = "--watch", description = "Show it again every second, until interrupted.")
+  boolean watch;
+
+  @Option(names = "--worst", paramLabel = "N", description = "How many subscribers to list. Default: 5, or all with --json.")
+  @Nullable Integer worst;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (worst != null && worst < 0) {
+      throw usage("--worst must not be negative");
+    }
+    try (Origins origins = cluster.connect()) {
+      if (!watch) {
+        return show(origins, "");
+      }
+      Console console = System.console();
+      String before = console != null && console.isTerminal() ? CLEAR_SCREEN : "\n";
+      while (!out().checkError()) {
+        try {
+          show(origins, before);
+        } catch (UnavailableException e) {
+          String problem = Failures.describe(e);
+          result(Map.of("error", "unavailable", "message", problem), before + "UNKNOWN: " + Text.printable(problem));
+        }
+        Thread.sleep(REFRESH);
+      }
+      return 0;
+    }
+  }
+
+  private int show(Origins origins, String before) {
+    int listed = Objects.requireNonNullElse(worst, json() ? Integer.MAX_VALUE : 5);
+    JsonNode fleet = query.ask(origins, listed);
+    return result(fleet, json() ? "" : before + FleetText.whole(Replies.as(FleetStatus.class, fleet), listed));
+  }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.cli.fleet;
+
+import java.io.IOException;
+import java.util.List;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+import io.tidemark.server.origin.status.VersionList;
+import java.time.temporal.ChronoUnit;
+
+@Command(
+    description = "List the published versions. Those with a snapshot can be rolled back to.",
+    footer = {"", "  tidemark versions --json | jq '.versions[-1]'"})
+public final class VersionsCommand extends Action {
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    JsonNode answer;
+    try (Origins origins = cluster.connect()) {
+      answer = Replies.tree(origins.call(Call.get("/v1/versions")));
+    }
+    List<VersionList.Entry> versions = Replies.as(VersionList.class, answer).versions();
+    var table = new Columns("VERSION", "STATE", "PUBLISHED", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");
+    for (VersionList.Entry version : versions) {
+      String restores = version.rollbackOf() == null ? "" : "restores version " + version.rollbackOf() + " ";
+      table.add(
+          version.version(),
+          version.state(),
+          version.published().truncatedTo(ChronoUnit.SECONDS),
+          Words.count(version.rows()),
+          Words.bytes(version.rowBytes()),
+          Columns.maybe(version.snapshotBytes(), Words::bytes),
+          Columns.maybe(version.deltaBytes(), Words::bytes),
+          restores + version.note());
+    }
+    return result(answer, versions.isEmpty() ? "No table has been published yet." : table.toString());
+  }
+}

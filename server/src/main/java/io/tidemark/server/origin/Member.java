@@ -1,0 +1,115 @@
+package io.tidemark.server.origin;
+
+import io.tidemark.core.Catalog;
+import java.time.Duration;
+import io.tidemark.core.io.Env;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tidemark.core.Node;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.core.Role;
+import io.tidemark.core.StateDigest;
+import io.tidemark.bulk.Bulk;
+import io.tidemark.server.origin.consensus.Consensus;
+import io.tidemark.server.origin.control.Control;
+import io.tidemark.server.origin.control.ControlState;
+import io.tidemark.server.origin.fleet.Peers;
+import io.tidemark.server.origin.fleet.Standing;
+import io.tidemark.server.origin.tables.ChunkKeeper;
+import io.tidemark.server.origin.tables.OriginTables;
+import io.tidemark.stream.OriginFeed;
+
+/** Makes this origin's log, chunks and tables follow the control state, and says how that stands. */
+final class Member implements Peers.Local {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final Duration RECHECK = Duration.ofMillis(100);
+
+  private final Env env;
+  private final Consensus consensus;
+  private final ControlState state;
+  private final OriginFeed feed;
+  private final Bulk bulk;
+  private final OriginTables tables;
+  private final ChunkKeeper keeper;
+  private volatile @Nullable Catalog followed;
+  private volatile boolean complete;
+
+  Member(Env env, Consensus consensus, ControlState state, OriginFeed feed, Bulk bulk, OriginTables tables) {
+    this.env = env;
+    this.consensus = consensus;
+    this.state = state;
+    this.feed = feed;
+    this.bulk = bulk;
+    this.tables = tables;
+    this.keeper = new ChunkKeeper(env, bulk);
+  }
+
+  void start() {
+    state.listen(() -> env.loop().execute(this::follow));
+    env.loop().execute(() -> env.every(RECHECK, this::follow));
+  }
+
+  /** A restart replays old states, which must not reach the fleet or decide what is deleted. */
+  private void follow() {
+    if (followed == null && !consensus.caughtUp()) {
+      return;
+    }
+    ControlState.Applied applied = state.applied();
+    Catalog catalog = applied.catalog();
+    if (catalog == null) {
+      return;
+    }
+    Catalog before = followed;
+    if (before == null || before.revision() != catalog.revision()) {
+      feed.catalog(catalog);
+      feed.dropThrough(catalog.logAfter());
+      followed = catalog;
+    }
+    Control control = applied.control();
+    keeper.keep(control.retainedManifests());
+    tables.reconcile();
+    // Once only, or each publish would take the slowest origin out of service.
+    if (!complete && keeper.stored().containsAll(control.committedManifests()) && tables.loaded()) {
+      complete = true;
+      LOG.info("catching up -> ready at position {}", consensus.head());
+    }
+  }
+
+  /** The catalog for the fleet; null until this origin has caught up once. */
+  @Nullable Catalog catalog() {
+    return followed;
+  }
+
+  @Nullable String whyNotReady() {
+    String waiting = consensus.waitingFor();
+    return waiting != null || complete ? waiting : "fetching and loading the published tables";
+  }
+
+  /** The first thing that is wrong with this origin; empty if nothing is. */
+  String problem() {
+    return Stream.of(whyNotReady(), consensus.problem(), feed.problem(), bulk.problem(), tables.problem())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse("");
+  }
+
+  @Override
+  public List<Node> origins() {
+    Catalog catalog = state.applied().catalog();
+    return catalog == null ? List.of() : catalog.nodes(Role.ORIGIN);
+  }
+
+  @Override
+  public Standing standing() {
+    return new Standing(
+        consensus.isLeader(), whyNotReady() == null, consensus.head(), feed.children(), problem(), keeper.stored());
+  }
+
+  @Override
+  public List<StateDigest> digestsAt(long position) {
+    return tables.digestsAt(position);
+  }
+}

@@ -1,0 +1,220 @@
+package io.tidemark.server.origin;
+
+import java.util.ArrayDeque;
+import io.tidemark.core.Catalog;
+import java.util.Deque;
+import java.time.Duration;
+import io.tidemark.core.io.Env;
+import java.util.concurrent.ExecutionException;
+import io.tidemark.core.Failures;
+import java.io.IOException;
+import java.util.List;
+import io.tidemark.core.Node;
+import java.util.Optional;
+import io.tidemark.core.Role;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.net.Transport;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.NodeHost;
+import io.tidemark.server.NodeOptions;
+import io.tidemark.server.RunningNode;
+import io.tidemark.server.http.ApiException;
+import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.Request;
+import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.consensus.Consensus;
+import io.tidemark.server.origin.consensus.ConsensusOptions;
+import io.tidemark.server.origin.consensus.ledger.Source;
+import io.tidemark.server.origin.consensus.raft.RaftSettings;
+import io.tidemark.server.origin.control.Command;
+import io.tidemark.server.origin.control.ControlSettings;
+import io.tidemark.server.origin.control.ControlState;
+import io.tidemark.server.origin.control.Proposer;
+import io.tidemark.server.origin.control.Rebuilder;
+import io.tidemark.server.origin.control.Rollbacks;
+import io.tidemark.server.origin.control.Roster;
+import io.tidemark.server.origin.control.Steward;
+import io.tidemark.server.origin.fleet.FleetWatch;
+import io.tidemark.server.origin.fleet.Peers;
+import io.tidemark.server.origin.status.AdminRoutes;
+import io.tidemark.server.origin.status.FleetMetrics;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.Observer;
+import io.tidemark.server.origin.status.StatusRoutes;
+import io.tidemark.server.origin.status.Timeline;
+import io.tidemark.server.origin.tables.Lookups;
+import io.tidemark.server.origin.tables.OriginTables;
+import io.tidemark.server.origin.tables.OriginVersions;
+import io.tidemark.server.origin.tables.SnapshotCutter;
+import io.tidemark.stream.OriginFeed;
+import io.tidemark.stream.StreamSettings;
+
+/** One origin process: the parts, wired together. */
+public final class OriginNode implements RunningNode {
+  private static final Duration OFTEN = Duration.ofMillis(100);
+  private static final Duration SELDOM = Duration.ofSeconds(1);
+  private static final long CLOSE_SECONDS = 3;
+
+  private final Deque<AutoCloseable> opened;
+  private final NodeHost host;
+  private final ControlState state = new ControlState();
+  private final Chores chores = new Chores();
+  private final Env controlEnv;
+  private final Bulk bulk;
+  private final OriginFeed feed;
+  private final OriginTables tables;
+  private final Consensus consensus;
+  private final Member member;
+  private final FleetWatch watch;
+  private final Peers peers;
+  private final Proposer proposer;
+  private final OriginVersions versions;
+
+  /** Returns once it listens. It is ready later, when it has caught up with the others. */
+  public static OriginNode start(NodeOptions node, OriginOptions options) throws IOException {
+    var opened = new ArrayDeque<AutoCloseable>();
+    try {
+      var origin = new OriginNode(node, options, opened);
+      origin.run(node, options);
+      return origin;
+    } catch (IOException | RuntimeException e) {
+      Failures.closeAll(opened);
+      throw e;
+    }
+  }
+
+  private OriginNode(NodeOptions node, OriginOptions options, Deque<AutoCloseable> opened) throws IOException {
+    this.opened = opened;
+    host = new NodeHost(Role.ORIGIN, node);
+    opened.push(host);
+    Transport transport = host.transport();
+    Env streamEnv = transport.streamEnv();
+    controlEnv = transport.newEnv("control");
+    ConsensusOptions consensusOptions = consensusOptions(host.self(), node, options);
+
+    bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), BulkSettings.defaults());
+    opened.push(bulk);
+    feed = new OriginFeed(streamEnv, host.disk().folder("log"), host.self(), bulk, StreamSettings.defaults());
+    opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
+    tables = new OriginTables(streamEnv, feed, bulk, state::control);
+    opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
+    consensus =
+        new Consensus(consensusOptions, transport.newEnv("consensus"), host.disk().folder("member"), feed, state, tables);
+    opened.push(consensus);
+    opened.push(chores);
+
+    member = new Member(controlEnv, consensus, state, feed, bulk, tables);
+    watch = new FleetWatch(controlEnv.clock(), Roster.MAX_NODES);
+    peers = new Peers(controlEnv, node.name(), options.peers().size(), watch, member);
+    proposer = new Proposer(consensus::propose, Thread::startVirtualThread);
+    versions = new OriginVersions(state, proposer, tables, peers, controlEnv.clock(), chores.threads());
+  }
+
+  private static ConsensusOptions consensusOptions(Node self, NodeOptions node, OriginOptions options) {
+    Credentials credentials = node.credentials();
+    return new ConsensusOptions(
+        self,
+        options.peers(),
+        node.listen().host(),
+        node.dir().resolve("raft"),
+        credentials == null
+            ? null
+            : new RaftSettings.Credentials(credentials.keyManager(), credentials.trustManager(Set.of(Grant.ORIGIN))),
+        options.startWithout(),
+        options.maxWriters(),
+        options.diskReserveBytes(),
+        ConsensusOptions.DEFAULT_SNAPSHOT_BYTES);
+  }
+
+  private void run(NodeOptions node, OriginOptions options) throws IOException {
+    HttpServer http = host.http().server();
+    Rebuilder publisher = (_, _) -> { throw new IOException("PUBLISHER " + node); };
+    var rollbacks = new Rollbacks(state, publisher, chores.threads());
+    var observer =
+        new Observer(node().name(), consensus::wallMillis, state, watch, consensus::head, peers::standing, this::sources);
+    var timeline = new Timeline(observer);
+    var status = new OriginStatus(member, consensus, feed, bulk, tables);
+
+    consensus.routes(http);
+    http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
+    http.post("/v1/read", Permission.READ, new Lookups(versions, tables, controlEnv.clock())::read);
+    new StatusRoutes(observer, timeline, proposer).register(http);
+    new AdminRoutes(state, proposer, rollbacks, watch).register(http);
+    status.register(host.http().metrics());
+    new FleetMetrics(observer).register(host.http().metrics());
+
+    host.transport().streamEnv().loop().execute(this::listenToFeed);
+    member.start();
+    peers.start();
+    consensus.failed().whenComplete((_, failure) -> NodeHost.exit(failure));
+    consensus.start();
+    startChores(ControlSettings.of(options.logRetention(), options.waveInterval()), rollbacks, timeline);
+    host.http().start(member::whyNotReady, status::fields);
+    opened.push(host.http());
+  }
+
+  private void listenToFeed() {
+    feed.onReports(peers::share);
+    feed.onShardDigests(tables::shardDigests);
+    feed.listen(() -> Optional.ofNullable(feed.tickAt(feed.head())).ifPresent(watch::tick));
+  }
+
+  private void startChores(ControlSettings settings, Rollbacks rollbacks, Timeline timeline) {
+    var steward = new Steward(state, proposer, watch, settings, consensus::wallMillis, feed::positionAt);
+    var cutter = new SnapshotCutter(versions, feed, bulk, controlEnv, settings);
+    chores.every(OFTEN, "join the roster", this::enrol);
+    chores.every(OFTEN, "steer the fleet", () -> steward.decide(leads()));
+    chores.every(OFTEN, "roll back a halted version", asLeader(rollbacks::afterHalt));
+    chores.every(SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
+    chores.every(Timeline.PERIOD, "sample the fleet", timeline::sample);
+    chores.every(Duration.ofMinutes(1), "prune reports", () -> watch.prune(state.control().roster().nodes().keySet()));
+  }
+
+  private boolean leads() {
+    return consensus.isLeader() && consensus.caughtUp();
+  }
+
+  private Chores.Chore asLeader(Chores.Chore chore) {
+    return () -> {
+      if (leads()) {
+        chore.run();
+      }
+    };
+  }
+
+  private void enrol() throws InterruptedException, ExecutionException {
+    if (consensus.caughtUp() && !node().equals(state.control().roster().nodes().get(node().name()))) {
+      proposer.propose(new Command.Enrol(List.of(node()), List.of(), List.of())).get();
+    }
+  }
+
+  private Response catalog(Request request) {
+    Catalog catalog = member.catalog();
+    if (catalog == null) {
+      throw ApiException.unavailable("this origin is not ready: " + member.whyNotReady());
+    }
+    return Response.of(Response.BINARY, catalog.toBytes());
+  }
+
+  private List<FleetStatus.Source> sources() {
+    long now = consensus.wallMillis();
+    return consensus.sources().stream()
+        .map(source -> new FleetStatus.Source(source.name(), source.offset(), Math.max(0, now - source.contactMillis())))
+        .toList();
+  }
+
+  @Override
+  public Node node() {
+    return host.self();
+  }
+
+  @Override
+  public synchronized void close() {
+    Failures.closeAll(opened);
+  }
+}

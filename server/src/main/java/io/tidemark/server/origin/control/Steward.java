@@ -1,0 +1,55 @@
+package io.tidemark.server.origin.control;
+
+import io.tidemark.core.Catalog;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import java.util.function.Supplier;
+import io.tidemark.server.origin.fleet.FleetWatch;
+import io.tidemark.server.origin.fleet.Survey;
+import java.util.function.LongUnaryOperator;
+
+/** Runs the leader's deciders, and proposes what they decide. For one thread, which it blocks. */
+public final class Steward {
+  private final ControlState state;
+  private final Proposer proposer;
+  private final FleetWatch watch;
+  private final Supplier<List<Decider>> fresh;
+  private List<Decider> deciders = List.of();
+
+  /** {@code positionAt} gives the end of the last batch saved before a wall time. */
+  public Steward(
+      ControlState state,
+      Proposer proposer,
+      FleetWatch watch,
+      ControlSettings settings,
+      LongSupplier wallMillis,
+      LongUnaryOperator positionAt) {
+    this.state = state;
+    this.proposer = proposer;
+    this.watch = watch;
+    this.fresh = () -> Decider.all(settings, wallMillis, positionAt);
+  }
+
+  /** Makes the decisions that are due. */
+  public void decide(boolean leader) throws InterruptedException, ExecutionException {
+    if (!leader || !watch.current()) {
+      deciders = List.of();
+      return;
+    }
+    if (deciders.isEmpty()) {
+      deciders = fresh.get();
+    }
+    for (Decider decider : deciders) {
+      ControlState.Applied applied = state.applied();
+      Catalog catalog = applied.catalog();
+      Survey survey = watch.survey();
+      Optional<Command> due =
+          catalog == null ? Optional.empty() : decider.decide(applied.control(), catalog.logId(), survey);
+      if (due.isPresent()) {
+        proposer.propose(due.get()).get();
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.server.origin.status;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.http.ApiException;
+import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.Request;
+import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.ControlState;
+import io.tidemark.server.origin.control.Proposer;
+import io.tidemark.server.origin.control.Answers;
+import io.tidemark.server.origin.control.Published;
+
+/** The routes that show the fleet and its versions. */
+public record StatusRoutes(Observer observer, Timeline timeline, Proposer proposer) {
+  public void register(HttpServer http) {
+    http.get("/v1/fleet", Permission.OBSERVE, this::fleet);
+    http.get("/v1/fleet/timeline", Permission.OBSERVE, _ -> Response.json(Map.of("samples", timeline.samples())));
+    http.get("/v1/versions", Permission.OBSERVE, _ -> Response.json(VersionList.of(synced().control().history())));
+    http.get("/v1/rollout", Permission.OBSERVE, this::rollout);
+  }
+
+  /** Answers without a majority too, unless asked not to: that is when it is needed most. */
+  private Response fleet(Request request) {
+    if (request.query("current") != null && !observer.watch().current()) {
+      throw ApiException.unavailable("this origin is not in touch with a majority");
+    }
+    Observer.Query defaults = Observer.Query.TOTALS;
+    var query =
+        new Observer.Query(
+            Math.clamp(request.queryLong("worst", Integer.MAX_VALUE), 0, Integer.MAX_VALUE),
+            Duration.ofMillis(request.queryLong("max_version_age_ms", defaults.maxVersionAge().toMillis())),
+            Duration.ofMillis(request.queryLong("max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
+    return Response.json(
+        observer.status(query).orElseThrow(() -> ApiException.unavailable("this origin has not joined its cluster yet")));
+  }
+
+  private Response rollout(Request request) {
+    ControlState.Applied applied = synced();
+    UUID logId = Objects.requireNonNull(applied.catalog()).logId();
+    Optional<Published> version =
+        request.query("version") == null
+            ? RolloutStatus.newest(applied.control())
+            : applied.control().history().get(request.queryLong("version"));
+    return Response.json(
+        RolloutStatus.of(
+            version.orElseThrow(() -> new ApiException(404, "no_such_version", "no such version has been published")),
+            applied.control(),
+            logId,
+            observer.watch().survey()));
+  }
+
+  private ControlState.Applied synced() {
+    Answers.await(proposer.sync());
+    return observer.state().applied();
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.server.origin.tables;
+
+import io.tidemark.core.io.Clock;
+import java.time.Duration;
+import io.tidemark.core.Failures;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import io.tidemark.server.ReadJson;
+import io.tidemark.server.http.ApiException;
+import io.tidemark.server.http.Request;
+import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
+import io.tidemark.server.origin.control.Published;
+import io.tidemark.server.origin.control.Versions;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.TableView;
+import io.tidemark.store.ViewExpiredException;
+
+/** {@code POST /v1/read} at an origin, which shows every change saved before the request came. */
+public record Lookups(Versions versions, OriginTables tables, Clock clock) {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration POLL = Duration.ofMillis(1);
+
+  public Response read(Request request) throws IOException, InterruptedException {
+    List<byte[]> keys = ReadJson.keys(request);
+    long askedNanos = clock.nanos();
+    long head = Answers.await(versions.sync());
+    try (TableView view = liveViewAt(head).open()) {
+      long stalenessMillis = Math.ceilDiv(clock.nanos() - askedNanos, 1_000_000);
+      return ReadJson.answer(view.version(), view.position(), stalenessMillis, keys, view::get);
+    } catch (DivergedException | NotReadyException | ViewExpiredException e) {
+      throw ApiException.unavailable(Failures.describe(e));
+    }
+  }
+
+  private TableView liveViewAt(long head) throws InterruptedException {
+    long deadline = clock.nanos() + PATIENCE.toNanos();
+    while (clock.nanos() < deadline) {
+      Published live =
+          versions.history().live()
+              .orElseThrow(() -> new ApiException(409, "no_version", "no table has been published yet"));
+      Optional<TableView> view =
+          tables.sound(live.number())
+              .filter(replica -> replica.table().position() >= head)
+              .map(replica -> replica.table().newView());
+      if (view.isPresent()) {
+        return view.get();
+      }
+      Thread.sleep(POLL);
+    }
+    throw ApiException.unavailable("this origin's table is loading, behind or being repaired: ask another");
+  }
+}

@@ -1,29 +1,19 @@
 package io.tidemark.server;
 
-import io.tidemark.client.Subscriber;
-import io.tidemark.client.View;
-import io.tidemark.core.Failures;
 import io.tidemark.core.Limits;
-import io.tidemark.core.RowChunk;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
 import io.tidemark.server.http.ApiException;
-import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
-import io.tidemark.store.DivergedException;
-import io.tidemark.store.NotReadyException;
-import io.tidemark.store.Scan;
 import io.tidemark.store.TableRow;
-import io.tidemark.store.ViewExpiredException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -69,12 +59,16 @@ public final class ReadJson {
   }
 
   /** The staleness is null if it is unknown. */
-  public static Response answer(long version, long position, @Nullable Long stalenessMillis, List<byte[]> keys, Function<byte[], @Nullable TableRow> rows) {
+  public static Response answer(
+      long version,
+      long position,
+      @Nullable Long stalenessMillis,
+      List<byte[]> keys,
+      Function<byte[], @Nullable TableRow> rows) {
     var bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = JsonStreams.generator(bytes)) {
       out.writeStartObject();
-      out.writeNumberProperty("version", version)
-          .writeNumberProperty("position", position);
+      out.writeNumberProperty("version", version).writeNumberProperty("position", position);
       out.writeName("staleness_ms").writeRawValue(String.valueOf(stalenessMillis));
       out.writeArrayPropertyStart("rows");
       for (byte[] key : keys) {

@@ -1,25 +1,22 @@
 package io.tidemark.cli.fleet;
 
-import java.io.IOException;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-
 @Command(
-    description = "Let the subscribers of a former log give up their table and load this one's, in waves.",
-    footer = {"", "After the origins were re-created and a table was published:", "  tidemark adopt"})
+    description =
+        "Let the subscribers of a former log give up their table and load this one's, in waves.",
+    footer = {
+      "",
+      "After the origins were re-created and a table was published:",
+      "  tidemark adopt"
+    })
 public final class AdoptCommand extends Action {
   @Mixin ClusterOptions cluster;
 

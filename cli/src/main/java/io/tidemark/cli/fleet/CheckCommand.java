@@ -1,23 +1,16 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.core.Failures;
-import java.io.IOException;
-import java.util.Map;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
-import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Failures;
 import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-
 
 @Command(
     description = "Judge the fleet in one line. Exits 0 ok, 1 warning, 2 critical, 3 unknown.",
@@ -38,7 +31,8 @@ public final class CheckCommand extends Action {
       return fleet.verdict().ordinal();
     } catch (IOException | RuntimeException e) {
       String problem = Failures.describe(e);
-      result(Map.of("verdict", "unknown", "message", problem), "UNKNOWN: " + Text.printable(problem));
+      result(
+          Map.of("verdict", "unknown", "message", problem), "UNKNOWN: " + Text.printable(problem));
       return UNKNOWN;
     }
   }

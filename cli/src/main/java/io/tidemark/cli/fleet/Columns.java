@@ -1,12 +1,12 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.cli.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Function;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.cli.Text;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Lines up rows of text. A missing value shows as a dash. */
 final class Columns {
@@ -17,7 +17,10 @@ final class Columns {
   }
 
   void add(@Nullable Object... cells) {
-    rows.add(Arrays.stream(cells).map(cell -> cell == null ? "-" : Text.printable(cell.toString())).toList());
+    rows.add(
+        Arrays.stream(cells)
+            .map(cell -> cell == null ? "-" : Text.printable(cell.toString()))
+            .toList());
   }
 
   static @Nullable String maybe(@Nullable Long number, Function<Long, String> words) {

@@ -1,24 +1,12 @@
 package io.tidemark.cli.fleet;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-
-import io.tidemark.client.RefusedException;
-import io.tidemark.client.UnavailableException;
 
 /** The flags and the request that {@code status} and {@code check} share. */
 final class FleetQuery {
@@ -40,7 +28,9 @@ final class FleetQuery {
         Call.get("/v1/fleet")
             .query("worst", worst)
             .query("max_version_age_ms", maxVersionAge == null ? null : maxVersionAge.toMillis())
-            .query("max_source_silence_ms", maxSourceSilence == null ? null : maxSourceSilence.toMillis())
+            .query(
+                "max_source_silence_ms",
+                maxSourceSilence == null ? null : maxSourceSilence.toMillis())
             .patience(Duration.ofSeconds(2))
             .retryFor(Duration.ZERO);
     try {

@@ -1,26 +1,15 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.cli.Text;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.FleetStatus.Member;
+import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.Words;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
-import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-
-import io.tidemark.server.origin.status.FleetStatus.Member;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,9 +20,15 @@ final class FleetText {
   static String verdict(FleetStatus fleet) {
     String word = fleet.verdict().name();
     if (fleet.problems().isEmpty()) {
-      return "%s: %s subscribers live on version %d".formatted(word, Words.count(fleet.totals().live()), fleet.version());
+      return "%s: %s subscribers live on version %d"
+          .formatted(word, Words.count(fleet.totals().live()), fleet.version());
     }
-    return Text.printable(word + ": " + fleet.problems().stream().map(FleetStatus.Problem::text).collect(Collectors.joining("; ")));
+    return Text.printable(
+        word
+            + ": "
+            + fleet.problems().stream()
+                .map(FleetStatus.Problem::text)
+                .collect(Collectors.joining("; ")));
   }
 
   static String whole(FleetStatus fleet, int worst) {
@@ -45,34 +40,44 @@ final class FleetText {
     lines.add("");
     lines.add("head         " + Words.count(fleet.head()));
     Long age = fleet.versionAgeMs();
-    lines.add("version      " + (age == null ? "none" : fleet.version() + ", built " + Words.time(age) + " ago"));
+    lines.add(
+        "version      "
+            + (age == null ? "none" : fleet.version() + ", built " + Words.time(age) + " ago"));
     RolloutStatus rollout = fleet.rollout();
     if (rollout != null && rollout.version() != fleet.version()) {
       lines.add("rollout      " + rollout(rollout));
     }
     if (fleet.adoptShare() > 0) {
-      lines.add("adoption     open to %.0f%% of a former log's subscribers".formatted(100 * fleet.adoptShare()));
+      lines.add(
+          "adoption     open to %.0f%% of a former log's subscribers"
+              .formatted(100 * fleet.adoptShare()));
     }
-    lines.add("origins      " + tally(fleet.origins().stream().map(FleetStatus.Origin::state)) + leader(fleet));
+    lines.add(
+        "origins      "
+            + tally(fleet.origins().stream().map(FleetStatus.Origin::state))
+            + leader(fleet));
     lines.add("relays       " + tally(fleet.relays().stream().map(Member::state)));
     lines.add("subscribers  " + tally(fleet.totals().states()));
     FleetStatus.Spread spread = fleet.totals().reportedMs();
     if (spread != null) {
       lines.add(
           "staleness    median %s, 99%% %s, worst %s, as last reported"
-              .formatted(Words.time(spread.p50()), Words.time(spread.p99()), Words.time(spread.max())));
+              .formatted(
+                  Words.time(spread.p50()), Words.time(spread.p99()), Words.time(spread.max())));
     }
     fleet.sources().stream()
         .max(Comparator.comparingLong(FleetStatus.Source::silentMs))
-        .ifPresent(
-            source ->
-                lines.add(
-                    "sources      %d; the quietest, %s, wrote %s ago"
-                        .formatted(fleet.sources().size(), source.name(), Words.time(source.silentMs()))));
+        .ifPresent(source ->
+            lines.add(
+                "sources      %d; the quietest, %s, wrote %s ago"
+                    .formatted(
+                        fleet.sources().size(), source.name(), Words.time(source.silentMs()))));
     String text = lines.stream().map(Text::printable).collect(Collectors.joining("\n"));
     List<Member> nodes =
         Stream.concat(
-                fleet.relays().stream().filter(relay -> !relay.state().equals("live") || !relay.reason().isEmpty()).limit(worst),
+                fleet.relays().stream()
+                    .filter(relay -> !relay.state().equals("live") || !relay.reason().isEmpty())
+                    .limit(worst),
                 fleet.subscribers().stream().limit(worst))
             .toList();
     return nodes.isEmpty() ? text : text + "\n\n" + table(nodes);
@@ -87,7 +92,8 @@ final class FleetText {
   }
 
   private static String tally(Stream<String> states) {
-    return tally(states.collect(Collectors.toMap(state -> state, _ -> 1, Integer::sum, TreeMap::new)));
+    return tally(
+        states.collect(Collectors.toMap(state -> state, _ -> 1, Integer::sum, TreeMap::new)));
   }
 
   private static String tally(Map<String, Integer> states) {
@@ -100,7 +106,16 @@ final class FleetText {
   }
 
   private static Columns table(List<Member> nodes) {
-    var table = new Columns("WORST", "ZONE", "STATE", "VERSION", "CHANGES BEHIND", "TIME BEHIND", "UPSTREAM", "REASON");
+    var table =
+        new Columns(
+            "WORST",
+            "ZONE",
+            "STATE",
+            "VERSION",
+            "CHANGES BEHIND",
+            "TIME BEHIND",
+            "UPSTREAM",
+            "REASON");
     for (Member node : nodes) {
       Long heard = node.heardMs();
       table.add(
@@ -122,7 +137,11 @@ final class FleetText {
   static String rollout(RolloutStatus rollout) {
     String line =
         "version %d %s: %s of %s subscribers serve it"
-            .formatted(rollout.version(), rollout.state(), Words.count(rollout.serving()), Words.count(rollout.subscribers()));
+            .formatted(
+                rollout.version(),
+                rollout.state(),
+                Words.count(rollout.serving()),
+                Words.count(rollout.subscribers()));
     if (!rollout.note().isEmpty()) {
       return line + "; " + rollout.note();
     }
@@ -144,7 +163,8 @@ final class FleetText {
   /** Those that a rollout waits for, not yet escaped. */
   static String laggards(RolloutStatus rollout) {
     return rollout.waitingFor().stream()
-        .map(node -> node.reason().isEmpty() ? node.name() : node.name() + " (" + node.reason() + ")")
+        .map(node ->
+            node.reason().isEmpty() ? node.name() : node.name() + " (" + node.reason() + ")")
         .collect(Collectors.joining(", "));
   }
 }

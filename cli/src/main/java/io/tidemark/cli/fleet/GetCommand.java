@@ -1,33 +1,34 @@
 package io.tidemark.cli.fleet;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-import io.tidemark.net.tls.Grant;
-import io.tidemark.server.http.Json;
-
 @Command(
     description = "Show a row, from an origin or from one subscriber.",
-    footer = {"", "  tidemark get user-17", "  tidemark get user-17 --subscriber http://127.0.0.1:7412 --json"})
+    footer = {
+      "",
+      "  tidemark get user-17",
+      "  tidemark get user-17 --subscriber http://127.0.0.1:7412 --json"
+    })
 public final class GetCommand extends Action {
   @Mixin ClusterOptions cluster;
 
@@ -37,7 +38,10 @@ public final class GetCommand extends Action {
   @Option(names = "--base64", description = "KEY is in Base64, for bytes that are not text.")
   boolean base64;
 
-  @Option(names = "--subscriber", paramLabel = "URL", description = "Ask this subscriber, not an origin.")
+  @Option(
+      names = "--subscriber",
+      paramLabel = "URL",
+      description = "Ask this subscriber, not an origin.")
   @Nullable String subscriber;
 
   @Override
@@ -54,16 +58,20 @@ public final class GetCommand extends Action {
     JsonNode tags = answer.path("rows").path(0);
     JsonNode staleness = answer.path("staleness_ms");
     Map<String, @Nullable Object> row = Json.object("key", wanted, "tags", tags);
-    String text = tags.isNull() ? "no such row" : Text.printable(new String(Json.bytes(row), UTF_8).strip());
+    String text =
+        tags.isNull() ? "no such row" : Text.printable(new String(Json.bytes(row), UTF_8).strip());
     if (!json()) {
       progress(
           "version %s at position %s, %s"
               .formatted(
                   answer.path("version"),
                   answer.path("position"),
-                  staleness.isNull() ? "of unknown age" : "at most " + Words.time(staleness.asLong()) + " old"));
+                  staleness.isNull()
+                      ? "of unknown age"
+                      : "at most " + Words.time(staleness.asLong()) + " old"));
     }
-    List.of("version", "position", "staleness_ms").forEach(name -> row.put(name, answer.path(name)));
+    List.of("version", "position", "staleness_ms")
+        .forEach(name -> row.put(name, answer.path(name)));
     return result(row, text);
   }
 }

@@ -14,6 +14,9 @@ final class Replies {
 
   /** Passes over fields that a later release has added. */
   static <T> T as(Class<T> type, JsonNode tree) {
-    return Json.mapper().readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(tree);
+    return Json.mapper()
+        .readerFor(type)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(tree);
   }
 }

@@ -1,26 +1,19 @@
 package io.tidemark.cli.fleet;
 
-import java.time.Duration;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     description = "Go back to an earlier table, as a new version that keeps every change since.",
@@ -32,7 +25,8 @@ public final class RollbackCommand extends Action {
   @Option(
       names = "--to",
       paramLabel = "V",
-      description = "The version to restore. Default: the previous one, unless the last was a rollback.")
+      description =
+          "The version to restore. Default: the previous one, unless the last was a rollback.")
   @Nullable Long to;
 
   @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
@@ -68,7 +62,8 @@ public final class RollbackCommand extends Action {
       if (await) {
         RolloutWait.await(origins, version, timeout, command.commandLine().getErr());
       }
-      return result(answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));
+      return result(
+          answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));
     }
   }
 }

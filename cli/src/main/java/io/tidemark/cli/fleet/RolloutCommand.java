@@ -1,28 +1,28 @@
 package io.tidemark.cli.fleet;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
 import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-
 @Command(
     description = "Show or steer the rollout of a new version.",
-    footer = {"", "  tidemark publish tonight/ --at 1003 --hold", "  tidemark rollout status", "  tidemark rollout resume"})
+    footer = {
+      "",
+      "  tidemark publish tonight/ --at 1003 --hold",
+      "  tidemark rollout status",
+      "  tidemark rollout resume"
+    })
 public final class RolloutCommand extends Action {
   enum Verb {
     STATUS,

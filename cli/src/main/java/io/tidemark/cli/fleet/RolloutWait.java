@@ -1,26 +1,16 @@
 package io.tidemark.cli.fleet;
 
-import java.util.Collections;
-import java.time.Duration;
-import io.tidemark.core.Failures;
-import java.util.List;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.core.Failures;
 import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
-
-import io.tidemark.client.UnavailableException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /** What {@code --wait} waits for. */
 public final class RolloutWait {
@@ -44,7 +34,9 @@ public final class RolloutWait {
       String line;
       try {
         RolloutStatus rollout =
-            Replies.as(RolloutStatus.class, Replies.tree(origins.call(Call.get("/v1/rollout").query("version", version))));
+            Replies.as(
+                RolloutStatus.class,
+                Replies.tree(origins.call(Call.get("/v1/rollout").query("version", version))));
         if (!rollout.note().isEmpty()) {
           throw new Failure("version %d was stopped: %s".formatted(version, rollout.note()));
         }
@@ -53,13 +45,15 @@ public final class RolloutWait {
           progress.println(Text.printable(line));
           return;
         }
-        line += rollout.waitingFor().isEmpty() ? "" : "; waiting for " + FleetText.laggards(rollout);
+        line +=
+            rollout.waitingFor().isEmpty() ? "" : "; waiting for " + FleetText.laggards(rollout);
       } catch (UnavailableException e) {
         line = Failures.describe(e);
       }
       Duration waited = Duration.ofNanos(System.nanoTime() - started);
       if (waited.compareTo(timeout) > 0) {
-        throw new Failure("version %d is published, but the wait for it timed out: %s".formatted(version, line));
+        throw new Failure(
+            "version %d is published, but the wait for it timed out: %s".formatted(version, line));
       }
       if (!line.equals(told) && waited.minus(toldAt).compareTo(PROGRESS) > 0) {
         progress.println(Text.printable(line));

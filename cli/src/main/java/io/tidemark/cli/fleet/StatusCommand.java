@@ -1,32 +1,30 @@
 package io.tidemark.cli.fleet;
 
-import java.time.Duration;
-import io.tidemark.core.Failures;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
-import io.tidemark.client.http.Call;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Failures;
 import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
-import io.tidemark.server.origin.status.Words;
+import java.io.Console;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-
-import io.tidemark.client.UnavailableException;
-import java.io.Console;
 
 @Command(
     description = "Show the fleet: a verdict, totals and the worst nodes.",
-    footer = {"", "  tidemark status --watch", "  tidemark status --json | jq '.subscribers[] | select(.state != \"live\")'"})
+    footer = {
+      "",
+      "  tidemark status --watch",
+      "  tidemark status --json | jq '.subscribers[] | select(.state != \"live\")'"
+    })
 public final class StatusCommand extends Action {
   private static final Duration REFRESH = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[J";
@@ -37,7 +35,10 @@ public final class StatusCommand extends Action {
   @Option(names = "--watch", description = "Show it again every second, until interrupted.")
   boolean watch;
 
-  @Option(names = "--worst", paramLabel = "N", description = "How many subscribers to list. Default: 5, or all with --json.")
+  @Option(
+      names = "--worst",
+      paramLabel = "N",
+      description = "How many subscribers to list. Default: 5, or all with --json.")
   @Nullable Integer worst;
 
   @Override
@@ -56,7 +57,9 @@ public final class StatusCommand extends Action {
           show(origins, before);
         } catch (UnavailableException e) {
           String problem = Failures.describe(e);
-          result(Map.of("error", "unavailable", "message", problem), before + "UNKNOWN: " + Text.printable(problem));
+          result(
+              Map.of("error", "unavailable", "message", problem),
+              before + "UNKNOWN: " + Text.printable(problem));
         }
         Thread.sleep(REFRESH);
       }
@@ -67,6 +70,8 @@ public final class StatusCommand extends Action {
   private int show(Origins origins, String before) {
     int listed = Objects.requireNonNullElse(worst, json() ? Integer.MAX_VALUE : 5);
     JsonNode fleet = query.ask(origins, listed);
-    return result(fleet, json() ? "" : before + FleetText.whole(Replies.as(FleetStatus.class, fleet), listed));
+    return result(
+        fleet,
+        json() ? "" : before + FleetText.whole(Replies.as(FleetStatus.class, fleet), listed));
   }
 }

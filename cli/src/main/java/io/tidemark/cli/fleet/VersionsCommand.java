@@ -1,24 +1,17 @@
 package io.tidemark.cli.fleet;
 
-import java.io.IOException;
-import java.util.List;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.RolloutStatus;
+import io.tidemark.server.origin.status.VersionList;
 import io.tidemark.server.origin.status.Words;
+import java.io.IOException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-
-import io.tidemark.server.origin.status.VersionList;
-import java.time.temporal.ChronoUnit;
 
 @Command(
     description = "List the published versions. Those with a snapshot can be rolled back to.",
@@ -33,9 +26,11 @@ public final class VersionsCommand extends Action {
       answer = Replies.tree(origins.call(Call.get("/v1/versions")));
     }
     List<VersionList.Entry> versions = Replies.as(VersionList.class, answer).versions();
-    var table = new Columns("VERSION", "STATE", "PUBLISHED", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");
+    var table =
+        new Columns("VERSION", "STATE", "PUBLISHED", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");
     for (VersionList.Entry version : versions) {
-      String restores = version.rollbackOf() == null ? "" : "restores version " + version.rollbackOf() + " ";
+      String restores =
+          version.rollbackOf() == null ? "" : "restores version " + version.rollbackOf() + " ";
       table.add(
           version.version(),
           version.state(),
@@ -46,6 +41,7 @@ public final class VersionsCommand extends Action {
           Columns.maybe(version.deltaBytes(), Words::bytes),
           restores + version.note());
     }
-    return result(answer, versions.isEmpty() ? "No table has been published yet." : table.toString());
+    return result(
+        answer, versions.isEmpty() ? "No table has been published yet." : table.toString());
   }
 }

@@ -1,18 +1,11 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
-import java.time.Duration;
-import io.tidemark.core.io.Env;
-import java.util.List;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tidemark.core.Node;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
-import io.tidemark.bulk.Bulk;
+import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.Consensus;
 import io.tidemark.server.origin.control.Control;
 import io.tidemark.server.origin.control.ControlState;
@@ -21,8 +14,17 @@ import io.tidemark.server.origin.fleet.Standing;
 import io.tidemark.server.origin.tables.ChunkKeeper;
 import io.tidemark.server.origin.tables.OriginTables;
 import io.tidemark.stream.OriginFeed;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Makes this origin's log, chunks and tables follow the control state, and says how that stands. */
+/**
+ * Makes this origin's log, chunks and tables follow the control state, and says how that stands.
+ */
 final class Member implements Peers.Local {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final Duration RECHECK = Duration.ofMillis(100);
@@ -37,7 +39,13 @@ final class Member implements Peers.Local {
   private volatile @Nullable Catalog followed;
   private volatile boolean complete;
 
-  Member(Env env, Consensus consensus, ControlState state, OriginFeed feed, Bulk bulk, OriginTables tables) {
+  Member(
+      Env env,
+      Consensus consensus,
+      ControlState state,
+      OriginFeed feed,
+      Bulk bulk,
+      OriginTables tables) {
     this.env = env;
     this.consensus = consensus;
     this.state = state;
@@ -90,7 +98,8 @@ final class Member implements Peers.Local {
 
   /** The first thing that is wrong with this origin; empty if nothing is. */
   String problem() {
-    return Stream.of(whyNotReady(), consensus.problem(), feed.problem(), bulk.problem(), tables.problem())
+    return Stream.of(
+            whyNotReady(), consensus.problem(), feed.problem(), bulk.problem(), tables.problem())
         .filter(Objects::nonNull)
         .findFirst()
         .orElse("");
@@ -105,7 +114,12 @@ final class Member implements Peers.Local {
   @Override
   public Standing standing() {
     return new Standing(
-        consensus.isLeader(), whyNotReady() == null, consensus.head(), feed.children(), problem(), keeper.stored());
+        consensus.isLeader(),
+        whyNotReady() == null,
+        consensus.head(),
+        feed.children(),
+        problem(),
+        keeper.stored());
   }
 
   @Override

@@ -1,21 +1,11 @@
 package io.tidemark.server.origin;
 
-import java.util.ArrayDeque;
-import io.tidemark.core.Catalog;
-import java.util.Deque;
-import java.time.Duration;
-import io.tidemark.core.io.Env;
-import java.util.concurrent.ExecutionException;
-import io.tidemark.core.Failures;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.core.Node;
-import java.util.Optional;
-import io.tidemark.core.Role;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Env;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -29,7 +19,6 @@ import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.origin.consensus.Consensus;
 import io.tidemark.server.origin.consensus.ConsensusOptions;
-import io.tidemark.server.origin.consensus.ledger.Source;
 import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlSettings;
@@ -53,6 +42,15 @@ import io.tidemark.server.origin.tables.OriginVersions;
 import io.tidemark.server.origin.tables.SnapshotCutter;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** One origin process: the parts, wired together. */
 public final class OriginNode implements RunningNode {
@@ -88,7 +86,8 @@ public final class OriginNode implements RunningNode {
     }
   }
 
-  private OriginNode(NodeOptions node, OriginOptions options, Deque<AutoCloseable> opened) throws IOException {
+  private OriginNode(NodeOptions node, OriginOptions options, Deque<AutoCloseable> opened)
+      throws IOException {
     this.opened = opened;
     host = new NodeHost(Role.ORIGIN, node);
     opened.push(host);
@@ -97,14 +96,22 @@ public final class OriginNode implements RunningNode {
     controlEnv = transport.newEnv("control");
     ConsensusOptions consensusOptions = consensusOptions(host.self(), node, options);
 
-    bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), BulkSettings.defaults());
+    bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), options.bulk());
     opened.push(bulk);
-    feed = new OriginFeed(streamEnv, host.disk().folder("log"), host.self(), bulk, StreamSettings.defaults());
+    feed =
+        new OriginFeed(
+            streamEnv, host.disk().folder("log"), host.self(), bulk, StreamSettings.defaults());
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     tables = new OriginTables(streamEnv, feed, bulk, state::control);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
-        new Consensus(consensusOptions, transport.newEnv("consensus"), host.disk().folder("member"), feed, state, tables);
+        new Consensus(
+            consensusOptions,
+            transport.newEnv("consensus"),
+            host.disk().folder("member"),
+            feed,
+            state,
+            tables);
     opened.push(consensus);
     opened.push(chores);
 
@@ -112,10 +119,12 @@ public final class OriginNode implements RunningNode {
     watch = new FleetWatch(controlEnv.clock(), Roster.MAX_NODES);
     peers = new Peers(controlEnv, node.name(), options.peers().size(), watch, member);
     proposer = new Proposer(consensus::propose, Thread::startVirtualThread);
-    versions = new OriginVersions(state, proposer, tables, peers, controlEnv.clock(), chores.threads());
+    versions =
+        new OriginVersions(state, proposer, tables, peers, controlEnv.clock(), chores.threads());
   }
 
-  private static ConsensusOptions consensusOptions(Node self, NodeOptions node, OriginOptions options) {
+  private static ConsensusOptions consensusOptions(
+      Node self, NodeOptions node, OriginOptions options) {
     Credentials credentials = node.credentials();
     return new ConsensusOptions(
         self,
@@ -124,7 +133,8 @@ public final class OriginNode implements RunningNode {
         node.dir().resolve("raft"),
         credentials == null
             ? null
-            : new RaftSettings.Credentials(credentials.keyManager(), credentials.trustManager(Set.of(Grant.ORIGIN))),
+            : new RaftSettings.Credentials(
+                credentials.keyManager(), credentials.trustManager(Set.of(Grant.ORIGIN))),
         options.startWithout(),
         options.maxWriters(),
         options.diskReserveBytes(),
@@ -133,10 +143,20 @@ public final class OriginNode implements RunningNode {
 
   private void run(NodeOptions node, OriginOptions options) throws IOException {
     HttpServer http = host.http().server();
-    Rebuilder publisher = (_, _) -> { throw new IOException("PUBLISHER " + node); };
+    Rebuilder publisher =
+        (_, _) -> {
+          throw new IOException("PUBLISHER " + node);
+        };
     var rollbacks = new Rollbacks(state, publisher, chores.threads());
     var observer =
-        new Observer(node().name(), consensus::wallMillis, state, watch, consensus::head, peers::standing, this::sources);
+        new Observer(
+            node().name(),
+            consensus::wallMillis,
+            state,
+            watch,
+            consensus::head,
+            peers::standing,
+            this::sources);
     var timeline = new Timeline(observer);
     var status = new OriginStatus(member, consensus, feed, bulk, tables);
 
@@ -153,7 +173,8 @@ public final class OriginNode implements RunningNode {
     peers.start();
     consensus.failed().whenComplete((_, failure) -> NodeHost.exit(failure));
     consensus.start();
-    startChores(ControlSettings.of(options.logRetention(), options.waveInterval()), rollbacks, timeline);
+    startChores(
+        ControlSettings.of(options.logRetention(), options.waveInterval()), rollbacks, timeline);
     host.http().start(member::whyNotReady, status::fields);
     opened.push(host.http());
   }
@@ -165,14 +186,19 @@ public final class OriginNode implements RunningNode {
   }
 
   private void startChores(ControlSettings settings, Rollbacks rollbacks, Timeline timeline) {
-    var steward = new Steward(state, proposer, watch, settings, consensus::wallMillis, feed::positionAt);
+    var steward =
+        new Steward(state, proposer, watch, settings, consensus::wallMillis, feed::positionAt);
     var cutter = new SnapshotCutter(versions, feed, bulk, controlEnv, settings);
     chores.every(OFTEN, "join the roster", this::enrol);
     chores.every(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.every(OFTEN, "roll back a halted version", asLeader(rollbacks::afterHalt));
-    chores.every(SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
+    chores.every(
+        SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
     chores.every(Timeline.PERIOD, "sample the fleet", timeline::sample);
-    chores.every(Duration.ofMinutes(1), "prune reports", () -> watch.prune(state.control().roster().nodes().keySet()));
+    chores.every(
+        Duration.ofMinutes(1),
+        "prune reports",
+        () -> watch.prune(state.control().roster().nodes().keySet()));
   }
 
   private boolean leads() {
@@ -188,7 +214,8 @@ public final class OriginNode implements RunningNode {
   }
 
   private void enrol() throws InterruptedException, ExecutionException {
-    if (consensus.caughtUp() && !node().equals(state.control().roster().nodes().get(node().name()))) {
+    if (consensus.caughtUp()
+        && !node().equals(state.control().roster().nodes().get(node().name()))) {
       proposer.propose(new Command.Enrol(List.of(node()), List.of(), List.of())).get();
     }
   }
@@ -204,7 +231,12 @@ public final class OriginNode implements RunningNode {
   private List<FleetStatus.Source> sources() {
     long now = consensus.wallMillis();
     return consensus.sources().stream()
-        .map(source -> new FleetStatus.Source(source.name(), source.offset(), Math.max(0, now - source.contactMillis())))
+        .map(source ->
+            new FleetStatus.Source(
+                source.name(),
+                source.offset(),
+                Math.max(0, now - source.contactMillis()),
+                source.setAside()))
         .toList();
   }
 

@@ -1,15 +1,16 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.server.origin.consensus.ConsensusOptions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import io.tidemark.server.origin.consensus.ConsensusOptions;
 
 /**
  * What an origin is told beside its {@link io.tidemark.server.NodeOptions}.
  *
- * @param peers each member's name and listening address, this one's included; empty for a cluster of
- *     one
+ * @param peers each member's name and listening address, this one's included; empty for a cluster
+ *     of one
  * @param startWithout members that are known to be dead, and are not waited for at start-up
  * @param diskReserveBytes writes are refused when less than this is free
  */
@@ -19,7 +20,8 @@ public record OriginOptions(
     int maxWriters,
     long diskReserveBytes,
     Duration logRetention,
-    Duration waveInterval) {
+    Duration waveInterval,
+    BulkSettings bulk) {
   public static final Duration DEFAULT_LOG_RETENTION = Duration.ofHours(48);
   public static final Duration DEFAULT_WAVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -30,10 +32,12 @@ public record OriginOptions(
         ConsensusOptions.DEFAULT_MAX_WRITERS,
         ConsensusOptions.DEFAULT_RESERVE_BYTES,
         DEFAULT_LOG_RETENTION,
-        DEFAULT_WAVE_INTERVAL);
+        DEFAULT_WAVE_INTERVAL,
+        BulkSettings.defaults());
   }
 
   public OriginOptions withTimes(Duration retention, Duration interval) {
-    return new OriginOptions(peers, startWithout, maxWriters, diskReserveBytes, retention, interval);
+    return new OriginOptions(
+        peers, startWithout, maxWriters, diskReserveBytes, retention, interval, bulk);
   }
 }

@@ -1,20 +1,21 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.core.Catalog;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.Role;
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Role;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.consensus.Consensus;
 import io.tidemark.server.origin.tables.OriginTables;
 import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What an origin says of itself, in {@code /v1/status} and in its metrics. */
-record OriginStatus(Member member, Consensus consensus, OriginFeed feed, Bulk bulk, OriginTables tables) {
+record OriginStatus(
+    Member member, Consensus consensus, OriginFeed feed, Bulk bulk, OriginTables tables) {
   Map<String, @Nullable Object> fields() {
     Catalog catalog = member.catalog();
     return Json.object(
@@ -42,14 +43,25 @@ record OriginStatus(Member member, Consensus consensus, OriginFeed feed, Bulk bu
 
   void register(Metrics metrics) {
     metrics.gauge("origin_leader", "1 on the Raft leader.", () -> consensus.isLeader() ? 1 : 0);
-    metrics.gauge("origin_problem", "1 while /v1/status gives a reason.", () -> member.problem().isEmpty() ? 0 : 1);
+    metrics.gauge(
+        "origin_problem",
+        "1 while /v1/status gives a reason.",
+        () -> member.problem().isEmpty() ? 0 : 1);
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
     metrics.gauge("log_bytes", "The size of the log on disk.", feed::bytes);
     metrics.gauge("children", "Nodes that this one is the primary parent of.", feed::children);
     metrics.counter("bulk_sent_bytes_total", "Chunk bytes sent.", bulk::bytesSent);
     metrics.counter("bulk_received_bytes_total", "Chunk bytes received.", bulk::bytesReceived);
-    metrics.gauge("origin_table_rows", "Rows in each table in service.", "version", () -> tables.each(Table::rows));
-    metrics.gauge("origin_table_memory_bytes", "Memory of each table in service.", "version", () -> tables.each(Table::memoryBytes));
+    metrics.gauge(
+        "origin_table_rows",
+        "Rows in each table in service.",
+        "version",
+        () -> tables.each(Table::rows));
+    metrics.gauge(
+        "origin_table_memory_bytes",
+        "Memory of each table in service.",
+        "version",
+        () -> tables.each(Table::memoryBytes));
     metrics.gauge(
         "origin_table_anomalies",
         "Changes since loading that incremented a non-number, overflowed or passed the row limit.",

@@ -1,9 +1,9 @@
 package io.tidemark.server.origin.control;
 
+import io.tidemark.core.Failures;
+import io.tidemark.server.http.ApiException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import io.tidemark.server.http.ApiException;
-import io.tidemark.core.Failures;
 
 /** Turns the control state's outcomes into HTTP's. */
 public final class Answers {
@@ -17,7 +17,8 @@ public final class Answers {
       throw switch (Failures.cause(e)) {
         case RefusedException refusal -> refused(refusal);
         case ApiException error -> error;
-        default -> ApiException.unavailable("the origins could not finish this: " + Failures.describe(e));
+        default ->
+            ApiException.unavailable("the origins could not finish this: " + Failures.describe(e));
       };
     }
   }

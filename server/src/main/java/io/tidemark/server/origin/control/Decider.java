@@ -1,9 +1,9 @@
 package io.tidemark.server.origin.control;
 
 import io.tidemark.server.origin.fleet.Survey;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -15,7 +15,12 @@ interface Decider {
   Optional<Command> decide(Control control, UUID logId, Survey survey);
 
   /** The roster comes first, so that a rollout never takes a fleet that is joining for none. */
-  static List<Decider> all(ControlSettings settings, LongSupplier wallMillis, LongUnaryOperator positionAt) {
-    return List.of(new RosterKeeper(settings), new RolloutPilot(settings), new AdoptionPilot(settings), new Housekeeper(settings, wallMillis, positionAt));
+  static List<Decider> all(
+      ControlSettings settings, LongSupplier wallMillis, LongUnaryOperator positionAt) {
+    return List.of(
+        new RosterKeeper(settings),
+        new RolloutPilot(settings),
+        new AdoptionPilot(settings),
+        new Housekeeper(settings, wallMillis, positionAt));
   }
 }

@@ -1,11 +1,12 @@
 package io.tidemark.server.origin.control;
 
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.UUID;
+
 /** Starts rollbacks: those that operators ask for, and the one that follows a halt. Thread-safe. */
 public final class Rollbacks {
   private record Job(String id, CompletableFuture<Published> result) {}
@@ -36,18 +37,18 @@ public final class Rollbacks {
       return last.result();
     }
     if (last != null && !last.result().isDone()) {
-      throw new RefusedException("rollback_running", "another rollback is being built: see 'tidemark versions' shortly");
+      throw new RefusedException(
+          "rollback_running", "another rollback is being built: see 'tidemark versions' shortly");
     }
     var terms = new Terms(id, control.releases().rollbackTarget(to).number(), false, oneWave);
     var result = new CompletableFuture<Published>();
-    threads.execute(
-        () -> {
-          try {
-            result.complete(rebuilder.rebuild(control.history().next(), terms));
-          } catch (Exception e) {
-            result.completeExceptionally(e);
-          }
-        });
+    threads.execute(() -> {
+      try {
+        result.complete(rebuilder.rebuild(control.history().next(), terms));
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
     last = new Job(id, result);
     return result;
   }
@@ -56,7 +57,8 @@ public final class Rollbacks {
   public void afterHalt() throws InterruptedException, ExecutionException {
     Control control = state.control();
     if (control.releases().needsRollback()) {
-      start("halt-" + UUID.randomUUID(), control.history().live().orElseThrow().number(), true).get();
+      start("halt-" + UUID.randomUUID(), control.history().live().orElseThrow().number(), true)
+          .get();
     }
   }
 }

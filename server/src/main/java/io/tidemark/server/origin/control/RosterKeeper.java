@@ -16,6 +16,7 @@ final class RosterKeeper implements Decider {
   private static final int BATCH = 2_000;
 
   private final ControlSettings settings;
+  private final Stopwatch inTouch = new Stopwatch();
 
   RosterKeeper(ControlSettings settings) {
     this.settings = settings;
@@ -41,9 +42,11 @@ final class RosterKeeper implements Decider {
             .map(Node::name)
             .limit(BATCH)
             .toList();
-    // When no relay at all is heard, it is more likely the origins that are cut off.
+    // When no relay at all is heard, it is more likely the origins that are cut off, and once the
+    // first is heard again the rest get the usual time to follow.
+    boolean anyHeard = !survey.heard(Role.RELAY).isEmpty();
     List<String> benched =
-        survey.heard(Role.RELAY).isEmpty()
+        !inTouch.lasted(anyHeard, settings.relaySilence(), survey.nowNanos()) || !anyHeard
             ? List.of()
             : roster.nodes(Role.RELAY).stream()
                 .map(Node::name)

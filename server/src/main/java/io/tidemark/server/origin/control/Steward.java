@@ -1,14 +1,14 @@
 package io.tidemark.server.origin.control;
 
 import io.tidemark.core.Catalog;
-import java.util.concurrent.ExecutionException;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Optional;
-import java.util.function.Supplier;
 import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Survey;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /** Runs the leader's deciders, and proposes what they decide. For one thread, which it blocks. */
 public final class Steward {
@@ -46,7 +46,9 @@ public final class Steward {
       Catalog catalog = applied.catalog();
       Survey survey = watch.survey();
       Optional<Command> due =
-          catalog == null ? Optional.empty() : decider.decide(applied.control(), catalog.logId(), survey);
+          catalog == null
+              ? Optional.empty()
+              : decider.decide(applied.control(), catalog.logId(), survey);
       if (due.isPresent()) {
         proposer.propose(due.get()).get();
       }

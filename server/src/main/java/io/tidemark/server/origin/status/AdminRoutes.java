@@ -1,37 +1,39 @@
 package io.tidemark.server.origin.status;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Limits;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.core.Node;
-import java.util.Objects;
-import java.util.Optional;
-import io.tidemark.core.Role;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Limits;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.Handler;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.Audience;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.Control;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.Proposer;
-import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.RefusedException;
 import io.tidemark.server.origin.control.Rollbacks;
 import io.tidemark.server.origin.control.Wave;
 import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Survey;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The routes by which operators steer. Each is safe to repeat. */
-public record AdminRoutes(ControlState state, Proposer proposer, Rollbacks rollbacks, FleetWatch watch) {
+public record AdminRoutes(
+    ControlState state, Proposer proposer, Rollbacks rollbacks, FleetWatch watch) {
   private static final int ID_BYTES = 200;
   private static final long ANSWER_SECONDS = 2;
 
@@ -73,10 +75,18 @@ public record AdminRoutes(ControlState state, Proposer proposer, Rollbacks rollb
     boolean polls = id != null && !id.isEmpty();
     CompletableFuture<Optional<Published>> built =
         rollbacks
-            .start("rollback-" + (polls ? id : UUID.randomUUID()), request.queryLong("to", 0), request.query("one_wave") != null)
+            .start(
+                "rollback-" + (polls ? id : UUID.randomUUID()),
+                request.queryLong("to", 0),
+                request.query("one_wave") != null)
             .thenApply(Optional::of);
-    return Answers.await(polls ? built.completeOnTimeout(Optional.empty(), ANSWER_SECONDS, TimeUnit.SECONDS) : built)
-        .map(version -> Response.json(Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf())))
+    return Answers.await(
+            polls
+                ? built.completeOnTimeout(Optional.empty(), ANSWER_SECONDS, TimeUnit.SECONDS)
+                : built)
+        .map(version ->
+            Response.json(
+                Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf())))
         .orElseGet(() -> Response.json(Map.of("building", true)).withStatus(202));
   }
 
@@ -86,10 +96,13 @@ public record AdminRoutes(ControlState state, Proposer proposer, Rollbacks rollb
       throw new ApiException(404, "no_such_node", "no node named '%s' is counted".formatted(name));
     }
     if (node.role() == Role.ORIGIN) {
-      throw new RefusedException("is_origin", "an origin cannot be forgotten: start another under its name");
+      throw new RefusedException(
+          "is_origin", "an origin cannot be forgotten: start another under its name");
     }
     if (watch.survey().heard(name) != null) {
-      throw new RefusedException("not_silent", "'%s' still reports: stop it, or wait a few seconds if it has just died".formatted(name));
+      throw new RefusedException(
+          "not_silent",
+          "'%s' still reports: stop it, or wait a few seconds if it has just died".formatted(name));
     }
     Answers.await(proposer.propose(new Command.Enrol(List.of(), List.of(name), List.of())));
     return Response.json(Map.of("forgotten", name));
@@ -98,12 +111,16 @@ public record AdminRoutes(ControlState state, Proposer proposer, Rollbacks rollb
   private Response adopt() {
     Control control = state.control();
     if (control.history().live().isEmpty()) {
-      throw new RefusedException("no_version", "publish a table first: there is nothing for subscribers to load");
+      throw new RefusedException(
+          "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     Answers.await(proposer.propose(new Command.Adopt(0, 1)));
     UUID logId = Objects.requireNonNull(state.applied().catalog()).logId();
     Survey survey = watch.survey();
-    long foreign = survey.heard(Role.SUBSCRIBER).stream().filter(report -> Audience.foreign(report.health(), logId)).count();
+    long foreign =
+        survey.heard(Role.SUBSCRIBER).stream()
+            .filter(report -> Audience.foreign(report.health(), logId))
+            .count();
     return Response.json(Map.of("log_id", logId.toString(), "subscribers", foreign));
   }
 }

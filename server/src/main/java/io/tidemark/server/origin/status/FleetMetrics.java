@@ -1,16 +1,16 @@
 package io.tidemark.server.origin.status;
 
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.origin.control.Hold;
 import io.tidemark.server.origin.control.Published;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The fleet's status as metrics. No series is per subscriber, so their number stays small. */
 public final class FleetMetrics {
@@ -25,10 +25,28 @@ public final class FleetMetrics {
   }
 
   public void register(Metrics metrics) {
-    gauge(metrics, "fleet_verdict", "0 ok, 1 warning, 2 critical.", fleet -> fleet.verdict().ordinal());
-    labelled(metrics, "fleet_subscribers", "Subscribers in each state.", "state", fleet -> fleet.totals().states());
-    labelled(metrics, "fleet_relays", "Relays in each state.", "state", fleet -> Census.totals(fleet.relays()).states());
-    gauge(metrics, "fleet_outdated_subscribers", "Subscribers left on an old version.", fleet -> fleet.totals().outdated());
+    gauge(
+        metrics,
+        "fleet_verdict",
+        "0 ok, 1 warning, 2 critical.",
+        fleet -> fleet.verdict().ordinal());
+    labelled(
+        metrics,
+        "fleet_subscribers",
+        "Subscribers in each state.",
+        "state",
+        fleet -> fleet.totals().states());
+    labelled(
+        metrics,
+        "fleet_relays",
+        "Relays in each state.",
+        "state",
+        fleet -> Census.totals(fleet.relays()).states());
+    gauge(
+        metrics,
+        "fleet_outdated_subscribers",
+        "Subscribers left on an old version.",
+        fleet -> fleet.totals().outdated());
     labelled(
         metrics,
         "fleet_staleness_seconds",
@@ -41,7 +59,11 @@ public final class FleetMetrics {
         "Origins that this one knows to be ready.",
         fleet -> fleet.origins().stream().filter(origin -> origin.state().equals("ready")).count());
     gauge(metrics, "fleet_origins", "Origins in the cluster.", fleet -> fleet.origins().size());
-    gauge(metrics, "live_version", "The live version; 0 before the first publish.", FleetStatus::version);
+    gauge(
+        metrics,
+        "live_version",
+        "The live version; 0 before the first publish.",
+        FleetStatus::version);
     gauge(
         metrics,
         "version_age_seconds",
@@ -52,7 +74,10 @@ public final class FleetMetrics {
         "source_silence_seconds",
         "Time since each source last wrote.",
         "source",
-        fleet -> fleet.sources().stream().collect(Collectors.toMap(FleetStatus.Source::name, source -> source.silentMs() / 1e3)));
+        fleet ->
+            fleet.sources().stream()
+                .collect(
+                    Collectors.toMap(FleetStatus.Source::name, source -> source.silentMs() / 1e3)));
     gauge(
         metrics,
         "rollout_serving_subscribers",
@@ -62,7 +87,11 @@ public final class FleetMetrics {
         "rollout_age_seconds",
         "Time since the rollout in progress began; 0 if there is none.",
         () ->
-            observer.state().control().releases().rolling()
+            observer
+                .state()
+                .control()
+                .releases()
+                .rolling()
                 .map(version -> (observer.wallMillis().getAsLong() - version.statusMillis()) / 1e3)
                 .orElse(0.0));
     metrics.gauge(
@@ -76,7 +105,9 @@ public final class FleetMetrics {
         () ->
             observer.state().control().holds().all().stream()
                 .map(Hold::kind)
-                .collect(Collectors.groupingBy(kind -> kind.name().toLowerCase(Locale.ROOT), Collectors.counting())));
+                .collect(
+                    Collectors.groupingBy(
+                        kind -> kind.name().toLowerCase(Locale.ROOT), Collectors.counting())));
   }
 
   private boolean lastBuildStopped() {
@@ -94,13 +125,22 @@ public final class FleetMetrics {
         : Map.of("p50", millis.p50() / 1e3, "p99", millis.p99() / 1e3, "max", millis.max() / 1e3);
   }
 
-  private void gauge(Metrics metrics, String name, String help, ToDoubleFunction<FleetStatus> value) {
+  private void gauge(
+      Metrics metrics, String name, String help, ToDoubleFunction<FleetStatus> value) {
     metrics.gauge(name, help, () -> status().map(value::applyAsDouble).orElse(Double.NaN));
   }
 
   private void labelled(
-      Metrics metrics, String name, String help, String label, Function<FleetStatus, Map<String, ? extends Number>> values) {
-    metrics.gauge(name, help, label, () -> status().isEmpty() ? Map.of() : values.apply(status().orElseThrow()));
+      Metrics metrics,
+      String name,
+      String help,
+      String label,
+      Function<FleetStatus, Map<String, ? extends Number>> values) {
+    metrics.gauge(
+        name,
+        help,
+        label,
+        () -> status().isEmpty() ? Map.of() : values.apply(status().orElseThrow()));
   }
 
   /** The metrics of one scrape share one pass over the fleet. */

@@ -72,7 +72,8 @@ public record FleetStatus(
 
   public record Spread(long p50, long p99, long max) {}
 
-  public record Source(String name, long offset, long silentMs) {}
+  /** A feed with offsets of its own, and how many of its records it could not use. */
+  public record Source(String name, long offset, long silentMs, long setAside) {}
 
   /** Its state is {@code ready}, {@code not_ready} or {@code silent}. */
   public record Origin(

@@ -3,7 +3,6 @@ package io.tidemark.server.origin.status;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.io.Clock;
 import io.tidemark.server.origin.control.Control;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.History;
@@ -80,7 +79,9 @@ public record Observer(
         Census.LIMIT.toMillis(),
         catalog.adoptShare(),
         totals,
-        RolloutStatus.newest(control).map(version -> RolloutStatus.of(version, control, catalog.logId(), survey)).orElse(null),
+        RolloutStatus.newest(control)
+            .map(version -> RolloutStatus.of(version, control, catalog.logId(), survey))
+            .orElse(null),
         feeds,
         origins,
         relays,

@@ -1,26 +1,32 @@
 package io.tidemark.server.origin.status;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.UUID;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.Proposer;
-import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.Published;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 
 /** The routes that show the fleet and its versions. */
 public record StatusRoutes(Observer observer, Timeline timeline, Proposer proposer) {
   public void register(HttpServer http) {
     http.get("/v1/fleet", Permission.OBSERVE, this::fleet);
-    http.get("/v1/fleet/timeline", Permission.OBSERVE, _ -> Response.json(Map.of("samples", timeline.samples())));
-    http.get("/v1/versions", Permission.OBSERVE, _ -> Response.json(VersionList.of(synced().control().history())));
+    http.get(
+        "/v1/fleet/timeline",
+        Permission.OBSERVE,
+        _ -> Response.json(Map.of("samples", timeline.samples())));
+    http.get(
+        "/v1/versions",
+        Permission.OBSERVE,
+        _ -> Response.json(VersionList.of(synced().control().history())));
     http.get("/v1/rollout", Permission.OBSERVE, this::rollout);
   }
 
@@ -33,10 +39,16 @@ public record StatusRoutes(Observer observer, Timeline timeline, Proposer propos
     var query =
         new Observer.Query(
             Math.clamp(request.queryLong("worst", Integer.MAX_VALUE), 0, Integer.MAX_VALUE),
-            Duration.ofMillis(request.queryLong("max_version_age_ms", defaults.maxVersionAge().toMillis())),
-            Duration.ofMillis(request.queryLong("max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
+            Duration.ofMillis(
+                request.queryLong("max_version_age_ms", defaults.maxVersionAge().toMillis())),
+            Duration.ofMillis(
+                request.queryLong(
+                    "max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
     return Response.json(
-        observer.status(query).orElseThrow(() -> ApiException.unavailable("this origin has not joined its cluster yet")));
+        observer
+            .status(query)
+            .orElseThrow(
+                () -> ApiException.unavailable("this origin has not joined its cluster yet")));
   }
 
   private Response rollout(Request request) {
@@ -48,7 +60,8 @@ public record StatusRoutes(Observer observer, Timeline timeline, Proposer propos
             : applied.control().history().get(request.queryLong("version"));
     return Response.json(
         RolloutStatus.of(
-            version.orElseThrow(() -> new ApiException(404, "no_such_version", "no such version has been published")),
+            version.orElseThrow(() ->
+                new ApiException(404, "no_such_version", "no such version has been published")),
             applied.control(),
             logId,
             observer.watch().survey()));

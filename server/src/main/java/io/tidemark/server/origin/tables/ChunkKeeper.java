@@ -1,19 +1,19 @@
 package io.tidemark.server.origin.tables;
 
-import io.tidemark.core.ChunkId;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import io.tidemark.core.io.Env;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.io.Env;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fetches every manifest that the control state names, and lets the rest be deleted. */
 public final class ChunkKeeper {
@@ -51,7 +51,10 @@ public final class ChunkKeeper {
   }
 
   private void fetch(ChunkId manifest) {
-    if (wanted == null || !wanted.contains(manifest) || stored.contains(manifest) || fetching.containsKey(manifest)) {
+    if (wanted == null
+        || !wanted.contains(manifest)
+        || stored.contains(manifest)
+        || fetching.containsKey(manifest)) {
       return;
     }
     Download download = chunks.fetch(manifest, Chunks.Fetch.TABLE, _ -> true);

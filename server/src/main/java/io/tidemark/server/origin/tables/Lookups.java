@@ -1,11 +1,7 @@
 package io.tidemark.server.origin.tables;
 
-import io.tidemark.core.io.Clock;
-import java.time.Duration;
 import io.tidemark.core.Failures;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
+import io.tidemark.core.io.Clock;
 import io.tidemark.server.ReadJson;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.Request;
@@ -17,6 +13,10 @@ import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /** {@code POST /v1/read} at an origin, which shows every change saved before the request came. */
 public record Lookups(Versions versions, OriginTables tables, Clock clock) {
@@ -39,10 +39,14 @@ public record Lookups(Versions versions, OriginTables tables, Clock clock) {
     long deadline = clock.nanos() + PATIENCE.toNanos();
     while (clock.nanos() < deadline) {
       Published live =
-          versions.history().live()
-              .orElseThrow(() -> new ApiException(409, "no_version", "no table has been published yet"));
+          versions
+              .history()
+              .live()
+              .orElseThrow(
+                  () -> new ApiException(409, "no_version", "no table has been published yet"));
       Optional<TableView> view =
-          tables.sound(live.number())
+          tables
+              .sound(live.number())
               .filter(replica -> replica.table().position() >= head)
               .map(replica -> replica.table().newView());
       if (view.isPresent()) {
@@ -50,6 +54,7 @@ public record Lookups(Versions versions, OriginTables tables, Clock clock) {
       }
       Thread.sleep(POLL);
     }
-    throw ApiException.unavailable("this origin's table is loading, behind or being repaired: ask another");
+    throw ApiException.unavailable(
+        "this origin's table is loading, behind or being repaired: ask another");
   }
 }

@@ -1,22 +1,10 @@
 package io.tidemark.server.origin.tables;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.io.Env;
+import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Health;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
-import java.util.function.Supplier;
-import java.util.TreeSet;
-import io.tidemark.bulk.Chunks;
+import io.tidemark.core.io.Env;
 import io.tidemark.replica.Replica;
 import io.tidemark.server.origin.consensus.TableChecks;
 import io.tidemark.server.origin.control.Control;
@@ -25,7 +13,19 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.stream.Feed;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A pinned replica of each version in service. Safe on any thread. */
 public final class OriginTables implements TableChecks {
@@ -57,11 +57,15 @@ public final class OriginTables implements TableChecks {
     for (long version : wanted) {
       replicas.computeIfAbsent(
           version,
-          _ -> Replica.pinned(env, feed, chunks, new Table(TableSettings.defaults(), env.clock()), version));
+          _ ->
+              Replica.pinned(
+                  env, feed, chunks, new Table(TableSettings.defaults(), env.clock()), version));
     }
     // Writes are checked against the retired table until the live one has loaded.
     checked().ifPresent(replica -> wanted.add(replica.table().version()));
-    List.copyOf(replicas.keySet()).stream().filter(version -> !wanted.contains(version)).forEach(this::drop);
+    List.copyOf(replicas.keySet()).stream()
+        .filter(version -> !wanted.contains(version))
+        .forEach(this::drop);
   }
 
   /** Of a long queue only the ends are needed: one goes out next, the other is a delta's base. */
@@ -97,12 +101,16 @@ public final class OriginTables implements TableChecks {
   /** The version's replica, if it has loaded and is not known to have diverged. */
   Optional<Replica> sound(long version) {
     return Optional.ofNullable(replicas.get(version))
-        .filter(replica -> replica.table().loaded() && replica.health().state() != Health.State.DIVERGED);
+        .filter(replica ->
+            replica.table().loaded() && replica.health().state() != Health.State.DIVERGED);
   }
 
   @Override
   public List<StateDigest> digestsAt(long position) {
-    return replicas.values().stream().map(replica -> replica.digestAt(position)).filter(Objects::nonNull).toList();
+    return replicas.values().stream()
+        .map(replica -> replica.digestAt(position))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   @Override
@@ -130,7 +138,9 @@ public final class OriginTables implements TableChecks {
   public @Nullable String problem() {
     return replicas.entrySet().stream()
         .filter(entry -> entry.getValue().health().state() == Health.State.DIVERGED)
-        .map(entry -> "its table of version %d has diverged: %s".formatted(entry.getKey(), entry.getValue().health().reason()))
+        .map(entry ->
+            "its table of version %d has diverged: %s"
+                .formatted(entry.getKey(), entry.getValue().health().reason()))
         .findFirst()
         .orElse(null);
   }
@@ -138,7 +148,8 @@ public final class OriginTables implements TableChecks {
   /** A figure of each table, by version. */
   public Map<String, Long> each(ToLongFunction<Table> figure) {
     var figures = new LinkedHashMap<String, Long>();
-    replicas.forEach((version, replica) -> figures.put(version.toString(), figure.applyAsLong(replica.table())));
+    replicas.forEach(
+        (version, replica) -> figures.put(version.toString(), figure.applyAsLong(replica.table())));
     return figures;
   }
 

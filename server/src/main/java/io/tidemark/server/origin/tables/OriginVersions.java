@@ -1,20 +1,12 @@
 package io.tidemark.server.origin.tables;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.io.Clock;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.tidemark.core.Failures;
 import io.tidemark.core.StateDigest;
-import java.util.concurrent.TimeoutException;
-import java.util.UUID;
+import io.tidemark.core.io.Clock;
+import io.tidemark.replica.ExactState;
+import io.tidemark.replica.Replica;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.History;
@@ -25,10 +17,17 @@ import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.RefusedException;
 import io.tidemark.server.origin.control.Versions;
 import io.tidemark.server.origin.fleet.Peers;
-import io.tidemark.replica.Replica;
-import io.tidemark.replica.ExactState;
-import io.tidemark.core.Failures;
 import io.tidemark.store.Scan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Versions} on a real origin.
@@ -36,7 +35,12 @@ import io.tidemark.store.Scan;
  * @param threads on which long waits block
  */
 public record OriginVersions(
-    ControlState state, Proposer proposer, OriginTables tables, Peers peers, Clock clock, Executor threads)
+    ControlState state,
+    Proposer proposer,
+    OriginTables tables,
+    Peers peers,
+    Clock clock,
+    Executor threads)
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
@@ -60,13 +64,19 @@ public record OriginVersions(
   }
 
   @Override
-  public CompletableFuture<Hold> hold(String name, Hold.Kind kind, long position, long version, Duration lifetime) {
+  public CompletableFuture<Hold> hold(
+      String name, Hold.Kind kind, long position, long version, Duration lifetime) {
     return proposer
-        .propose(new Command.TakeHold(name, kind, position, version, List.of(), lifetime.toMillis()))
-        .thenApply(
-            _ ->
-                state.control().holds().get(name)
-                    .orElseThrow(() -> new RefusedException("hold_expired", "the hold ended as soon as it was taken")));
+        .propose(
+            new Command.TakeHold(name, kind, position, version, List.of(), lifetime.toMillis()))
+        .thenApply(_ ->
+            state
+                .control()
+                .holds()
+                .get(name)
+                .orElseThrow(() ->
+                    new RefusedException(
+                        "hold_expired", "the hold ended as soon as it was taken")));
   }
 
   @Override
@@ -85,12 +95,15 @@ public record OriginVersions(
   }
 
   CompletableFuture<ExactState> exactState(long version) {
-    return poll("version " + version + " to load and be confirmed by a majority", () -> confirmedState(version));
+    return poll(
+        "version " + version + " to load and be confirmed by a majority",
+        () -> confirmedState(version));
   }
 
   private Optional<ExactState> confirmedState(long version) throws Exception {
     if (history().get(version).filter(known -> known.status().inService()).isEmpty()) {
-      throw new RefusedException("version_moved", "version %d is no longer in service: try again".formatted(version));
+      throw new RefusedException(
+          "version_moved", "version %d is no longer in service: try again".formatted(version));
     }
     Replica replica = tables.sound(version).orElse(null);
     if (replica == null) {
@@ -113,7 +126,9 @@ public record OriginVersions(
   public CompletableFuture<Void> replicate(List<ChunkId> manifests) {
     String name = "copy-" + UUID.randomUUID();
     long lifetime = REPLICATION_LIFETIME.toMillis();
-    var take = new Command.TakeHold(name, Hold.Kind.REPLICATION, Hold.HEAD, Hold.NO_VERSION, manifests, lifetime);
+    var take =
+        new Command.TakeHold(
+            name, Hold.Kind.REPLICATION, Hold.HEAD, Hold.NO_VERSION, manifests, lifetime);
     var renewAt = new AtomicLong();
     return poll(
             "a majority of the origins to store the chunks",
@@ -131,27 +146,31 @@ public record OriginVersions(
   public CompletableFuture<Published> commit(NewVersion version) {
     return proposer
         .propose(new Command.Commit(version))
-        .thenApply(_ -> history().withId(version.terms().id()).or(() -> history().get(version.number())).orElseThrow());
+        .thenApply(_ ->
+            history()
+                .withId(version.terms().id())
+                .or(() -> history().get(version.number()))
+                .orElseThrow());
   }
 
   private <T> CompletableFuture<T> poll(String what, Callable<Optional<T>> attempt) {
     var result = new CompletableFuture<T>();
     long deadline = clock.nanos() + PATIENCE.toNanos();
-    threads.execute(
-        () -> {
-          try {
-            Optional<T> value;
-            while ((value = attempt.call()).isEmpty()) {
-              if (clock.nanos() > deadline) {
-                throw new TimeoutException("gave up waiting for " + what);
-              }
-              Thread.sleep(POLL);
-            }
-            result.complete(value.get());
-          } catch (Exception e) {
-            result.completeExceptionally(Failures.cause(e));
+    threads.execute(() -> {
+      try {
+        Optional<T> value = attempt.call();
+        while (value.isEmpty()) {
+          if (clock.nanos() > deadline) {
+            throw new TimeoutException("gave up waiting for " + what);
           }
-        });
+          Thread.sleep(POLL);
+          value = attempt.call();
+        }
+        result.complete(value.get());
+      } catch (Exception e) {
+        result.completeExceptionally(Failures.cause(e));
+      }
+    });
     return result;
   }
 }

@@ -1,20 +1,17 @@
 package io.tidemark.server.origin.tables;
 
-import java.time.Duration;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.io.Env;
+import io.tidemark.replica.SnapshotWriter;
+import io.tidemark.server.origin.control.Command;
+import io.tidemark.server.origin.control.ControlSettings;
+import io.tidemark.server.origin.control.Published;
+import io.tidemark.stream.OriginFeed;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.server.origin.control.Command;
-import io.tidemark.server.origin.control.ControlSettings;
-import io.tidemark.server.origin.control.Proposer;
-import io.tidemark.server.origin.control.Published;
-import io.tidemark.server.origin.control.Versions;
-import io.tidemark.replica.SnapshotWriter;
-import io.tidemark.store.Scan;
-import io.tidemark.stream.OriginFeed;
 
 /**
  * Cuts a fresh snapshot of a version once the log since its last has grown long, which spares
@@ -55,7 +52,8 @@ public final class SnapshotCutter {
     }
     long oldThrough = feed.positionAt(wallMillis - settings.logRetention().toMillis());
     for (Published version : versions.history().inService()) {
-      boolean served = version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING;
+      boolean served =
+          version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING;
       Transfer snapshot = version.snapshot();
       if (served && snapshot != null && (snapshot.position() < oldThrough || outgrown(snapshot))) {
         try {
@@ -79,7 +77,8 @@ public final class SnapshotCutter {
 
   private void cut(long version) throws Exception {
     try (Chunks.Writer writer = chunks.write()) {
-      Transfer snapshot = SnapshotWriter.write(env, versions.exactState(version).get(), writer, 1).get();
+      Transfer snapshot =
+          SnapshotWriter.write(env, versions.exactState(version).get(), writer, 1).get();
       versions.replicate(List.of(snapshot.manifest())).get();
       versions.proposer().propose(new Command.AddSnapshot(version, snapshot)).get();
       LOG.info("version {}: fresh snapshot at position {}", version, snapshot.position());

@@ -22,7 +22,7 @@ public record OriginOptions(
     Duration logRetention,
     Duration waveInterval,
     BulkSettings bulk) {
-  public static final Duration DEFAULT_LOG_RETENTION = Duration.ofHours(48);
+  public static final Duration DEFAULT_LOG_RETENTION = Duration.ofDays(2);
   public static final Duration DEFAULT_WAVE_INTERVAL = Duration.ofSeconds(30);
 
   public static OriginOptions of(Map<String, String> peers) {

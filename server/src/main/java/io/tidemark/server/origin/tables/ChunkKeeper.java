@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.tables;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.ChunkId;
@@ -41,7 +42,7 @@ public final class ChunkKeeper {
     }
     wanted = manifests;
     stored.retainAll(manifests);
-    chunks.retain("control", manifests);
+    chunks.retain(Bulk.VERSIONS_OWNER, manifests);
     for (ChunkId manifest : List.copyOf(fetching.keySet())) {
       if (!manifests.contains(manifest)) {
         Objects.requireNonNull(fetching.remove(manifest)).close();

@@ -57,7 +57,7 @@ final class FleetText {
             + tally(fleet.origins().stream().map(FleetStatus.Origin::state))
             + leader(fleet));
     lines.add("relays       " + tally(fleet.relays().stream().map(Member::state)));
-    lines.add("subscribers  " + tally(fleet.totals().states()));
+    lines.add("subscribers  " + counts(fleet.totals().states()));
     FleetStatus.Spread spread = fleet.totals().reportedMs();
     if (spread != null) {
       lines.add(
@@ -92,11 +92,11 @@ final class FleetText {
   }
 
   private static String tally(Stream<String> states) {
-    return tally(
+    return counts(
         states.collect(Collectors.toMap(state -> state, _ -> 1, Integer::sum, TreeMap::new)));
   }
 
-  private static String tally(Map<String, Integer> states) {
+  private static String counts(Map<String, Integer> states) {
     String text =
         states.entrySet().stream()
             .filter(state -> state.getValue() > 0)

@@ -72,7 +72,7 @@ public final class SnapshotCutter {
     long head = feed.head();
     double bytesPerChange = (double) feed.bytes() / Math.max(1, head - feed.after());
     return (head - snapshot.position()) * bytesPerChange
-        > Math.max(settings.snapshotFloorBytes(), SHARE * snapshot.bytes());
+        > Math.max(settings.snapshotFloorBytes(), (long) (SHARE * snapshot.bytes()));
   }
 
   private void cut(long version) throws Exception {

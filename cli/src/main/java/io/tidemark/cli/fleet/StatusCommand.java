@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,8 +51,9 @@ public final class StatusCommand extends Action {
       if (!watch) {
         return show(origins, "");
       }
-      Console console = System.console();
-      String before = console != null && console.isTerminal() ? CLEAR_SCREEN : "\n";
+      boolean terminal =
+          Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+      String before = terminal ? CLEAR_SCREEN : "\n";
       while (!out().checkError()) {
         try {
           show(origins, before);

@@ -3,13 +3,6 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.demo.DemoCommand;
-import io.tidemark.cli.fleet.StatusCommand;
-import io.tidemark.cli.fleet.CheckCommand;
-import io.tidemark.cli.fleet.GetCommand;
-import io.tidemark.cli.fleet.VersionsCommand;
-import io.tidemark.cli.fleet.RolloutCommand;
-import io.tidemark.cli.fleet.RollbackCommand;
-import io.tidemark.cli.fleet.ForgetCommand;
 import io.tidemark.cli.fleet.AdoptCommand;
 import io.tidemark.cli.fleet.CheckCommand;
 import io.tidemark.cli.fleet.ForgetCommand;

@@ -3,6 +3,7 @@ package io.tidemark.cli.pipeline;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.fleet.RolloutWait;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.table.TableFile;
@@ -159,7 +160,7 @@ public final class PublishCommand extends Action {
       }
       if (waits && !dryRun) {
         progress("version " + version + " is durable; waiting for the fleet");
-        // RolloutWait
+        RolloutWait.await(origins, version, left(), spec.commandLine().getErr());
       }
       return result(forPrograms, forPeople);
     }

@@ -19,17 +19,18 @@ import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.origin.consensus.Consensus;
 import io.tidemark.server.origin.consensus.ConsensusOptions;
+import io.tidemark.server.origin.consensus.ledger.Source;
 import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlSettings;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.Proposer;
-import io.tidemark.server.origin.control.Rebuilder;
 import io.tidemark.server.origin.control.Rollbacks;
 import io.tidemark.server.origin.control.Roster;
 import io.tidemark.server.origin.control.Steward;
 import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Peers;
+import io.tidemark.server.origin.publish.Publisher;
 import io.tidemark.server.origin.status.AdminRoutes;
 import io.tidemark.server.origin.status.FleetMetrics;
 import io.tidemark.server.origin.status.FleetStatus;
@@ -47,10 +48,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** One origin process: the parts, wired together. */
 public final class OriginNode implements RunningNode {
@@ -143,10 +146,10 @@ public final class OriginNode implements RunningNode {
 
   private void run(NodeOptions node, OriginOptions options) throws IOException {
     HttpServer http = host.http().server();
-    Rebuilder publisher =
-        (_, _) -> {
-          throw new IOException("PUBLISHER " + node);
-        };
+    var publisher =
+        new Publisher(
+            versions, feed, bulk, tables::liveView, this::offsets, node.dir().resolve("scratch"));
+    opened.push(publisher);
     var rollbacks = new Rollbacks(state, publisher, chores.threads());
     var observer =
         new Observer(
@@ -161,6 +164,7 @@ public final class OriginNode implements RunningNode {
     var status = new OriginStatus(member, consensus, feed, bulk, tables);
 
     consensus.routes(http);
+    publisher.routes(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
     http.post("/v1/read", Permission.READ, new Lookups(versions, tables, controlEnv.clock())::read);
     new StatusRoutes(observer, timeline, proposer).register(http);
@@ -226,6 +230,10 @@ public final class OriginNode implements RunningNode {
       throw ApiException.unavailable("this origin is not ready: " + member.whyNotReady());
     }
     return Response.of(Response.BINARY, catalog.toBytes());
+  }
+
+  private Map<String, Long> offsets() {
+    return consensus.sources().stream().collect(Collectors.toMap(Source::name, Source::offset));
   }
 
   private List<FleetStatus.Source> sources() {

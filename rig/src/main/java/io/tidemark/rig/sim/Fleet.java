@@ -26,7 +26,7 @@ final class Fleet {
   private final List<SimOrigin> origins = new ArrayList<>();
   private final List<SimRelay> relays = new ArrayList<>();
   private final List<SimSubscriber> subscribers = new ArrayList<>();
-  private final Map<UUID, Truth> logs = new HashMap<>();
+  private final Map<UUID, Council> logs = new HashMap<>();
   private final List<Member> isolated = new ArrayList<>();
   private Council council;
   private boolean writing = true;
@@ -58,7 +58,7 @@ final class Fleet {
         new Council(
             logId,
             Stream.concat(origins.stream(), relays.stream()).map(member -> member.node).toList());
-    logs.put(logId, made.truth());
+    logs.put(logId, made);
     return made;
   }
 
@@ -180,7 +180,7 @@ final class Fleet {
     return subscribers;
   }
 
-  Truth truth(UUID logId) {
+  Council councilOf(UUID logId) {
     return Objects.requireNonNull(logs.get(logId));
   }
 

@@ -76,10 +76,10 @@ final class Reader {
 
   private void inspect(boolean moved, long now) {
     UUID served = Objects.requireNonNull(replica.health().logId());
-    Truth truth = fleet.truth(served);
+    Truth truth = fleet.councilOf(served).truth();
     boolean sameLog = served.equals(logId);
     require(
-        sameLog || logId == null || fleet.council().catalog().adoptShare() > 0,
+        sameLog || logId == null || fleet.councilOf(served).catalog().adoptShare() > 0,
         "ONE_LOG: it changed logs without an adopt");
     require(
         !sameLog || (view.version() >= version && view.position() >= position),

@@ -248,6 +248,13 @@
 
   <profiles>
     <profile>
+      <!-- The one jar that users embed; see bin/release. -->
+      <id>library</id>
+      <modules>
+        <module>library</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Error Prone on all code, NullAway on source alone. -->
       <id>lint</id>
       <build>

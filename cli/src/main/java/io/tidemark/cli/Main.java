@@ -49,7 +49,7 @@ import picocli.CommandLine.ScopeType;
     })
 public final class Main {
   /** The commands, in the order of the help. */
-  private static Map<String, Class<?>> commands() {
+  static Map<String, Class<?>> commands() {
     var commands = new LinkedHashMap<String, Class<?>>();
     // Trying it out.
     commands.put("demo", DemoCommand.class);

@@ -1,0 +1,85 @@
+package io.tidemark.cli;
+import java.util.concurrent.ThreadLocalRandom;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+
+/** The shape of the product, which the compiler alone does not keep. */
+class ArchitectureTest {
+  private static final List<String> ORDER =
+      List.of("core", "store", "bulk", "stream", "replica", "net", "client", "formats", "server", "cli");
+  private static final String[] LIBRARY = packages(ORDER.subList(0, ORDER.indexOf("client") + 1));
+  private static final String[] PROTOCOLS = packages(List.of("bulk", "stream", "replica"));
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages(ORDER.stream().map(module -> "io.tidemark." + module).toList());
+
+  private static String[] packages(List<String> modules) {
+    return modules.stream().map(module -> "io.tidemark." + module + "..").toArray(String[]::new);
+  }
+
+  @Test
+  void eachModuleUsesOnlyThoseBeforeIt() {
+    for (int i = 1; i < ORDER.size(); i++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(ORDER.subList(0, i)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages(List.of(ORDER.get(i), "simkit", "rig")))
+          .check(PRODUCT);
+    }
+  }
+
+  @Test
+  void theLibraryBringsOnlySmallDependencies() {
+    var allowed =
+        resideInAnyPackage(
+            "io.tidemark..", "java..", "javax..", "com.sun.management", "org.jspecify..", "org.slf4j", "io.netty..",
+            "tools.jackson.core..", "com.dynatrace.hash4j..", "com.github.luben.zstd");
+    classes().that().resideInAnyPackage(LIBRARY).should().onlyDependOnClassesThat(allowed).check(PRODUCT);
+  }
+
+  @Test
+  void theLibraryNeverEndsItsHost() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(LIBRARY)
+        .should()
+        .callMethod(System.class, "exit", int.class)
+        .orShould()
+        .callMethod(Runtime.class, "exit", int.class)
+        .orShould()
+        .callMethod(Runtime.class, "halt", int.class)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolsHaveNoClockSocketFileOrChanceOfTheirOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOLS)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(UUID.class, "randomUUID")
+        .orShould()
+        .callMethod(ThreadLocalRandom.class, "current")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .check(PRODUCT);
+  }
+}

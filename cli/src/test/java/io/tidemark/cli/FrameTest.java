@@ -1,0 +1,109 @@
+package io.tidemark.cli;
+import io.tidemark.net.tls.Credentials;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.tidemark.core.Role;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.event.Level;
+
+/** What all commands share. */
+class FrameTest {
+  @TempDir Path dir;
+
+  private record Outcome(int code, String out, String err) {}
+
+  private static Outcome run(Map<String, String> environment, String... args) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int code = Main.run(environment, new PrintWriter(out), new PrintWriter(err), args);
+    return new Outcome(code, out.toString(), err.toString());
+  }
+
+  private static Outcome run(String... args) {
+    return run(Map.of(), args);
+  }
+
+  @Test
+  void everyCommandHasHelpWithAnExampleAndAPlaceInTheReference() throws IOException {
+    String reference = Files.readString(Path.of(System.getProperty("tidemark.home"), "docs/reference/commands.md"));
+    for (String command : Main.commands().keySet()) {
+      Outcome help = run(command, "--help");
+      assertThat(help.code()).isZero();
+      assertThat(help.out()).as(command).containsPattern("(?s)Example.*tidemark " + command);
+      assertThat(reference).contains("`" + command);
+    }
+  }
+
+  @Test
+  void wrongUsageExitsWithTwoAndSaysWhy() {
+    String folder = dir.toString();
+    for (List<String> args :
+        List.of(
+            List.<String>of(),
+            List.of("nonsense"),
+            List.of("local"),
+            List.of("local", "up", "--dir", folder, "--origins", "2"),
+            List.of("local", "up", "--dir", folder, "--log-retention", "5"),
+            List.of("relay", "--dir", folder),
+            List.of("relay", "--dir", folder, "--origin", "ftp://127.0.0.1"),
+            List.of("relay", "--dir", folder, "--listen", "7400"),
+            List.of("credentials", "--out", folder, "../up=admin"),
+            List.of("credentials", "--out", folder, "root"))) {
+      Outcome outcome = run(args.toArray(String[]::new));
+      assertThat(outcome.code()).as("%s", args).isEqualTo(2);
+      assertThat(outcome.out()).isEmpty();
+      assertThat(outcome.err()).isNotEmpty().doesNotContain("Exception");
+    }
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aFailureExitsWithOneAndIsJsonWhenAsked() {
+    Outcome outcome = run("local", "down", "--dir", dir.toString(), "--json");
+    assertThat(outcome.code()).isOne();
+    assertThat(outcome.err()).startsWith("tidemark: there is no cluster").hasLineCount(1);
+    assertThat(outcome.out()).startsWith("{\"error\":").hasLineCount(1);
+  }
+
+  @Test
+  void flagsComeFromTheEnvironmentUnlessGiven() {
+    var environment = Map.of("TIDEMARK_DIR", "/nowhere/a");
+    assertThat(run(environment, "local", "down").err()).contains("/nowhere/a");
+    assertThat(run(environment, "local", "down", "--dir", "/nowhere/b").err()).contains("/nowhere/b");
+  }
+
+  @Test
+  void oneCommandMakesAnAuthorityAndAnotherFolderCanUseIt() throws IOException {
+    assertThat(run("credentials", "--out", dir + "/a").code()).isZero();
+    assertThat(run("credentials", "--out", dir + "/b", "--ca", dir + "/a/ca", "etl=publish+relay").code()).isZero();
+    assertThat(dir.resolve("b/etl/ca.crt")).hasSameTextualContentAs(dir.resolve("a/origin/ca.crt"));
+    Credentials.load(dir.resolve("b/etl")).requireRole(Role.RELAY);
+    assertThat(Files.getPosixFilePermissions(dir.resolve("b/etl/tls.key"))).allMatch(it -> it.name().startsWith("OWNER"));
+  }
+
+  @Test
+  void quantitiesHaveUnits() {
+    assertThat(Quantities.duration("1.5s")).hasMillis(1500);
+    assertThat(Quantities.duration("48h")).hasDays(2);
+    assertThat(Quantities.bytes("16GiB")).isEqualTo(16L << 30);
+    assertThatThrownBy(() -> Quantities.duration("999999999999d")).hasMessageContaining("too large");
+  }
+
+  @Test
+  void aNameCannotForgeALogLineOrSteerATerminal() {
+    String name = "a\n2027-01-01T00:00:00Z ERROR forged\u001b[2J";
+    String lines = LogLines.format(Instant.EPOCH, Level.INFO, "a.Source", name, new IOException(name));
+    assertThat(lines).doesNotContain("\u001b");
+    assertThat(lines.lines().filter(line -> !line.startsWith(" "))).hasSize(1);
+  }
+}

@@ -13,6 +13,7 @@ import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
 import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
+import io.tidemark.cli.node.OriginCommand;
 import io.tidemark.cli.node.RelayCommand;
 import io.tidemark.cli.node.SubscriberCommand;
 import io.tidemark.cli.pipeline.CutCommand;
@@ -56,6 +57,7 @@ public final class Main {
     commands.put("local", LocalCommand.class);
 
     // Nodes.
+    commands.put("origin", OriginCommand.class);
     commands.put("subscriber", SubscriberCommand.class);
     commands.put("relay", RelayCommand.class);
     commands.put("credentials", CredentialsCommand.class);

@@ -1,20 +1,23 @@
 package io.tidemark.cli;
-import java.util.concurrent.ThreadLocalRandom;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
 
 /** The shape of the product, which the compiler alone does not keep. */
 class ArchitectureTest {
   private static final List<String> ORDER =
-      List.of("core", "store", "bulk", "stream", "replica", "net", "client", "formats", "server", "cli");
+      List.of(
+          "core", "store", "bulk", "stream", "replica", "net", "client", "formats", "server",
+          "cli");
   private static final String[] LIBRARY = packages(ORDER.subList(0, ORDER.indexOf("client") + 1));
   private static final String[] PROTOCOLS = packages(List.of("bulk", "stream", "replica"));
   private static final JavaClasses PRODUCT =
@@ -43,9 +46,22 @@ class ArchitectureTest {
   void theLibraryBringsOnlySmallDependencies() {
     var allowed =
         resideInAnyPackage(
-            "io.tidemark..", "java..", "javax..", "com.sun.management", "org.jspecify..", "org.slf4j", "io.netty..",
-            "tools.jackson.core..", "com.dynatrace.hash4j..", "com.github.luben.zstd");
-    classes().that().resideInAnyPackage(LIBRARY).should().onlyDependOnClassesThat(allowed).check(PRODUCT);
+            "io.tidemark..",
+            "java..",
+            "javax..",
+            "com.sun.management",
+            "org.jspecify..",
+            "org.slf4j",
+            "io.netty..",
+            "tools.jackson.core..",
+            "com.dynatrace.hash4j..",
+            "com.github.luben.zstd");
+    classes()
+        .that()
+        .resideInAnyPackage(LIBRARY)
+        .should()
+        .onlyDependOnClassesThat(allowed)
+        .check(PRODUCT);
   }
 
   @Test

@@ -1,18 +1,19 @@
 package io.tidemark.cli;
-import io.tidemark.net.tls.Credentials;
 
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Role;
+import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import io.tidemark.core.Role;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.event.Level;
 
@@ -35,7 +36,9 @@ class FrameTest {
 
   @Test
   void everyCommandHasHelpWithAnExampleAndAPlaceInTheReference() throws IOException {
-    String reference = Files.readString(Path.of(System.getProperty("tidemark.home"), "docs/reference/commands.md"));
+    String reference =
+        Files.readString(
+            Path.of(System.getProperty("tidemark.home"), "docs/reference/commands.md"));
     for (String command : Main.commands().keySet()) {
       Outcome help = run(command, "--help");
       assertThat(help.code()).isZero();
@@ -79,16 +82,21 @@ class FrameTest {
   void flagsComeFromTheEnvironmentUnlessGiven() {
     var environment = Map.of("TIDEMARK_DIR", "/nowhere/a");
     assertThat(run(environment, "local", "down").err()).contains("/nowhere/a");
-    assertThat(run(environment, "local", "down", "--dir", "/nowhere/b").err()).contains("/nowhere/b");
+    assertThat(run(environment, "local", "down", "--dir", "/nowhere/b").err())
+        .contains("/nowhere/b");
   }
 
   @Test
   void oneCommandMakesAnAuthorityAndAnotherFolderCanUseIt() throws IOException {
     assertThat(run("credentials", "--out", dir + "/a").code()).isZero();
-    assertThat(run("credentials", "--out", dir + "/b", "--ca", dir + "/a/ca", "etl=publish+relay").code()).isZero();
+    assertThat(
+            run("credentials", "--out", dir + "/b", "--ca", dir + "/a/ca", "etl=publish+relay")
+                .code())
+        .isZero();
     assertThat(dir.resolve("b/etl/ca.crt")).hasSameTextualContentAs(dir.resolve("a/origin/ca.crt"));
     Credentials.load(dir.resolve("b/etl")).requireRole(Role.RELAY);
-    assertThat(Files.getPosixFilePermissions(dir.resolve("b/etl/tls.key"))).allMatch(it -> it.name().startsWith("OWNER"));
+    assertThat(Files.getPosixFilePermissions(dir.resolve("b/etl/tls.key")))
+        .allMatch(it -> it.name().startsWith("OWNER"));
   }
 
   @Test
@@ -96,13 +104,15 @@ class FrameTest {
     assertThat(Quantities.duration("1.5s")).hasMillis(1500);
     assertThat(Quantities.duration("48h")).hasDays(2);
     assertThat(Quantities.bytes("16GiB")).isEqualTo(16L << 30);
-    assertThatThrownBy(() -> Quantities.duration("999999999999d")).hasMessageContaining("too large");
+    assertThatThrownBy(() -> Quantities.duration("999999999999d"))
+        .hasMessageContaining("too large");
   }
 
   @Test
   void aNameCannotForgeALogLineOrSteerATerminal() {
     String name = "a\n2027-01-01T00:00:00Z ERROR forged\u001b[2J";
-    String lines = LogLines.format(Instant.EPOCH, Level.INFO, "a.Source", name, new IOException(name));
+    String lines =
+        LogLines.format(Instant.EPOCH, Level.INFO, "a.Source", name, new IOException(name));
     assertThat(lines).doesNotContain("\u001b");
     assertThat(lines.lines().filter(line -> !line.startsWith(" "))).hasSize(1);
   }

@@ -1,0 +1,113 @@
+package io.tidemark.cli.node;
+
+import io.tidemark.cli.Quantities;
+import io.tidemark.core.Role;
+import io.tidemark.net.Address;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.server.RunningNode;
+import io.tidemark.server.origin.OriginNode;
+import io.tidemark.server.origin.OriginOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs an origin. */
+@Command(
+    name = "origin",
+    description = "Run an origin, one of the three that save changes and take published tables.",
+    footer = {
+      "",
+      "Examples:",
+      "  tidemark origin --dir data/origin                one member, for development",
+      "  tidemark origin --dir /var/lib/tidemark --name o1 --zone east-1a --credentials pki/origin \\",
+      "      --listen 0.0.0.0:7400 --http 0.0.0.0:7402 --peers o1=h1:7400,o2=h2:7400,o3=h3:7400"
+    })
+public final class OriginCommand extends NodeCommand {
+  private static final OriginOptions DEFAULTS = OriginOptions.of(Map.of());
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description =
+          "All three members, the same on each. Raft uses the next port up. Default: a cluster of one.")
+  Map<String, Address> peers = new LinkedHashMap<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "A folder with ca.crt, tls.crt and tls.key.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--start-without",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Do not wait for this dead member. Safe only if this origin's disk is intact and current.")
+  Set<String> startWithout = new TreeSet<>();
+
+  @Option(
+      names = "--log-retention",
+      paramLabel = "DURATION",
+      description = "How long the log is kept. Default: 48h.")
+  Duration logRetention = DEFAULTS.logRetention();
+
+  @Option(
+      names = "--wave-interval",
+      paramLabel = "DURATION",
+      description = "The time between a rollout's waves. Default: 30s.")
+  Duration waveInterval = DEFAULTS.waveInterval();
+
+  @Option(
+      names = "--max-writers",
+      paramLabel = "N",
+      description = "The cap on named writers. Default: ${DEFAULT-VALUE}.")
+  int maxWriters = DEFAULTS.maxWriters();
+
+  @Option(
+      names = "--disk-reserve",
+      paramLabel = "SIZE",
+      converter = Quantities.Bytes.class,
+      description = "Refuse writes with less free disk than this. Default: ${DEFAULT-VALUE} bytes.")
+  long diskReserve = DEFAULTS.diskReserveBytes();
+
+  @Mixin BulkOptions bulk;
+
+  @Override
+  RunningNode start() throws IOException {
+    if (!peers.isEmpty()) {
+      Address own = name == null ? null : peers.get(name);
+      if (own == null || (peers.size() != 1 && peers.size() != 3)) {
+        throw usage("--peers must list three members, and --name must be one of them");
+      }
+      // The list already says where the others look for this member.
+      listen = listen == null ? own : listen;
+      advertise = advertise == null ? own.toString() : advertise;
+    }
+    if (!peers.keySet().containsAll(startWithout)) {
+      throw usage("--start-without must name a member of --peers");
+    }
+    var addresses = new LinkedHashMap<String, String>();
+    peers.forEach((member, address) -> addresses.put(member, address.toString()));
+    return OriginNode.start(
+        options(Role.ORIGIN, List.of(), credentials == null ? null : Credentials.load(credentials)),
+        new OriginOptions(
+            addresses,
+            startWithout,
+            maxWriters,
+            diskReserve,
+            logRetention,
+            waveInterval,
+            bulk.settings()));
+  }
+}

@@ -26,6 +26,7 @@
     <module>server</module>
     <module>cli</module>
     <module>rig</module>
+    <module>experiments/stream</module>
   </modules>
 
   <properties>

@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param diskBytes the log that a relay or subscriber keeps on disk. A relay passes it only for the
  *     log that newcomers need
  * @param frameInterval the least time between frames to a subscriber
+ * @param frameTimePerChild what each child adds to the time between frames, once that passes the
+ *     least
  * @param patience how long a standby may be ahead before a child switches to it
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
@@ -22,6 +24,7 @@ public record StreamSettings(
     long segmentBytes,
     long diskBytes,
     Duration frameInterval,
+    Duration frameTimePerChild,
     Duration patience,
     long historyBytesPerSecond,
     long sealedChanges,
@@ -33,6 +36,7 @@ public record StreamSettings(
         16 << 20,
         4L << 30,
         Duration.ofMillis(20),
+        Duration.ofNanos(50_000),
         Duration.ofMillis(80),
         32 << 20,
         1 << 17,
@@ -46,18 +50,20 @@ public record StreamSettings(
         segmentBytes,
         diskBytes,
         frameInterval,
+        frameTimePerChild,
         patience,
         historyBytesPerSecond,
         sealedChanges,
         originSubscribers);
   }
 
-  public StreamSettings withFrameInterval(Duration interval) {
+  public StreamSettings withFrames(Duration interval, Duration timePerChild) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,
         diskBytes,
         interval,
+        timePerChild,
         patience,
         historyBytesPerSecond,
         sealedChanges,

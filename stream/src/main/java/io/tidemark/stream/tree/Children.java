@@ -79,7 +79,7 @@ public final class Children {
     this.originSubscribers = settings.originSubscribers();
     // A primary's longest interval stays under its children's patience with it.
     Duration longest = settings.patience().multipliedBy(5).dividedBy(8);
-    Duration perChild = Duration.ofNanos(50_000);
+    Duration perChild = settings.frameTimePerChild();
     relays = new Lane(env, settings.frameInterval().dividedBy(5), longest, perChild, this::serve);
     subscribers = new Lane(env, settings.frameInterval(), longest, perChild, this::serve);
     standbys =

@@ -1,0 +1,123 @@
+package io.tidemark.experiments.stream;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.StreamSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** What a trial runs. Every process of it parses the same flags. */
+final class Plan {
+  static final long SECOND = 1_000_000_000L;
+  static final int WARM_UP_SECONDS = 10;
+
+  /** What a standby sends. */
+  enum Standby {
+    HEAD,
+    FULL
+  }
+
+  /** When a relay sends frames. */
+  enum Framing {
+    ADAPTIVE,
+    FIXED
+  }
+
+  /** What befalls the first relay, and for BOTH the second, halfway through. */
+  enum Fault {
+    NONE,
+    KILL,
+    FREEZE,
+    BOTH
+  }
+
+  @Option(names = "--relays")
+  int relays = 2;
+
+  @Option(names = "--children", description = "In all, over the relays.")
+  int children = 200;
+
+  @Option(names = "--rate", description = "Changes a second.")
+  int rate = 2000;
+
+  @Option(names = "--seconds", description = "How long to measure.")
+  int seconds = 12;
+
+  @Option(names = "--standby")
+  Standby standby = Standby.HEAD;
+
+  @Option(names = "--framing")
+  Framing framing = Framing.ADAPTIVE;
+
+  @Option(names = "--interval-ms", description = "The fixed or least time between frames.")
+  int intervalMillis = (int) StreamSettings.defaults().frameInterval().toMillis();
+
+  @Option(names = "--fault")
+  Fault fault = Fault.NONE;
+
+  @Option(names = "--port", description = "The origin's; the relays take those that follow.")
+  int port = 13000;
+
+  @Option(names = "--start", hidden = true)
+  long startNanos;
+
+  @Option(names = "--dir", hidden = true)
+  Path dir = Path.of("");
+
+  @Option(names = "--index", hidden = true)
+  int index;
+
+  static Plan parse(String[] arguments) {
+    var plan = new Plan();
+    new picocli.CommandLine(plan).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+    return plan;
+  }
+
+  Node origin() {
+    return new Node("origin", Role.ORIGIN, "z", "127.0.0.1:" + port, "");
+  }
+
+  Node relay(int number) {
+    return new Node("relay-" + number, Role.RELAY, "z", "127.0.0.1:" + (port + 1 + number), "");
+  }
+
+  Catalog catalog() {
+    List<Node> nodes =
+        Stream.concat(Stream.of(origin()), IntStream.range(0, relays).mapToObj(this::relay))
+            .toList();
+    return new Catalog(new UUID(0, startNanos), 1, nodes, List.of(), 0, null, 0, 0);
+  }
+
+  Directory directory() {
+    return () -> CompletableFuture.completedFuture(catalog());
+  }
+
+  /**
+   * When the change at this position is due, on the clock that all processes of a machine share.
+   */
+  long dueNanos(long position) {
+    return startNanos + position * SECOND / rate;
+  }
+
+  /**
+   * How many changes are timed: a few hundred a second, spaced so as not to keep step with frames.
+   */
+  int marks() {
+    return seconds * rate / stride();
+  }
+
+  long markedPosition(int mark) {
+    return (long) WARM_UP_SECONDS * rate + (long) mark * stride();
+  }
+
+  private int stride() {
+    return Math.max(1, rate * 7 / 2000);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.experiments.stream;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Node;
+import io.tidemark.core.io.Env;
+import io.tidemark.net.Address;
+import io.tidemark.net.FileDisk;
+import io.tidemark.net.Transport;
+import io.tidemark.stream.Relay;
+import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One relay of a trial. For each byte on its input it prints the frames and bytes it has sent. */
+final class RelayProcess {
+  private RelayProcess() {}
+
+  static void main(String[] arguments) throws IOException {
+    Plan plan = Plan.parse(arguments);
+    Node self = plan.relay(plan.index);
+    var transport = new Transport(Address.parse(self.address()), null, Trial::crash);
+    var disk = new FileDisk(plan.dir.resolve(self.name()));
+    var bulk = new Bulk(transport.bulkEnv(), disk.folder("chunks"), self, BulkSettings.defaults());
+    var frames = new AtomicLong();
+    var bytes = new AtomicLong();
+    Env env =
+        TappedLink.around(
+            transport.streamEnv(),
+            false,
+            (frame, link) -> {
+              frames.incrementAndGet();
+              bytes.addAndGet(frame.length);
+              link.send(frame);
+            });
+    Duration interval = Duration.ofMillis(plan.intervalMillis);
+    StreamSettings defaults = StreamSettings.defaults();
+    Object _ =
+        switch (plan.framing) {
+          case ADAPTIVE ->
+              new Relay(
+                  env,
+                  bulk,
+                  disk.folder("log"),
+                  self,
+                  plan.directory(),
+                  defaults.withFrames(interval, defaults.frameTimePerChild()));
+          case FIXED ->
+              new FixedIntervalRelay(
+                  env, bulk, disk.folder("log"), self, plan.directory(), interval);
+        };
+    while (System.in.read() >= 0) {
+      System.out.println(frames + " " + bytes);
+    }
+    System.exit(0);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.experiments.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.net.SystemClock;
+import io.tidemark.rig.cluster.Commands;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs one {@link Plan}, and prints freshness and what a relay that stayed healthy spent. */
+public final class Trial implements AutoCloseable {
+  private record Spent(double cpuSeconds, long frames, long bytes) {}
+
+  private final Plan plan;
+  private final List<String> arguments;
+  private final List<Process> started = new ArrayList<>();
+
+  private Trial(List<String> arguments) {
+    this.arguments = arguments;
+    this.plan = Plan.parse(arguments.toArray(String[]::new));
+  }
+
+  public static void main(String[] given) throws IOException, InterruptedException {
+    Path dir = Files.createTempDirectory("tidemark-trial");
+    var arguments = new ArrayList<>(List.of(given));
+    arguments.addAll(
+        List.of("--dir=" + dir, "--start=" + (SystemClock.INSTANCE.nanos() + 3 * Plan.SECOND)));
+    try (var trial = new Trial(arguments);
+        var _ = new Source(trial.plan)) {
+      System.out.println(String.join(" ", given) + ": " + trial.run());
+    } finally {
+      Commands.run("rm", "-rf", dir.toString());
+    }
+  }
+
+  static void crash(Throwable failure) {
+    failure.printStackTrace();
+    Runtime.getRuntime().halt(1);
+  }
+
+  @Override
+  public void close() {
+    started.forEach(Process::destroyForcibly);
+  }
+
+  private String run() throws IOException, InterruptedException {
+    for (int i = 0; i < plan.relays; i++) {
+      start(RelayProcess.class, Commands.jvmFlags("relay"), i);
+    }
+    Process watched = started.getLast();
+    sleepUntil(-1);
+    Process crowd = start(Crowd.class, List.of("-XX:+UseZGC", "-Xms2g", "-Xmx6g"), 0);
+
+    sleepUntil(Plan.WARM_UP_SECONDS);
+    Spent before = spent(watched);
+    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds / 2.0 + Math.random() / 10);
+    switch (plan.fault) {
+      case NONE -> {}
+      case KILL -> started.getFirst().destroyForcibly();
+      case FREEZE -> Commands.signal(started.getFirst().pid(), "STOP");
+      case BOTH -> {
+        Commands.signal(started.getFirst().pid(), "STOP");
+        started.get(1).destroyForcibly();
+      }
+    }
+    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds);
+    Spent after = spent(watched);
+    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds + 1);
+
+    crowd.getOutputStream().close();
+    return "%s; a relay: %.2f cores, %d frames/s, %.0f Mbit/s"
+        .formatted(
+            freshness(crowd.getInputStream()),
+            (after.cpuSeconds - before.cpuSeconds) / plan.seconds,
+            (after.frames - before.frames) / plan.seconds,
+            (after.bytes - before.bytes) * 8e-6 / plan.seconds);
+  }
+
+  /** For each marked change, the time until 99% and until all of the children had it. */
+  private String freshness(InputStream fromCrowd) throws IOException {
+    var in = new DataInputStream(new BufferedInputStream(fromCrowd));
+    var micros = new int[plan.marks()][plan.children];
+    for (int child = 0; child < plan.children; child++) {
+      for (int[] mark : micros) {
+        mark[child] = in.readInt();
+      }
+    }
+    Arrays.stream(micros).forEach(Arrays::sort);
+    int[] most =
+        Arrays.stream(micros)
+            .mapToInt(mark -> mark[Math.ceilDiv(plan.children * 99, 100) - 1])
+            .sorted()
+            .toArray();
+    int all = Arrays.stream(micros).mapToInt(mark -> mark[plan.children - 1]).max().orElseThrow();
+    return "to 99%%: median %.1f ms, worst %.1f ms; to 100%%: worst %.1f ms"
+        .formatted(most[most.length / 2] / 1e3, most[most.length - 1] / 1e3, all / 1e3);
+  }
+
+  private Process start(Class<?> main, List<String> flags, int index) throws IOException {
+    var all = new ArrayList<>(arguments);
+    all.add("--index=" + index);
+    Path log = plan.dir.resolve(main.getSimpleName() + index + ".txt");
+    started.add(
+        new ProcessBuilder(Commands.java(flags, main.getName(), all))
+            .redirectError(log.toFile())
+            .start());
+    return started.getLast();
+  }
+
+  private static Spent spent(Process relay) throws IOException {
+    relay.getOutputStream().write('?');
+    relay.getOutputStream().flush();
+    String[] sent = relay.inputReader(UTF_8).readLine().split(" ", -1);
+    return new Spent(
+        relay.info().totalCpuDuration().orElseThrow().toMillis() / 1e3,
+        Long.parseLong(sent[0]),
+        Long.parseLong(sent[1]));
+  }
+
+  private void sleepUntil(double seconds) throws InterruptedException {
+    Thread.sleep(
+        Duration.ofNanos(
+            plan.startNanos + (long) (seconds * Plan.SECOND) - SystemClock.INSTANCE.nanos()));
+  }
+}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
 import org.slf4j.Marker;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMarkerFactory;
 import org.slf4j.helpers.LegacyAbstractLogger;
@@ -32,6 +33,14 @@ public final class LogLines implements SLF4JServiceProvider {
   public static void install() {
     System.setProperty("slf4j.provider", LogLines.class.getName());
     System.setProperty("slf4j.internal.verbosity", "WARN");
+    System.setProperty("java.util.logging.config.class", FromJavaLogging.class.getName());
+  }
+
+  /** Made by the JDK if a library, such as gRPC, turns to {@code java.util.logging}. */
+  public static final class FromJavaLogging {
+    public FromJavaLogging() {
+      SLF4JBridgeHandler.install();
+    }
   }
 
   static String format(

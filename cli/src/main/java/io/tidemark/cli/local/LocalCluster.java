@@ -94,7 +94,7 @@ public final class LocalCluster implements Closeable {
 
   /** Starts a new cluster, or a stopped one of the same shape, and waits until it works. */
   public void up(Layout layout, @Nullable Integer portBase) throws IOException {
-    if (nodes.stream().anyMatch(LocalNode::isRunning)) {
+    if (nodes.stream().anyMatch(LocalNode::alive)) {
       throw new Failure("the cluster in " + dir + " is running: use `local start` or `local down`");
     }
     if (!nodes.isEmpty() && nodes(Role.ORIGIN).size() != layout.origins()) {
@@ -175,7 +175,7 @@ public final class LocalCluster implements Closeable {
     awaitExit(nodes.stream().filter(node -> names.contains(node.name())).toList(), DYING);
     var started = new ArrayList<String>();
     for (String name : names) {
-      if (!nodes.get(known.indexOf(name)).isRunning()) {
+      if (!nodes.get(known.indexOf(name)).alive()) {
         launch(known.indexOf(name));
         started.add(name);
       }
@@ -192,7 +192,7 @@ public final class LocalCluster implements Closeable {
 
   /** Stops the nodes from the leaves up, and returns how many were running. */
   public long down() {
-    long running = nodes.stream().filter(LocalNode::isRunning).count();
+    long running = nodes.stream().filter(LocalNode::alive).count();
     for (Role role : List.of(Role.values()).reversed()) {
       nodes(role).forEach(LocalNode::terminate);
       awaitExit(nodes(role), LEAVING);
@@ -204,7 +204,7 @@ public final class LocalCluster implements Closeable {
 
   private static void awaitExit(List<LocalNode> some, Duration limit) {
     long deadline = System.nanoTime() + limit.toNanos();
-    while (some.stream().anyMatch(LocalNode::isRunning) && System.nanoTime() < deadline) {
+    while (some.stream().anyMatch(LocalNode::alive) && System.nanoTime() < deadline) {
       LockSupport.parkNanos(20_000_000);
     }
   }

@@ -62,7 +62,7 @@ public record LocalNode(
   /**
    * A process that has been killed still holds its ports and its lock until its last thread ends.
    */
-  public boolean isRunning() {
+  public boolean alive() {
     List<String> stat = stat(pid);
     return !stat.isEmpty()
         && startOf(stat).equals(started)
@@ -73,13 +73,13 @@ public record LocalNode(
   void terminate() {
     if (stat(pid).stream().findFirst().orElse("").equals("T")) {
       kill();
-    } else if (isRunning()) {
+    } else if (alive()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy);
     }
   }
 
   public void kill() {
-    if (isRunning()) {
+    if (alive()) {
       ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
     }
   }

@@ -48,7 +48,7 @@ record Readiness(Origins caller) {
   private static void await(LocalNode node, BooleanSupplier ready) throws IOException {
     long deadline = System.nanoTime() + LIMIT.toNanos();
     String problem = "the origins have not heard of it";
-    while (node.isRunning() && System.nanoTime() < deadline) {
+    while (node.alive() && System.nanoTime() < deadline) {
       try {
         if (ready.getAsBoolean()) {
           return;
@@ -58,7 +58,7 @@ record Readiness(Origins caller) {
       }
       LockSupport.parkNanos(50_000_000);
     }
-    String what = node.isRunning() ? " is not ready: " + problem : " stopped: " + node.lastWords();
+    String what = node.alive() ? " is not ready: " + problem : " stopped: " + node.lastWords();
     throw new Failure(node.name() + what + ". See " + node.log());
   }
 }

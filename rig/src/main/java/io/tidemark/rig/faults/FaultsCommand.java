@@ -71,6 +71,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (network != Network.Kind.LOOPBACK && !Isolation.inside()) {
       return Isolation.rerun(spec);
     }
+    originFlags.add("--wave-interval=300ms");
     var hosts = new Network(network);
     Path out = folders.createOut();
     List<FaultKind> possible =

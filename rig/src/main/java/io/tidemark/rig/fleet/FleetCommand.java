@@ -84,6 +84,11 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--stagger", description = "The pause between subscribers' starts.")
   private Duration stagger = Duration.ofMillis(60);
 
+  @Option(
+      names = "--wave-interval",
+      description = "Between a rollout's waves; 0s sends it out in one.")
+  private String waveInterval = "0s";
+
   @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
   private List<String> originFlags = new ArrayList<>();
 
@@ -121,6 +126,7 @@ public final class FleetCommand implements Callable<Integer> {
   }
 
   private void run(Driver.Settings settings, Path out, Path work) throws IOException {
+    originFlags.add("--wave-interval=" + waveInterval);
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, origins, Kind.RELAY, relays, Kind.EMBEDDED, settings.subscribers()),

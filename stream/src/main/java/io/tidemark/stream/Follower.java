@@ -3,7 +3,6 @@ package io.tidemark.stream;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -33,11 +32,6 @@ public final class Follower extends LocalFeed {
     this.diskBytes = settings.diskBytes();
     env.loop().execute(uplink::start);
     env.every(TRIM_EVERY, () -> trim(0));
-  }
-
-  @Override
-  public CompletableFuture<ShardDigests> shardDigests(long version) {
-    return history().shardDigests(version);
   }
 
   @Override

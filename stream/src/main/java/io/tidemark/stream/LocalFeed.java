@@ -2,6 +2,7 @@ package io.tidemark.stream;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
@@ -43,6 +44,12 @@ abstract class LocalFeed implements Feed {
   @Override
   public final List<StateDigest> agreedDigests() {
     return live().agreedDigests();
+  }
+
+  /** An origin asks the others, as it is its own table that is in doubt. */
+  @Override
+  public final CompletableFuture<ShardDigests> shardDigests(long version) {
+    return history().shardDigests(version);
   }
 
   @Override

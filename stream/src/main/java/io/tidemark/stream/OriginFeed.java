@@ -72,7 +72,7 @@ public final class OriginFeed extends LocalFeed {
     children =
         new Children(
             env, self, live, () -> serving, fromBelow -> reports.accept(fromBelow), settings);
-    historyServer = new HistoryServer(env, live, history, null, this::shardDigests, settings);
+    historyServer = new HistoryServer(env, live, history, null, this::ownShardDigests, settings);
     env.loop().execute(this::start);
   }
 
@@ -218,20 +218,6 @@ public final class OriginFeed extends LocalFeed {
   }
 
   @Override
-  public CompletableFuture<ShardDigests> shardDigests(long version) {
-    ShardDigests digests = shardDigests.apply(version);
-    return digests != null
-        ? CompletableFuture.completedFuture(digests)
-        : CompletableFuture.failedFuture(
-            new IOException("version " + version + " is not loaded at " + self.name()));
-  }
-
-  /** The same from another origin, for repairing this one's own table. Used from the loop. */
-  public CompletableFuture<ShardDigests> peerShardDigests(long version) {
-    return history.shardDigests(version);
-  }
-
-  @Override
   public String upstream() {
     return self.name();
   }
@@ -258,6 +244,14 @@ public final class OriginFeed extends LocalFeed {
   @Override
   History history() {
     return history;
+  }
+
+  private CompletableFuture<ShardDigests> ownShardDigests(long version) {
+    ShardDigests digests = shardDigests.apply(version);
+    return digests != null
+        ? CompletableFuture.completedFuture(digests)
+        : CompletableFuture.failedFuture(
+            new IOException("version " + version + " is not loaded at " + self.name()));
   }
 
   private void start() {

@@ -166,7 +166,7 @@ public final class BatchLog {
   }
 
   private synchronized void arrangeWrite() {
-    if (waiting.isEmpty() || writerSent || closed) {
+    if (!needsWriter()) {
       return;
     }
     if (waitingBytes >= WRITE_AT_BYTES && problem == null) {
@@ -177,9 +177,13 @@ public final class BatchLog {
     }
   }
 
+  private synchronized boolean needsWriter() {
+    return (!waiting.isEmpty() || problem != null) && !writerSent && !closed;
+  }
+
   private synchronized void onTimer() {
     timerSet = false;
-    if (!waiting.isEmpty() && !writerSent && !closed) {
+    if (needsWriter()) {
       sendWriter();
     }
   }
@@ -216,17 +220,16 @@ public final class BatchLog {
         open(target).write(batches);
         written = true;
         step.run(target);
-        if (!batches.isEmpty()) {
-          setProblem(null);
-        }
+        setProblem(null);
 
       } catch (IOException e) {
         setProblem("the log cannot be written to disk: " + e.getMessage());
         throw e;
       } finally {
-        if (written || !durable) {
-          dequeue(target, batches);
-        }
+        // Even a disposable log keeps one batch to try again, to notice when the disk is back.
+        int kept = written ? 0 : durable ? batches.size() : Math.min(1, batches.size());
+        dequeue(target, batches.subList(0, batches.size() - kept));
+        arrangeWrite();
       }
     }
   }

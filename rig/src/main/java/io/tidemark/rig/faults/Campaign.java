@@ -15,12 +15,14 @@ import io.tidemark.rig.roles.NodeApi;
 import io.tidemark.rig.roles.Stall;
 import io.tidemark.rig.roles.Waits;
 import io.tidemark.rig.workload.Workload;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -50,14 +52,14 @@ final class Campaign {
           "-Xmx1g");
 
   /** What a campaign is made of. */
-  record Plan(
-      long seed, int rounds, List<FaultKind> kinds, Duration patience, List<String> originFlags) {}
+  record Plan(long seed, int rounds, List<FaultKind> kinds, Duration patience) {}
 
   /** When a round's faults strike. */
   private enum Moment {
     WRITES,
     PUBLISH,
-    ROLLOUT
+    ROLLOUT,
+    ROLLBACK
   }
 
   private final Plan plan;
@@ -80,6 +82,9 @@ final class Campaign {
   /** Runs it, leaving traces and logs in {@code out}. */
   static void run(Plan plan, Network network, Path out, Path work, Tally tally) throws IOException {
     var workload = new Workload(plan.seed(), ROWS);
+    String retention = plan.seed() % 3 == 0 ? "3s" : "48h";
+    var originFlags =
+        List.of("--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + retention);
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, 3, Kind.RELAY, 2, Kind.SIDECAR, 2, Kind.EMBEDDED, 2),
@@ -90,19 +95,29 @@ final class Campaign {
             work,
             Map.of(
                 Kind.ORIGIN,
-                plan.originFlags(),
+                originFlags,
                 Kind.EMBEDDED,
                 List.of("--read-every=10ms", "--scan-every=1s")),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)));
     var settings =
         new Driver.Settings(workload, RATE, 4, 0, work.resolve("build"), plan.patience());
+    var volumes = new ArrayList<Closeable>();
     try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
         var cluster = new Cluster(layout, network, recorder);
         var log = new PrintWriter(Files.newBufferedWriter(out.resolve("logs/rounds.log")), true)) {
+      if (plan.kinds().contains(FaultKind.FULL)) {
+        for (Kind kind : Kind.values()) {
+          volumes.add(Disks.mountSmall(cluster.members(kind).getFirst()));
+        }
+      }
       cluster.startServers();
       cluster.startSubscribers(Duration.ZERO);
       try (var driver = new Driver(settings, cluster.target(), recorder)) {
         new Campaign(plan, cluster, driver, log, tally).run();
+      }
+    } finally {
+      for (Closeable volume : volumes) {
+        volume.close();
       }
     }
   }
@@ -117,7 +132,7 @@ final class Campaign {
       driver.start();
       List<? extends Future<?>> writing = writers.stream().map(background::submit).toList();
       driver.pipeline().build(0, false);
-      driver.pipeline().publish();
+      driver.pipeline().publish(false);
       driver.awaitLevel();
       for (int round = 0; round < plan.rounds(); round++) {
         play(round);
@@ -171,12 +186,17 @@ final class Campaign {
     if (moment == Moment.WRITES) {
       return CompletableFuture.completedFuture(moment);
     }
+    if (moment == Moment.ROLLBACK) {
+      Future<?> rollingBack = background.submit(driver.pipeline()::rollBack);
+      Waits.sleep(Duration.ofMillis(random.nextInt(1000)));
+      return rollingBack;
+    }
     driver
         .pipeline()
         .build(List.of(0.02, 0.1, 0.5, 1.0).get(random.nextInt(4)), random.nextBoolean());
     Future<?> publishing =
         background.submit(() -> {
-          driver.pipeline().publish();
+          driver.pipeline().publish(false);
           return moment;
         });
     if (moment == Moment.ROLLOUT) {

@@ -1,14 +1,21 @@
 package io.tidemark.rig.faults;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.fleet.Member;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -16,6 +23,7 @@ import java.util.stream.Collectors;
 /** Copies and damages members' folders. */
 final class Disks {
   private static final int MOST_FILES = 4;
+  private static final int SMALL_VOLUME_MIB = 512;
 
   private Disks() {}
 
@@ -62,8 +70,33 @@ final class Disks {
     return damaged;
   }
 
+  /** Gives a member a volume of its own that is small enough to fill. Needs {@link Isolation}. */
+  static Closeable mountSmall(Member member) throws IOException {
+    String volume = Files.createDirectories(volume(member)).toString();
+    Commands.run("mount", "-t", "tmpfs", "-o", "size=" + SMALL_VOLUME_MIB + "m", "none", volume);
+    return () -> Commands.run("umount", "--lazy", volume);
+  }
+
+  /** Fills a small volume. Closing the result frees the space. */
+  static Closeable fill(Member member) throws IOException {
+    Path filler = volume(member).resolve("filler");
+    try (OutputStream out = Files.newOutputStream(filler, CREATE, APPEND)) {
+      var block = new byte[1 << 20];
+      for (int i = 0; i < SMALL_VOLUME_MIB; i++) {
+        out.write(block);
+      }
+    } catch (IOException _) {
+      return () -> Files.deleteIfExists(filler);
+    }
+    throw new IllegalStateException(member.name() + " is not on a small volume");
+  }
+
+  private static Path volume(Member member) {
+    return Objects.requireNonNull(member.place().dir().getParent());
+  }
+
   private static Path backup(Member member) {
-    return member.place().dir().resolveSibling(member.name() + ".backup");
+    return volume(member).resolveSibling(member.name() + ".backup");
   }
 
   private static void copy(Path from, Path to) throws IOException {

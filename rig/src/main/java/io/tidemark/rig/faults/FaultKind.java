@@ -14,6 +14,8 @@ enum FaultKind {
   RESTORE,
   TRUNCATE,
   CORRUPT,
+  /** Its disk fills to the last byte while it runs. */
+  FULL,
   /** It is cut off from all other members. */
   ISOLATE,
   /** It hears the others, but they do not hear it. */
@@ -33,6 +35,10 @@ enum FaultKind {
   }
 
   boolean needsNamespaces() {
+    return this == FULL || partitions();
+  }
+
+  boolean partitions() {
     return Set.of(ISOLATE, MUTE, SPLIT, CUT_LINK).contains(this);
   }
 }

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -61,9 +60,6 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--patience", description = "How long a cluster may take to recover.")
   private Duration patience = Duration.ofSeconds(90);
 
-  @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
-  private List<String> originFlags = new ArrayList<>();
-
   private final Tally tally = new Tally();
 
   @Override
@@ -71,7 +67,6 @@ public final class FaultsCommand implements Callable<Integer> {
     if (network != Network.Kind.LOOPBACK && !Isolation.inside()) {
       return Isolation.rerun(spec);
     }
-    originFlags.add("--wave-interval=300ms");
     var hosts = new Network(network);
     Path out = folders.createOut();
     List<FaultKind> possible =
@@ -85,8 +80,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 seed + done / roundsPerCluster,
                 Math.min(roundsPerCluster, rounds - done),
                 possible,
-                patience,
-                originFlags);
+                patience);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }

@@ -1,12 +1,12 @@
 package io.tidemark.rig.faults;
 
-import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.history.Outage;
 import io.tidemark.rig.roles.Waits;
 import io.tidemark.rig.workload.Workload;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class Round {
   private final RandomGenerator random;
   private final Consumer<String> log;
   private final List<Member> victims = new ArrayList<>();
-  private final List<Network.Cut> cuts = new ArrayList<>();
+  private final List<Closeable> toLift = new ArrayList<>();
   private final List<Member> damagedOrigins = new ArrayList<>();
   private final List<FaultKind> injected = new ArrayList<>();
   private boolean originDiskHarmed;
@@ -53,19 +53,19 @@ final class Round {
         rot();
         return List.of(kind);
       }
-      Member victim = victim();
+      Member drawn = victim();
+      Member victim =
+          kind == FaultKind.FULL ? cluster.members(drawn.place().kind()).getFirst() : drawn;
       var details = new SplittableRandom(random.nextLong());
-      boolean secondDisk =
-          kind.damagesDisk() && victim.place().kind() == Kind.ORIGIN && originDiskHarmed;
-      if (victim.running() && !secondDisk && kind != FaultKind.ROT) {
+      if (possible(kind, victim)) {
         injected.add(kind);
         log.accept(kind + " " + victim.name() + inject(kind, victim, details));
       }
       pause(400);
     }
     pause(random.nextInt(8) == 0 ? 8000 : 2500);
-    for (Network.Cut cut : cuts) {
-      cut.heal();
+    for (Closeable fault : toLift) {
+      fault.close();
     }
     Collections.shuffle(victims, new SplittableRandom(random.nextLong()));
     for (Member victim : victims) {
@@ -76,6 +76,12 @@ final class Round {
     }
     log.accept("healed");
     return injected;
+  }
+
+  private boolean possible(FaultKind kind, Member victim) {
+    boolean secondOrigin = victim.place().kind() == Kind.ORIGIN && originDiskHarmed;
+    boolean diskSpared = secondOrigin || victims.contains(victim);
+    return victim.running() && kind != FaultKind.ROT && !(kind.damagesDisk() && diskSpared);
   }
 
   /** Wrong answers are excused for as long as a scrub and a repair may take, and no longer. */
@@ -109,7 +115,7 @@ final class Round {
 
   /** Returns any details worth logging. */
   private String inject(FaultKind kind, Member victim, RandomGenerator details) throws IOException {
-    if (kind.needsNamespaces()) {
+    if (kind.partitions()) {
       return partition(kind, victim, details);
     }
     List<Member> struck =
@@ -118,9 +124,18 @@ final class Round {
     switch (kind) {
       case STOP -> victim.stop();
       case FREEZE -> victim.freeze();
+      case FULL -> fill(victim);
       default -> struck.forEach(Member::kill);
     }
     return kind.damagesDisk() ? harmDisk(kind, victim, details) : "";
+  }
+
+  /** An origin cannot go on without its log, so it may exit; it then restarts on the same disk. */
+  private void fill(Member victim) throws IOException {
+    if (victim.place().kind() == Kind.ORIGIN) {
+      victim.excuseExit();
+    }
+    toLift.add(Disks.fill(victim));
   }
 
   private String harmDisk(FaultKind kind, Member victim, RandomGenerator details)
@@ -156,7 +171,7 @@ final class Round {
       near.addAll(far.subList(0, far.size() / 2));
       far.removeAll(near);
     }
-    cuts.add(cluster.cut(near, far, kind != FaultKind.MUTE));
+    toLift.add(cluster.cut(near, far, kind != FaultKind.MUTE)::heal);
     return kind == FaultKind.SPLIT || kind == FaultKind.CUT_LINK
         ? " from " + far.stream().map(Member::name).toList()
         : "";

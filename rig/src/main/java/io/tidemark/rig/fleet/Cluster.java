@@ -79,7 +79,11 @@ public final class Cluster implements AutoCloseable {
                     : Network.SERVER_MBIT);
         var place =
             new Place(
-                kind, name, "z" + (i % layout.zones() + 1), host, layout.work().resolve(name));
+                kind,
+                name,
+                "z" + (i % layout.zones() + 1),
+                host,
+                layout.work().resolve(name).resolve("data"));
         members.add(new Member(place, this));
         if (kind != Kind.EMBEDDED) {
           apis.put(name, new NodeApi(url(place), credentials));

@@ -84,10 +84,11 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--stagger", description = "The pause between subscribers' starts.")
   private Duration stagger = Duration.ofMillis(60);
 
-  @Option(
-      names = "--wave-interval",
-      description = "Between a rollout's waves; 0s sends it out in one.")
+  @Option(names = "--wave-interval", description = "The least time between a rollout's waves.")
   private String waveInterval = "0s";
+
+  @Option(names = "--one-wave", description = "Send the refresh out in one wave, with no canaries.")
+  private boolean oneWave;
 
   @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
   private List<String> originFlags = new ArrayList<>();
@@ -172,6 +173,7 @@ public final class FleetCommand implements Callable<Integer> {
     return (rewrite ? "rewrite:" : "build:")
         + churn
         + ("+wait:" + cutAge + ",publish")
+        + (oneWave ? ":one-wave" : "")
         + (killRelay ? "+kill-relay" : "")
         + (freezeRelay ? "+freeze-relay" : "")
         + (killLeader ? "+kill-leader" : "")

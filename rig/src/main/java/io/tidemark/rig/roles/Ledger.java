@@ -56,6 +56,14 @@ public final class Ledger {
     return new Stall(what);
   }
 
+  synchronized long cutOf(long version) {
+    return builds.stream()
+        .filter(build -> build.version() == version)
+        .findFirst()
+        .orElseThrow()
+        .cut();
+  }
+
   synchronized void built(Built build) {
     recorder.add(build);
     builds.add(build);

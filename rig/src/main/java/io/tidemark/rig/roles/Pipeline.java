@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -11,6 +12,7 @@ import io.tidemark.rig.model.State;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.JsonLines;
 import io.tidemark.rig.workload.Workload;
+import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,12 +88,15 @@ public final class Pipeline {
   }
 
   /** Publishes the table that was last built, and returns once it is accepted. */
-  public void publish() throws IOException {
+  public void publish(boolean oneWave) throws IOException {
     Build build = Objects.requireNonNull(ready, "a script must build before it publishes");
     ready = null;
     State read = build.read();
     var arguments = new ArrayList<>(List.of("publish", "--at", Long.toString(read.position())));
     arguments.addAll(List.of("--id", UUID.randomUUID().toString()));
+    if (oneWave) {
+      arguments.add("--one-wave");
+    }
     build.files().forEach(file -> arguments.add(file.toString()));
     long started = Event.now();
     long version = retried(arguments).get("version").asLong();
@@ -112,6 +117,38 @@ public final class Pipeline {
             read.version() == 0 ? 0 : bytes(transfers, read.version())));
     for (Path file : build.files()) {
       Files.delete(file);
+    }
+  }
+
+  /** Returns to the version before the newest, if there is one and the origins still can. */
+  public void rollBack() {
+    long to = ledger.version() - 1;
+    if (to < 1) {
+      return;
+    }
+    Call call =
+        Call.post("/v1/rollback").query("id", UUID.randomUUID()).query("to", to).retryFor(patience);
+    long started = Event.now();
+    try {
+      JsonNode answer;
+      do {
+        answer = Json.mapper().readTree(origins.call(call));
+      } while (!answer.has("version"));
+      // The earlier table with every change since is what a build with no churn would give.
+      ledger.built(
+          new Built(
+              Event.now(),
+              started,
+              answer.get("version").asLong(),
+              to,
+              ledger.cutOf(to),
+              0,
+              0,
+              0,
+              0,
+              0));
+    } catch (RefusedException e) {
+      LOG.warn("the rollback to version {} was refused: {}", to, e.getMessage());
     }
   }
 

@@ -29,10 +29,11 @@ public final class Script {
     this.driver = driver;
     actions.put("build", percent -> driver.pipeline().build(share(percent), false));
     actions.put("rewrite", percent -> driver.pipeline().build(share(percent), true));
-    actions.put("publish", _ -> driver.pipeline().publish());
+    actions.put("publish", flags -> driver.pipeline().publish(flags.contains("one-wave")));
     for (String pause : List.of("steady", "wait", "warm-up")) {
       actions.put(pause, time -> Waits.sleep(Quantities.duration(time.getFirst())));
     }
+    actions.put("rollback", _ -> driver.pipeline().rollBack());
     actions.put("until", this::until);
     actions.put("level", _ -> driver.awaitLevel());
     actions.put("burst", this::burst);
@@ -67,7 +68,7 @@ public final class Script {
       List<String> words = split(part, ":");
       Objects.requireNonNull(actions.get(words.getFirst())).run(words.subList(1, words.size()));
     }
-    if (parts.contains("publish")) {
+    if (step.contains("publish")) {
       driver.awaitLevel();
     }
   }

@@ -85,3 +85,29 @@ build() {
     fi
   done
 }
+
+# Sets $cache to the start-up cache of jar $1 for this JDK, and makes it if the jar's folder allows.
+# It is only a saving: the JVM passes over one that is missing or does not fit.
+find_cache() {
+  local build
+  build=$(stat --dereference --format=%s-%Y "$JAVA_HOME/lib/modules")
+  cache=${1%/*}/start-$build.aot
+  if [[ ! -e $cache && -w ${1%/*} ]]; then
+    (
+      flock 9
+      [[ -e $cache ]] || rehearse "$1" 9<&-
+    ) 9<"$1" </dev/null >&2
+  fi
+}
+
+rehearse() {
+  local work
+  echo "tidemark: preparing for quick starts, once"
+  work=$(mktemp -d) || return 0
+  # Linking ahead would load every role's classes into each process.
+  timeout 60 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/command" -XX:-AOTClassLinking \
+    "-XX:AOTCacheOutput=$cache.new" -cp "$1" io.tidemark.cli.Rehearsal "$work" >"$cache.log" 2>&1 || true
+  touch "$cache.new"
+  mv "$cache.new" "$cache"
+  rm -rf "$work"
+}

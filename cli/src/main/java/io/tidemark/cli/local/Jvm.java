@@ -1,4 +1,5 @@
 package io.tidemark.cli.local;
+import java.lang.management.ManagementFactory;
 
 import io.tidemark.cli.Main;
 import java.io.File;
@@ -20,21 +21,12 @@ final class Jvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + home.resolve("conf/jvm/all"));
     flagFiles.forEach(file -> command.add("@" + home.resolve("conf/jvm").resolve(file)));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(flag -> flag.startsWith("-XX:AOTCache="))
+        .forEach(command::add);
     String extra = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "");
     Arrays.stream(extra.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(command::add);
-    command.addAll(List.of("-cp", classPath(), Main.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     return command;
-  }
-
-  /** The launcher's folder of jars goes back to a wildcard, to keep process lists readable. */
-  private static String classPath() {
-    String path = System.getProperty("java.class.path");
-    Set<String> folders =
-        Arrays.stream(path.split(File.pathSeparator))
-            .map(entry -> new File(entry).getAbsoluteFile().getParent())
-            .collect(Collectors.toSet());
-    return folders.size() == 1 && path.contains(File.pathSeparator)
-        ? folders.iterator().next() + "/*"
-        : path;
   }
 }

@@ -50,6 +50,7 @@ is_current() {
 }
 
 # Sets $lib to the folder with the jars of module $1 and all that it needs, building it if need be.
+# shellcheck disable=SC2034 # The caller reads it.
 find_lib() {
   lib=$home/lib
   if [[ -f $home/pom.xml ]]; then
@@ -95,8 +96,8 @@ find_cache() {
   if [[ ! -e $cache && -w ${1%/*} ]]; then
     (
       flock 9
-      [[ -e $cache ]] || rehearse "$1" 9<&-
-    ) 9<"$1" </dev/null >&2
+      [[ -e $cache ]] || rehearse "$1" 9>&-
+    ) 9>"$cache.lock" </dev/null >&2
   fi
 }
 

@@ -1,11 +1,7 @@
 package io.tidemark.cli;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -15,6 +11,11 @@ import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.server.sidecar.SidecarNode;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Runs each role and the common commands once, in one process on loopback, while the JVM records
@@ -33,8 +34,12 @@ public final class Rehearsal {
     RelayNode.start(NodeOptions.loopback(dir.resolve("r"), "r", urls), BulkSettings.defaults());
     var sidecar = SidecarNode.start(NodeOptions.loopback(dir.resolve("s"), "s", urls));
 
-    Path table = Files.writeString(dir.resolve("table.jsonl"), "{\"key\":\"k\",\"tags\":{\"n\":\"1\"}}\n");
-    Path changes = Files.writeString(dir.resolve("changes.jsonl"), "{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":1}\n");
+    Path table =
+        Files.writeString(dir.resolve("table.jsonl"), "{\"key\":\"k\",\"tags\":{\"n\":\"1\"}}\n");
+    Path changes =
+        Files.writeString(
+            dir.resolve("changes.jsonl"),
+            "{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":1}\n");
     run(urls, "publish", table.toString(), "--at", "0");
     run(urls, "write", changes.toString());
     sidecar.subscriber().awaitPosition(1, Duration.ofSeconds(30));

@@ -1,14 +1,11 @@
 package io.tidemark.cli.local;
-import java.lang.management.ManagementFactory;
 
 import io.tidemark.cli.Main;
-import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The command that starts another JVM on the same code, as {@code bin/tidemark} would. */
 final class Jvm {

@@ -33,7 +33,8 @@ public final class Compression {
       return packed;
     }
     try {
-      Decoder.require(Zstd.getFrameContentSize(packed) == length, "wrong length");
+      Decoder.require(
+          packed.length > 0 && Zstd.getFrameContentSize(packed) == length, "wrong length");
       return Zstd.decompress(packed, length);
     } catch (ZstdException e) {
       throw new MalformedException("does not decompress", e);

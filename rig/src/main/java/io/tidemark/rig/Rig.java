@@ -10,6 +10,7 @@ import io.tidemark.rig.roles.DriverCommand;
 import io.tidemark.rig.roles.MonitorCommand;
 import io.tidemark.rig.roles.SubscriberCommand;
 import io.tidemark.rig.sim.SimCommand;
+import io.tidemark.rig.tree.TreeCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       TableCommand.class,
       SimCommand.class,
+      TreeCommand.class,
       ReportCommand.class,
       FleetCommand.class,
       FaultsCommand.class,

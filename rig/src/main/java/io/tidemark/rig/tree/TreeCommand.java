@@ -1,0 +1,93 @@
+package io.tidemark.rig.tree;
+
+import io.tidemark.simkit.SimHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code rig sim-tree}. */
+@Command(
+    name = "sim-tree",
+    description =
+        "Simulates the stream to thousands of subscribers, through a killed and a frozen relay at each level.")
+public final class TreeCommand implements Callable<Integer> {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final int IDLE_SECONDS = 4;
+
+  @Option(names = "--subscribers", description = "Each takes about 0.5 MB of heap.")
+  private int subscribers = 1000;
+
+  @Option(names = "--per-relay", description = "Subscribers for each relay.")
+  private int perRelay = 100;
+
+  @Option(names = "--rate", description = "Changes a second.")
+  private int rate = 2000;
+
+  @Option(names = "--seed", description = "Chooses the changes and the timing.")
+  private long seed = 1;
+
+  @Override
+  public Integer call() throws IOException {
+    var arrivals = new Arrivals(subscribers);
+    var tree = new SimulatedTree(seed, Math.max(3, subscribers / perRelay), subscribers, arrivals);
+    List<SimHost> feeders = tree.level(true);
+    List<SimHost> leaves = tree.level(false);
+    System.out.printf(
+        "Simulated, from saved to received: %d subscribers, %d leaf relays, %d zone relays, %d changes/s, seed %d%n",
+        subscribers, leaves.size(), feeders.size(), rate, seed);
+    printStatusCost(tree, feeders, leaves);
+
+    tree.writeAt(rate);
+    var phases = new LinkedHashMap<String, Long>();
+    phases.put("healthy", tree.sim.nanos());
+    tree.sim.runFor(SECOND);
+    phases.put("the two busiest leaf relays killed and frozen", strike(tree, leaves));
+    if (!feeders.isEmpty()) {
+      phases.put("then the two busiest zone relays", strike(tree, feeders));
+    }
+    tree.writeAt(0);
+    tree.sim.runFor(SECOND);
+    phases.forEach((name, start) ->
+        System.out.printf("%s: %s%n", name, arrivals.worst(start, start + SECOND.toNanos())));
+    return 0;
+  }
+
+  /** Returns a time shortly before the faults, since what was then on its way suffers most. */
+  private static long strike(SimulatedTree tree, List<SimHost> busiestFirst) {
+    long start = tree.sim.nanos();
+    tree.sim.runFor(Duration.ofMillis(50 + tree.sim.random().nextInt(100)));
+    busiestFirst.get(0).kill();
+    busiestFirst.get(1).pause();
+    tree.sim.runFor(SECOND);
+    return start;
+  }
+
+  /** With no writes, nearly all that a relay or origin receives is status. */
+  private static void printStatusCost(
+      SimulatedTree tree, List<SimHost> feeders, List<SimHost> leaves) {
+    var before = new HashMap<SimHost, Long>();
+    tree.sim.hosts().forEach(host -> before.put(host, host.bytesReceived()));
+    long sentBefore = tree.subscribers.stream().mapToLong(SimHost::bytesSent).sum();
+    tree.sim.runFor(Duration.ofSeconds(IDLE_SECONDS));
+    Function<List<SimHost>, Long> busiest =
+        hosts ->
+            hosts.stream()
+                    .mapToLong(host -> host.bytesReceived() - before.getOrDefault(host, 0L))
+                    .max()
+                    .orElse(0)
+                / IDLE_SECONDS;
+    long sent =
+        (tree.subscribers.stream().mapToLong(SimHost::bytesSent).sum() - sentBefore)
+            / tree.subscribers.size()
+            / IDLE_SECONDS;
+    System.out.printf(
+        "status, in bytes/s: %d from a subscriber; into the busiest leaf relay %d, zone relay %d, origin %d%n",
+        sent, busiest.apply(leaves), busiest.apply(feeders), busiest.apply(tree.origins));
+  }
+}

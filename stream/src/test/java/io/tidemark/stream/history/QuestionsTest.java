@@ -1,0 +1,55 @@
+package io.tidemark.stream.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Compression;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Role;
+import io.tidemark.stream.Fuzz;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class QuestionsTest {
+  @Test
+  void damagedRequestsResponsesAndSealedChunksAreRefusedAsMalformed() {
+    RandomGenerator random = Fuzz.random();
+    List<Batch> batches = Fuzz.batches(random, 4);
+    Fuzz.decoder(
+        random,
+        Stream.<Request.Question>of(new Request.Log(1, 9, true), new Request.Digests(1))
+            .map(question -> new Request(1, Role.RELAY, new UUID(1, 2), question).toBytes())
+            .toList(),
+        Request::fromBytes);
+    Fuzz.decoder(
+        random,
+        Stream.<Response.Answer>of(
+                new Response.Log(batches),
+                new Response.Sealed(new ChunkId(1, 2, 3, 4)),
+                new Response.Busy(1),
+                new Response.Unavailable("no"))
+            .map(answer -> new Response(1, answer).toBytes())
+            .toList(),
+        Response::fromBytes);
+
+    var raw = new Encoder().list(batches, Batch::encode);
+    var chunk = new Encoder().u8(1);
+    Compression.pack(raw.array(), raw.length(), chunk);
+    Fuzz.decoder(random, List.of(chunk.toBytes()), Sealer::unpack);
+  }
+
+  @Test
+  void anAnswerThatSkipsWhatWasAskedForDoesNotFit() {
+    List<Batch> batches = Fuzz.batches(Fuzz.random(), 3);
+    var question = new Request.Log(batches.get(1).after(), Long.MAX_VALUE, false);
+
+    assertThat(new Response(1, new Response.Log(batches.subList(1, 3))).fits(question)).isTrue();
+    assertThat(new Response(1, new Response.Log(batches.subList(2, 3))).fits(question)).isFalse();
+    assertThat(new Response(1, new Response.Sealed(new ChunkId(1, 2, 3, 4))).fits(question))
+        .isFalse();
+  }
+}

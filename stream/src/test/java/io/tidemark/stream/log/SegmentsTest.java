@@ -1,0 +1,96 @@
+package io.tidemark.stream.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Disk;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.stream.Fuzz;
+import java.io.IOException;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class SegmentsTest {
+  private final RandomGenerator random = Fuzz.random();
+  private final List<Batch> log = Fuzz.batches(random, 200);
+  private final SimHost host = new Simulation(random.nextLong()).host("node");
+
+  @Test
+  void afterAnyMixOfWritesAndFaultsReadsAreRightAndGapsCanBeFilled() throws IOException {
+    for (int run = 0; run < 200; run++) {
+      host.disk().wipe();
+      boolean durable = run % 2 == 0;
+      Segments segments = open(durable);
+      for (int step = 0; step < 40; step++) {
+        int from = random.nextInt(log.size());
+        switch (random.nextInt(8)) {
+          case 0 -> {
+            host.powerLoss();
+            host.restart();
+            segments = open(durable);
+          }
+          case 1 -> host.disk().corrupt(_ -> random.nextInt(8) == 0);
+          case 2 -> segments.trim(log.get(from / 4).after(), 0, 0);
+          case 3 -> segments.sync();
+          case 4 -> assertReadsRightly(segments, from);
+          default ->
+              segments.write(log.subList(from, Math.min(log.size(), from + random.nextInt(30))));
+        }
+      }
+      for (int i = 0; i < log.size(); i++) {
+        if (assertReadsRightly(segments, i) == 0) {
+          segments.write(log.subList(i, i + 1));
+          assertThat(assertReadsRightly(segments, i)).isPositive();
+        }
+      }
+    }
+  }
+
+  @Test
+  void whatADurableLogHasSyncedSurvivesEveryPowerLoss() throws IOException {
+    int synced = 0;
+    while (synced < log.size() - 20) {
+      Segments segments = open(true);
+      assertThat(segments.held().firstGap(0, log.get(synced).after())).isNull();
+      int more = synced + random.nextInt(10);
+      segments.write(log.subList(synced, more));
+      segments.sync();
+      synced = more;
+      segments.write(log.subList(synced, synced + random.nextInt(10)));
+      host.powerLoss();
+      host.restart();
+    }
+  }
+
+  @Test
+  void aLogInAnotherFormatIsRefusedByNameAndLeftAlone() throws IOException {
+    open(true).write(log.subList(0, 1));
+    String name = host.disk().list().getFirst();
+    byte[] block = new Encoder().i64(1).i64(Shards.hash(new byte[] {9}, 0, 1)).u8(9).toBytes();
+    try (Disk.File file = host.disk().open(name)) {
+      file.write(0, block, 0, block.length);
+    }
+
+    assertThatThrownBy(() -> open(true)).hasMessageContaining("log format version 9");
+    assertThat(host.disk().list()).containsExactly(name);
+  }
+
+  private Segments open(boolean durable) throws IOException {
+    var segments = new Segments(host.disk(), "test", 4096, durable);
+    segments.open(true);
+    return segments;
+  }
+
+  private int assertReadsRightly(Segments segments, int from) throws IOException {
+    List<Batch> read = segments.read(log.get(from).through() - 1, Long.MAX_VALUE, 2000);
+    for (int i = 0; i < read.size(); i++) {
+      assertThat(read.get(i).packed()).isEqualTo(log.get(from + i).packed());
+    }
+    return read.size();
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.stream.tree;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Health;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.Tick;
+import io.tidemark.stream.Fuzz;
+import io.tidemark.stream.Report;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MessagesTest {
+  private static final Node NODE = new Node("sub-1", Role.SUBSCRIBER, "z1", "host:1", "");
+
+  @Test
+  void damagedMessagesAreRefusedAsMalformed() {
+    RandomGenerator random = Fuzz.random();
+    var health = new Health(Health.State.LIVE, new UUID(1, 2), 1, 2, 3, 4, false, 5, 6, "why");
+    Fuzz.decoder(
+        random,
+        Stream.of(
+                new Up.Hello(NODE),
+                new Up.Ping(1),
+                new Up.Follow(2),
+                new Up.Standby(),
+                new Up.Reports(List.of(new Report(NODE, 1, 2, health, "relay-1", 0, false))))
+            .map(Up::toBytes)
+            .toList(),
+        Up::fromBytes);
+    Fuzz.decoder(
+        random,
+        Stream.of(
+                new Down.Refusal("no", 1),
+                new Down.Pong(1, 2),
+                new Down.Jump(1, 2),
+                new Down.Part(true, new byte[9]),
+                new Down.NewCatalog(
+                    new Catalog(new UUID(1, 2), 3, List.of(NODE), List.of(), 0, null, 0, 0)),
+                frame(Fuzz.batches(random, 4)))
+            .map(Down::toBytes)
+            .toList(),
+        Down::fromBytes);
+  }
+
+  @Test
+  void aFrameWithARottenBatchOrAGapIsRefused() {
+    List<Batch> batches = Fuzz.batches(Fuzz.random(), 3);
+    assertThatThrownBy(
+            () -> Down.fromBytes(frame(List.of(batches.get(0), batches.get(2))).toBytes()))
+        .hasMessageContaining("do not join up");
+
+    batches.get(1).packed()[10] ^= 1;
+    assertThatThrownBy(() -> Down.fromBytes(frame(batches).toBytes()))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByName() {
+    byte[] hello = new Up.Hello(NODE).toBytes();
+    hello[1] = 9;
+    assertThatThrownBy(() -> Up.fromBytes(hello)).hasMessageContaining("stream format version 9");
+  }
+
+  private static Down frame(List<Batch> batches) {
+    return new Down.Frame(
+        1,
+        true,
+        false,
+        2,
+        3,
+        new Tick(4, 5, 6),
+        List.of(new StateDigest(1, 2, Digest.ZERO)),
+        batches);
+  }
+}

@@ -1,0 +1,252 @@
+package io.tidemark.formats.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Tags;
+import io.tidemark.formats.FormatException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableReaderTest {
+  private static final Path PARQUET = Path.of("src/test/resources/parquet");
+
+  @TempDir Path folder;
+
+  private final Map<String, Long> places = new ConcurrentHashMap<>();
+
+  private Map<String, Map<String, String>> read(Path path, TableOptions options)
+      throws IOException {
+    var rows = new ConcurrentHashMap<String, Map<String, String>>();
+    RowSink sink =
+        (_, place, row, length) -> {
+          var in = new Decoder(row, 0, length);
+          String key = in.string();
+          places.put(key, place);
+          assertThat(rows.put(key, Tags.fromEncoded(in.raw(length - in.offset())).toMap()))
+              .isNull();
+        };
+    new TableReader(TableFile.find(List.of(path), null), options).read(3, () -> sink);
+    return rows;
+  }
+
+  private Map<String, Map<String, String>> read(Path path) throws IOException {
+    return read(path, TableOptions.DEFAULTS);
+  }
+
+  private Path write(String name, String text) throws IOException {
+    byte[] bytes = text.getBytes(UTF_8);
+    Path path = folder.resolve(name);
+    Files.createDirectories(path.getParent());
+    try (OutputStream out =
+        name.endsWith(".gz")
+            ? new GZIPOutputStream(Files.newOutputStream(path))
+            : Files.newOutputStream(path)) {
+      out.write(name.endsWith(".zst") ? Zstd.compress(bytes) : bytes);
+    }
+    return path;
+  }
+
+  private static String lines(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(n -> "{\"key\": " + n + ", \"tags\": {\"n\": \"" + n * 7919L + "\"}}\n")
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void jsonLinesMayHaveAMarkWindowsLineEndsAndBlankLines() throws IOException {
+    Path file =
+        write(
+            "t.jsonl",
+            "\ufeff{\"key\": \"a\", \"tags\": {\"x\": \"\"}}\r\n\r\n  \n{\"tags\": {}, \"key\": 9007199254740993}");
+    assertThat(read(file)).isEqualTo(Map.of("a", Map.of("x", ""), "9007199254740993", Map.of()));
+    assertThat(places).containsEntry("9007199254740993", 4L);
+  }
+
+  @Test
+  void csvFollowsRfc4180() throws IOException {
+    Path file =
+        write("t.csv", "\ufeff\"a\",key,b\r\n\"x,\"\"y\"\"\r\nz\",007,\r\n\r\n,,\n 5\" ,u2,\"\"");
+    assertThat(read(file))
+        .isEqualTo(Map.of("007", Map.of("a", "x,\"y\"\r\nz"), "u2", Map.of("a", " 5\" ")));
+    assertThat(places).isEqualTo(Map.of("007", 2L, "u2", 6L));
+  }
+
+  @Test
+  void aLargeCsvIsCutOnlyBetweenRecords() throws IOException {
+    var text = new StringBuilder("key,note\n");
+    String note = "\"\"\n,\n".repeat(50);
+    for (int n = 0; n < 15_000; n++) {
+      text.append(n).append(",\"").append(note).append("\"\n");
+    }
+    var rows = read(write("t.csv", text.toString()));
+    assertThat(rows).hasSize(15_000);
+    assertThat(Set.copyOf(rows.values()))
+        .containsExactly(Map.of("note", note.replace("\"\"", "\"")));
+    assertThat(places).containsEntry("14999", 2 + 14_999 * 101L);
+  }
+
+  @Test
+  void aFolderIsItsPartsAtAnyDepthWithoutTheJobsOwnFiles() throws IOException {
+    for (int part = 0; part < 1_200; part++) {
+      write(
+          "day="
+              + part % 3
+              + "/part-"
+              + part
+              + List.of(".jsonl", ".json.gz", ".jsonl.zst").get(part % 3),
+          lines(part * 5, part * 5 + 5));
+    }
+    for (String other :
+        List.of(
+            "_SUCCESS", ".part-0.jsonl.crc", "part-1.crc", ".git/x.jsonl", "_temporary/x.jsonl")) {
+      write(other, "not rows");
+    }
+    write("empty.jsonl", "");
+    write("empty.csv", "");
+    assertThat(read(folder)).hasSize(6_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "notes.txt, give --format",
+    "_temporary/0/part.jsonl, has not finished",
+    "_delta_log/0.json, Delta table"
+  })
+  void aFolderThatMayNotBeTheWholeTableIsRefused(String name, String cause) throws IOException {
+    write("part.jsonl", lines(0, 1));
+    write(name, "");
+    assertThatThrownBy(() -> read(folder)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void theFirstBadLineOfALargeFileIsNamed() throws IOException {
+    Path file =
+        write("t.jsonl", lines(0, 60_000) + "{\"key\": 1}\n" + lines(60_000, 90_000) + "oops\n");
+    assertThatThrownBy(() -> read(file)).hasMessageStartingWith(file + " line 60001: no tags");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.jsonl.gz", "t.jsonl.zst"})
+  void aCompressedFileCutOffAnywhereIsRefused(String name) throws IOException {
+    Path file = write(name, lines(0, 20));
+    byte[] whole = Files.readAllBytes(file);
+    for (int length = 0; length < whole.length; length++) {
+      Files.write(file, Arrays.copyOf(whole, length));
+      assertThatThrownBy(() -> read(file), "at %d", length).hasMessageContaining("cut off");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          key,a/u1,1/u2,"open/more | line 3: a quote is not closed
+          key,a,b/u1,1,2/u2,1      | line 3: it has 2 fields
+          key,a/u1,1,2             | line 2: it has 3 fields
+          key,a/u1,"1"2            | line 2: text follows a closing quote
+          key,a/,1                 | line 2: the key is empty
+          key,a,a/u1,1,2           | two columns are named "a"
+          ,key/0,u1                | no name in the header
+          key;a/u1;1               | no column is named "key", only "key;a"
+          key,a/u1,1/u2,café       | line 3: not UTF-8
+          """)
+  void aMalformedCsvIsRefusedAtItsPlace(String text, String cause) throws IOException {
+    Path file = Files.writeString(folder.resolve("t.csv"), text.replace('/', '\n'), ISO_8859_1);
+    assertThatThrownBy(() -> read(file))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void parquetValuesBecomeExactText() throws IOException {
+    var rows = read(PARQUET.resolve("types.parquet"));
+    assertThat(rows.get("9007199254740993")).isEqualTo(Map.of("real", "0.1", "flag", "false"));
+    assertThat(rows.get("18446744073709551615"))
+        .isEqualTo(
+            Map.of(
+                "text", "café",
+                "signed", "-9223372036854775808",
+                "small", "4294967295",
+                "real", "1799000000",
+                "single", "0.1",
+                "flag", "true",
+                "money", "12.50",
+                "day", "2027-01-05",
+                "moment", "2027-01-05T12:00:00Z",
+                "raw", "\ufffd\0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map", "pairs", "struct"})
+  void parquetTagsMayBeNested(String column) throws IOException {
+    assertThat(read(PARQUET.resolve("nested.parquet"), new TableOptions("id", column)))
+        .isEqualTo(Map.of("u1", Map.of("a", "1", "b", "2"), "u2", Map.of(), "u3", Map.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "gzip", "zstd", "lz4"})
+  void parquetRowGroupsAreEachReadOnce(String codec) throws IOException {
+    var rows =
+        read(PARQUET.resolve("groups-" + codec + ".parquet"), new TableOptions("key", "tags"));
+    assertThat(rows)
+        .hasSize(100)
+        .allSatisfy((key, tags) -> assertThat(tags).isEqualTo(Map.of("n", key)));
+    assertThat(places).containsEntry("99", 100L);
+  }
+
+  @Test
+  void aParquetFileMayItselfBeCompressed() throws IOException {
+    Path plain = PARQUET.resolve("types.parquet");
+    assertThat(
+            read(
+                Files.write(
+                    folder.resolve("t.parquet.zst"), Zstd.compress(Files.readAllBytes(plain)))))
+        .isEqualTo(read(plain));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nested, id, give --tags-column",
+    "nested, key, --key-column",
+    "float-keys, key, lose digits",
+    "null-key, key, row 2: the key is null"
+  })
+  void parquetThatIsNoTableIsRefused(String name, String key, String cause) {
+    assertThatThrownBy(() -> read(PARQUET.resolve(name + ".parquet"), new TableOptions(key, null)))
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void parquetThatIsCutOffOrDamagedIsRefused() throws IOException {
+    byte[] whole = Files.readAllBytes(PARQUET.resolve("groups-snappy.parquet"));
+    var options = new TableOptions("key", "tags");
+    Path cut = Files.write(folder.resolve("cut.parquet"), Arrays.copyOf(whole, whole.length - 1));
+    assertThatThrownBy(() -> read(cut, options)).hasMessageContaining("cut off");
+    whole[100] ^= 1;
+    Path damaged = Files.write(folder.resolve("damaged.parquet"), whole);
+    assertThatThrownBy(() -> read(damaged, options))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("row 1");
+  }
+}

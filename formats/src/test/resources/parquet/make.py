@@ -1,0 +1,51 @@
+"""Writes the Parquet files that the tests read. Run it in this folder, with pyarrow installed."""
+
+import datetime
+import decimal
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+
+def write(name: str, columns: dict[str, Any], **options: Any) -> None:
+    pq.write_table(pa.table(columns), f"{name}.parquet", store_schema=False, **options)
+
+
+write(
+    "types",
+    {
+        "key": pa.array([2**64 - 1, 2**53 + 1], pa.uint64()),
+        "text": ["café", ""],
+        "signed": [-(2**63), None],
+        "small": pa.array([2**32 - 1, None], pa.uint32()),
+        "real": [1799000000.0, 0.1],
+        "single": pa.array([0.1, None], pa.float32()),
+        "flag": [True, False],
+        "money": [decimal.Decimal("12.50"), None],
+        "day": [datetime.date(2027, 1, 5), None],
+        "moment": [datetime.datetime(2027, 1, 5, 12, tzinfo=datetime.timezone.utc), None],
+        "raw": [b"\xff\x00", None],
+    },
+)
+TAGS = [[("b", 2), ("a", 1), ("none", None)], [], None]
+PAIRS = [tags and [{"value": value, "name": name} for name, value in tags] for tags in TAGS]
+write(
+    "nested",
+    {
+        "id": ["u1", "u2", "u3"],
+        "map": pa.array(TAGS, pa.map_(pa.string(), pa.int64())),
+        "pairs": pa.array(PAIRS, pa.list_(pa.struct([("value", pa.int64()), ("name", pa.string())]))),
+        "struct": [{"b": 2, "a": 1}, {"b": None, "a": None}, None],
+    },
+)
+write("float-keys", {"key": [1.5e18], "a": ["1"]})
+write("null-key", {"key": ["u1", None], "a": ["1", "2"]})
+for codec in ("snappy", "gzip", "zstd", "lz4"):
+    write(
+        f"groups-{codec}",
+        {"key": range(100), "tags": pa.array([[("n", str(n))] for n in range(100)], pa.map_(pa.string(), pa.string()))},
+        compression=codec,
+        row_group_size=40,
+        write_page_checksum=True,
+    )

@@ -1,8 +1,11 @@
 package io.tidemark.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Limits;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -20,10 +23,8 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonStreams {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .disable(TokenStreamFactory.Feature.INTERN_PROPERTY_NAMES)
-          // Tag names are data, so a table may hold millions of different ones.
-          .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          // Tag names are data. Parsers would each copy a table of thousands of them to add to it.
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .rootValueSeparator((String) null)
           .streamReadConstraints(
@@ -35,12 +36,15 @@ public final class JsonStreams {
 
   private JsonStreams() {}
 
-  public static JsonParser parser(InputStream in) {
-    return FACTORY.createParser(ObjectReadContext.empty(), in);
-  }
-
-  public static JsonParser parser(byte[] bytes, int offset, int length) {
-    return FACTORY.createParser(ObjectReadContext.empty(), bytes, offset, length);
+  private static JsonParser parser(byte[] bytes, int offset, int length) {
+    int start = Lines.afterMark(bytes, offset, offset + length);
+    try {
+      // Jackson's own decoding would replace what is not UTF-8.
+      var text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, offset + length - start));
+      return FACTORY.createParser(ObjectReadContext.empty(), text.array(), 0, text.limit());
+    } catch (CharacterCodingException e) {
+      throw new FormatException("not UTF-8, as JSON must be", e);
+    }
   }
 
   /** Puts nothing between top-level values: end each line with {@code writeRaw('\\n')}. */

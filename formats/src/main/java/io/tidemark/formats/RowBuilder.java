@@ -17,6 +17,10 @@ public final class RowBuilder {
 
   private int[] order = new int[8];
   private int[] spare = new int[8];
+
+  /** At 2i, the first eight bytes of tag i's name, which settle most comparisons. */
+  private long[] prefixes = new long[16];
+
   private int marks;
 
   public RowBuilder clear() {
@@ -36,6 +40,7 @@ public final class RowBuilder {
       bounds = Arrays.copyOf(bounds, 2 * marks + 1);
       order = new int[marks];
       spare = new int[marks];
+      prefixes = new long[2 * marks];
     }
     if (marks % 2 == 0) {
       Limits.check("a tag name", text.length() - bounds[marks], Limits.TAG_NAME_BYTES);
@@ -67,6 +72,7 @@ public final class RowBuilder {
     int count = marks / 2;
     for (int i = 0; i < count; i++) {
       order[i] = 2 * i;
+      prefixes[2 * i] = prefix(bounds[2 * i], bounds[2 * i + 1]);
     }
     sort(0, count);
     int start = out.length();
@@ -76,6 +82,15 @@ public final class RowBuilder {
       out.bytes(text.array(), bounds[name + 1], bounds[name + 2] - bounds[name + 1]);
     }
     Limits.check("a row", out.length() - start, Limits.ROW_BYTES);
+  }
+
+  private long prefix(int from, int to) {
+    byte[] array = text.array();
+    long prefix = 0;
+    for (int i = from; i < from + Long.BYTES; i++) {
+      prefix = prefix << 8 | (i < to ? array[i] & 0xFF : 0);
+    }
+    return prefix;
   }
 
   /** A merge sort, as the JDK sorts ints by a comparator only after boxing them. */
@@ -98,6 +113,9 @@ public final class RowBuilder {
 
   /** Any sort compares the tags that end up as neighbours, so this sees every repeated name. */
   private boolean before(int one, int other) {
+    if (prefixes[one] != prefixes[other]) {
+      return Long.compareUnsigned(prefixes[one], prefixes[other]) < 0;
+    }
     byte[] array = text.array();
     int sign =
         Arrays.compareUnsigned(

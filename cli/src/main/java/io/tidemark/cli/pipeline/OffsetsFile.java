@@ -6,7 +6,6 @@ import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
-import io.tidemark.formats.Lines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -27,8 +26,7 @@ final class OffsetsFile {
   static Map<String, Long> read(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES);
-      int start = Lines.afterMark(bytes, 0, bytes.length);
-      return JsonStreams.whole(bytes, start, bytes.length - start, OffsetsFile::read);
+      return JsonStreams.whole(bytes, 0, bytes.length, OffsetsFile::read);
     } catch (FormatException e) {
       throw FormatException.at(file.toString(), e);
     }

@@ -131,7 +131,7 @@ final class PublishRoutes {
       } finally {
         turn.release();
       }
-    } catch (Exception | OutOfMemoryError e) {
+    } catch (Exception | Error e) {
       ApiException error = Errors.explain(e);
       LOG.info(
           "publish ended with nothing published: {}", error.code()); // The message may quote a key.

@@ -87,7 +87,7 @@ class SeamPropertyTest {
     for (int left = 15; left > 0; left--) {
       Map<String, String> row = build.row(key());
       row.remove(name());
-      row.putAll(Map.of(name(), value(), "ballast", "x".repeat(200)));
+      row.putAll(Map.of("t" + left % 6, value(), "ballast", "x".repeat(200)));
     }
     long at = random.nextLong(log.size() + 1);
     var offsets = new HashMap<String, Long>();
@@ -101,14 +101,14 @@ class SeamPropertyTest {
         build.after(
             log,
             change ->
-                byOffsets && !change.source().isEmpty()
+                (byOffsets && !change.source().isEmpty())
                     ? change.offset() > offsets.getOrDefault(change.source(), -1L)
                     : change.position() > at));
     assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
   }
 
   private void rollBack() throws IOException {
-    long target = 1 + random.nextInt(models.size() - 1);
+    long target = 1L + random.nextInt(models.size() - 1);
     new Publisher(origin.site).rebuild(models.size() + 1, new Terms("", target, false, false));
     expect(state(target, log.size()));
   }
@@ -174,7 +174,7 @@ class SeamPropertyTest {
 
   private Write write() {
     List<Change> changes = Stream.generate(this::change).limit(random.nextInt(1, 5)).toList();
-    String source = SOURCES.get(Math.min(random.nextInt(4), random.nextInt(4)));
+    String source = SOURCES.get(random.nextInt(1 + random.nextInt(4)));
     return source.isEmpty() ? Write.of(changes) : origin.log.from(source, changes, random);
   }
 

@@ -27,6 +27,8 @@
     <module>cli</module>
     <module>rig</module>
     <module>experiments/stream</module>
+    <module>benchmarks/reads</module>
+    <module>experiments/mapped-store</module>
   </modules>
 
   <properties>

@@ -27,7 +27,7 @@
     <module>cli</module>
     <module>rig</module>
     <module>experiments/stream</module>
-    <module>benchmarks/reads</module>
+    <module>benchmarks</module>
     <module>experiments/mapped-store</module>
   </modules>
 

@@ -94,9 +94,9 @@ final class Block {
     return stored == length && equal(at + prefixBytes(length), key, offset, length);
   }
 
-  /** The size of a key's length in an encoded row. */
-  static int prefixBytes(int keyLength) {
-    return keyLength < 0x80 ? 1 : 2;
+  /** How many bytes a length takes in an encoded row. */
+  static int prefixBytes(int length) {
+    return length < 0x80 ? 1 : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);
   }
 
   /** Compares a word at a time: for short keys and names, faster than wrapping the array. */

@@ -60,7 +60,7 @@ final class Edits {
         merge(edit, keyHash, shard, live[shard.number]);
         left -= merged.length() / 2048;
       } catch (DivergedException | MalformedException e) {
-        shard.damaged = true;
+        shard.markDamaged();
       }
       next = edit.next() ? edit : null;
     }
@@ -81,8 +81,9 @@ final class Edits {
 
   private void merge(RowChunk.Cursor edit, long keyHash, Shard shard, Shard live) {
     long partialSlot =
-        Index.find(shard.index, keyHash, entries, edit.keyOffset(), edit.keyLength());
-    long servedSlot = Index.find(live.index, keyHash, entries, edit.keyOffset(), edit.keyLength());
+        Index.find(shard.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
+    long servedSlot =
+        Index.find(live.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
     if (!Slot.live(partialSlot) || !Slot.live(servedSlot)) {
       return;
     }

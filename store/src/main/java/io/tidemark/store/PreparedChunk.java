@@ -23,7 +23,7 @@ public final class PreparedChunk {
       int keyLength,
       Totals totals) {
     long findIn(Shard shard, byte[] entries) {
-      return Index.find(shard.index, keyHash, entries, keyOffset, keyLength);
+      return Index.find(shard.index(), keyHash, entries, keyOffset, keyLength);
     }
   }
 

@@ -74,7 +74,7 @@ final class Reclaimer {
   /** Whether a scan has yet to read the shard's index, which must then stay as it is. */
   boolean frozen(Shard shard) {
     for (Hold hold : holds) {
-      if (hold.scan.needsIndex(shard.number, shard.index)) {
+      if (hold.scan.needsIndex(shard.number, shard.index())) {
         return true;
       }
     }

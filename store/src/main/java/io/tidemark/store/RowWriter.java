@@ -49,9 +49,9 @@ final class RowWriter {
         sharer.count(after.minus(before));
       }
     } catch (DivergedException | MalformedException e) {
-      shard.damaged = true;
+      shard.markDamaged();
       if (sharer != null) {
-        sharer.damaged = true;
+        sharer.markDamaged();
       }
     }
   }

@@ -47,7 +47,7 @@ public final class Scan implements AutoCloseable {
     this.state = state;
     this.totals = totals;
     for (Shard shard : state.shards()) {
-      indexes[shard.number] = shard.index;
+      indexes[shard.number] = shard.index();
       sizes[shard.number] = shard.rowBytes + (long) shard.rows * ENTRY_BYTES;
       digests[shard.number] = shard.digest;
       refused.set(shard.number, shard.refusesReads());

@@ -1,18 +1,19 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Digest;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
-/** One shard of one version. Readers use the volatile fields; the rest belong to the writer. */
+/** One shard of one version. Readers may ask for its index and whether it refuses them. */
 final class Shard {
   final int number;
-  volatile long index = Index.EMPTY;
+  private volatile long index = Index.EMPTY;
 
   /** Set when its memory is found to be wrong. Only a replacement is trusted again. */
-  volatile boolean damaged;
+  private volatile boolean damaged;
 
   /** Set while the origins' digest disagrees with it. */
-  volatile boolean distrusted;
+  private volatile boolean distrusted;
 
   /** Slots in use: rows and tombstones. */
   int slots;
@@ -30,8 +31,49 @@ final class Shard {
 
   boolean discarded;
 
+  /** The {@link State#directory} that it keeps current, while it is served. */
+  private @Nullable AtomicLongArray directory;
+
   Shard(int number) {
     this.number = number;
+  }
+
+  long index() {
+    return index;
+  }
+
+  void index(long newIndex) {
+    index = newIndex;
+    list();
+  }
+
+  boolean damaged() {
+    return damaged;
+  }
+
+  void markDamaged() {
+    damaged = true;
+    list();
+  }
+
+  void distrust(boolean refuse) {
+    distrusted = refuse;
+    list();
+  }
+
+  /** Moves its entry to another version's directory, or to none. */
+  void listIn(@Nullable AtomicLongArray other) {
+    if (directory != null) {
+      directory.setRelease(number, State.UNLISTED);
+    }
+    directory = other;
+    list();
+  }
+
+  private void list() {
+    if (directory != null) {
+      directory.setRelease(number, refusesReads() ? State.UNLISTED : index);
+    }
   }
 
   boolean refusesReads() {

@@ -40,17 +40,17 @@ final class ShardWriter {
   /** Puts a slot in the place of {@code previous}, which is 0 for a new key. */
   void link(Shard shard, long previous, long slot) {
     if (previous == 0
-        && (shard.slots + 1L) * 100 > (long) Index.capacity(shard.index) * FULL_PERCENT) {
+        && (shard.slots + 1L) * 100 > (long) Index.capacity(shard.index()) * FULL_PERCENT) {
       rebuild(shard, 1);
     } else if (reclaimer.frozen(shard)) {
       moveIndex(shard);
     }
-    int position = Index.positionOf(shard.index, slot, Slot.address(previous));
+    int position = Index.positionOf(shard.index(), slot, Slot.address(previous));
     if (position < 0) {
-      shard.damaged = true;
+      shard.markDamaged();
       return;
     }
-    Index.set(shard.index, position, slot);
+    Index.set(shard.index(), position, slot);
     if (previous == 0) {
       shard.slots++;
     } else {
@@ -64,7 +64,7 @@ final class ShardWriter {
 
   private void letGo(Shard shard, long slot) {
     // The header is checked so that a rotted slot cannot free another shard's row.
-    if ((shard.twin == null || !Index.holds(shard.twin.index, slot))
+    if ((shard.twin == null || !Index.holds(shard.twin.index(), slot))
         && Block.sound(Slot.address(slot), shard.number)) {
       reclaimer.retire(Slot.address(slot));
     }
@@ -75,7 +75,7 @@ final class ShardWriter {
    * dropped, except beside a twin, where they mark the staged keys.
    */
   void rebuild(Shard shard, int more) {
-    long old = shard.index;
+    long old = shard.index();
     var kept = new Longs();
     int count = 0;
     for (int i = 0; i < Index.capacity(old); i++) {
@@ -111,21 +111,21 @@ final class ShardWriter {
   }
 
   private void replaceIndex(Shard shard, long index) {
-    if (shard.index != Index.EMPTY) {
-      reclaimer.retire(Index.block(shard.index));
+    if (shard.index() != Index.EMPTY) {
+      reclaimer.retire(Index.block(shard.index()));
     }
-    shard.index = index;
+    shard.index(index);
   }
 
   private long copyOfIndex(Shard shard) {
-    int capacity = Index.capacity(shard.index);
+    int capacity = Index.capacity(shard.index());
     if (capacity == 0) {
       return Index.EMPTY;
     }
     int bytes = capacity * Long.BYTES;
     long block = newBlock(shard.number, 0, bytes);
     MemorySegment.copy(
-        MEMORY, Block.body(Index.block(shard.index)), MEMORY, Block.body(block), bytes);
+        MEMORY, Block.body(Index.block(shard.index())), MEMORY, Block.body(block), bytes);
     return Index.of(block, capacity);
   }
 
@@ -138,11 +138,11 @@ final class ShardWriter {
   }
 
   private long moveWithin(Shard shard, long block, long existingCopy) {
-    if (Index.block(shard.index) == block) {
+    if (Index.block(shard.index()) == block) {
       moveIndex(shard);
       return 0;
     }
-    int position = Index.positionOf(shard.index, Block.previous(block), block);
+    int position = Index.positionOf(shard.index(), Block.previous(block), block);
     if (position < 0) {
       return 0;
     }
@@ -153,7 +153,7 @@ final class ShardWriter {
       copy = allocator.allocate(bytes);
       MemorySegment.copy(MEMORY, block, MEMORY, copy, bytes);
     }
-    long slot = Index.get(shard.index, position);
+    long slot = Index.get(shard.index(), position);
     link(shard, slot, Slot.withImage(slot, copy, Slot.tombstone(slot)));
     return copy;
   }
@@ -172,9 +172,11 @@ final class ShardWriter {
   /** A twin with the same rows. */
   Shard equalTwin(Shard shard) {
     Shard twin = emptyTwin(shard);
-    twin.index = copyOfIndex(shard);
+    twin.index(copyOfIndex(shard));
     twin.slots = shard.slots;
-    twin.damaged = shard.damaged;
+    if (shard.damaged()) {
+      twin.markDamaged();
+    }
     twin.count(shard.totals());
     return twin;
   }
@@ -185,7 +187,7 @@ final class ShardWriter {
       return;
     }
     shard.discarded = true;
-    long index = shard.index;
+    long index = shard.index();
     for (int i = 0; i < Index.capacity(index); i++) {
       long slot = Index.get(index, i);
       if (slot != 0) {

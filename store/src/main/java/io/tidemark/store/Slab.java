@@ -32,6 +32,9 @@ final class Slab {
       huge = true;
       residentBytes = Space.UNIT_BYTES;
       Space.preferHuge(address);
+      if (used > 0) {
+        Space.collapse(address);
+      }
     }
   }
 

@@ -29,6 +29,7 @@ final class Space {
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_NOHUGEPAGE = 15;
   private static final int MADV_DONTDUMP = 16;
+  private static final int MADV_COLLAPSE = 25;
 
   private static final MethodHandle MADVISE =
       libc("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -72,6 +73,11 @@ final class Space {
   /** Asks for huge pages. A system without them ignores or refuses the advice, at no harm. */
   static void preferHuge(long address) {
     call(MADVISE, base(address), UNIT_BYTES, MADV_HUGEPAGE);
+  }
+
+  /** Moves a unit that is already in use to a huge page now, rather than minutes later. */
+  static void collapse(long address) {
+    call(MADVISE, base(address), UNIT_BYTES, MADV_COLLAPSE);
   }
 
   /** Returns a run's memory to the system. Runs are short, as the call blocks other mappings. */

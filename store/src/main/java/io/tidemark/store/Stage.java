@@ -169,7 +169,7 @@ public final class Stage {
         put(shard, entry, previous, bytes);
       }
     } catch (DivergedException e) {
-      shard.damaged = true;
+      shard.markDamaged();
     }
   }
 
@@ -306,7 +306,7 @@ public final class Stage {
     } catch (DivergedException e) {
       // A replacement does not depend on the served shard; an overlay is as damaged as its base.
       if (!replaced.get(row.shard())) {
-        shards[row.shard()].damaged = true;
+        shards[row.shard()].markDamaged();
       }
       return false;
     }
@@ -352,7 +352,12 @@ public final class Stage {
     published.current =
         whole()
             ? new State(
-                step, shards, version, position, followsTable() ? freshAsOfNanos : Table.UNKNOWN)
+                step,
+                shards,
+                null,
+                version,
+                position,
+                followsTable() ? freshAsOfNanos : Table.UNKNOWN)
             : null;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Table implements AutoCloseable {
   private final State.Source published = new State.Source();
   private final Encoder scrubbed = new Encoder(0);
   private Shard[] shards = new Shard[Shards.COUNT];
+  private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
   private BitSet distrusted = new BitSet();
   private @Nullable Stage stage;
@@ -84,7 +86,7 @@ public final class Table implements AutoCloseable {
   public BitSet damagedShards() {
     var damaged = new BitSet();
     for (Shard shard : shards) {
-      damaged.set(shard.number, shard.damaged);
+      damaged.set(shard.number, shard.damaged());
     }
     return damaged;
   }
@@ -140,9 +142,7 @@ public final class Table implements AutoCloseable {
 
   private void markDistrusted() {
     for (Shard shard : shards) {
-      if (shard.distrusted != distrusted.get(shard.number)) {
-        shard.distrusted = !shard.distrusted;
-      }
+      shard.distrust(distrusted.get(shard.number));
     }
   }
 
@@ -169,11 +169,11 @@ public final class Table implements AutoCloseable {
   public boolean scrub(int number) {
     Shard shard = shards[number];
     if (!closed
-        && !shard.damaged
-        && !ShardReader.read(number, shard.index, shard.digest, scrubbed, false)) {
-      shard.damaged = true;
+        && !shard.damaged()
+        && !ShardReader.read(number, shard.index(), shard.digest, scrubbed, false)) {
+      shard.markDamaged();
     }
-    return !shard.damaged;
+    return !shard.damaged();
   }
 
   /**
@@ -238,8 +238,15 @@ public final class Table implements AutoCloseable {
     if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
+    for (Shard shard : shards) {
+      shard.listIn(null);
+    }
     shards = staged;
     markDistrusted();
+    directory = new AtomicLongArray(Shards.COUNT);
+    for (Shard shard : shards) {
+      shard.listIn(directory);
+    }
     totals = Totals.of(staged);
     version = stagedVersion;
     position = stagedPosition;
@@ -251,7 +258,7 @@ public final class Table implements AutoCloseable {
   void publish() {
     long step = engine.reclaimer.step();
     if (loaded) {
-      published.current = new State(step, shards, version, position, freshAsOfNanos);
+      published.current = new State(step, shards, directory, version, position, freshAsOfNanos);
     }
     if (stage != null) {
       stage.publish(step, freshAsOfNanos);

@@ -146,31 +146,35 @@ public final class TableRow {
   /** The value's offset in the row above its length, or {@link #ABSENT}. Callers then validate. */
   private long findValue(byte[] name) {
     validView();
-    for (long field = (long) tagsOffset << 32; end(field) < length; ) {
-      field = fieldAt(end(field));
-      boolean match =
-          (int) field == name.length && Block.equal(body + (field >>> 32), name, 0, name.length);
-      field = fieldAt(end(field));
-      if (match) {
-        return field;
+    long end = body + length;
+    for (long at = body + tagsOffset; at < end; ) {
+      int nameLength = lengthAt(at, end);
+      long nameStart = at + Block.prefixBytes(nameLength);
+      int valueLength = lengthAt(nameStart + nameLength, end);
+      long valueStart = nameStart + nameLength + Block.prefixBytes(valueLength);
+      at = valueStart + valueLength;
+      if (at > end) {
+        throw damaged();
+      }
+      if (nameLength == name.length && Block.equal(nameStart, name, 0, nameLength)) {
+        return (valueStart - body) << 32 | valueLength;
       }
     }
     return ABSENT;
   }
 
-  private static int end(long field) {
-    return (int) (field >>> 32) + (int) field;
+  private int lengthAt(long at, long end) {
+    int first = at < end ? MEMORY.get(JAVA_BYTE, at) : -1;
+    return first >= 0 ? first : longLengthAt(at, end);
   }
 
-  /** Reads the length at an offset. Returns where the bytes behind it start, above their count. */
-  private long fieldAt(int offset) {
-    int at = offset;
+  private int longLengthAt(long at, long end) {
     int count = 0;
-    for (int shift = 0; shift < 31 && at < length; shift += 7) {
-      byte next = MEMORY.get(JAVA_BYTE, body + at++);
-      count |= (next & 0x7F) << shift;
-      if (next >= 0 && count >= 0 && count <= length - at) {
-        return (long) at << 32 | count;
+    for (int i = 0; i < 5 && at + i < end; i++) {
+      byte next = MEMORY.get(JAVA_BYTE, at + i);
+      count |= (next & 0x7F) << (7 * i);
+      if (next >= 0 && count >= 0) {
+        return count;
       }
     }
     throw damaged();

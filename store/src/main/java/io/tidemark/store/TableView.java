@@ -5,7 +5,7 @@ import io.tidemark.core.TagCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One whole state of a table, for any number of reads. Takes no lock and makes no garbage.
+ * One whole state of a table, for any number of reads. Takes no lock, and need make no garbage.
  *
  * <p>A view belongs to one thread at a time, and may be opened again after it is closed. One that
  * keeps replaced rows from being freed for longer than {@link TableSettings#viewLifetime} expires.
@@ -81,8 +81,8 @@ public final class TableView implements AutoCloseable {
   }
 
   /**
-   * The key's row, valid until the view closes, or null if there is none. The row is a small handle
-   * that the optimising compiler does not allocate unless it is kept.
+   * The key's row, valid until the view closes, or null if there is none. The row is a 40-byte
+   * handle; {@link #get(byte[], int, int, TableRow)} allocates nothing.
    *
    * @throws DivergedException if the key's shard cannot be vouched for
    * @throws ViewExpiredException if the view is closed or has expired
@@ -108,14 +108,11 @@ public final class TableView implements AutoCloseable {
   private long find(byte[] key, int offset, int length) {
     State pinned = state();
     long keyHash = Shards.hash(key, offset, length);
-    Shard shard = pinned.shards()[Shards.of(keyHash)];
-    if (shard.refusesReads()) {
-      throw new DivergedException("this copy of the row cannot be vouched for; it awaits repair");
-    }
+    int shard = Shards.of(keyHash);
     try {
-      long slot = Index.find(shard.index, keyHash, key, offset, length);
+      long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
       if (slot != 0 && Block.born(Slot.address(slot)) > pinned.step()) {
-        slot = imageAt(pinned.step(), slot, shard.number);
+        slot = imageAt(pinned.step(), slot, shard);
       }
       return Slot.live(slot) ? Slot.address(slot) : 0;
     } finally {

@@ -88,7 +88,7 @@ class RotTest {
       Model truth = model();
       for (int round = 0; round < 1500; round++) {
         int shard = random.nextInt(2);
-        rot(table.shards()[shard].index, random);
+        rot(table.shards()[shard].index(), random);
         readEverything(table);
         var changes = new ArrayList<Change>();
         for (int i = random.nextInt(3) * 20; i > 0; i--) {

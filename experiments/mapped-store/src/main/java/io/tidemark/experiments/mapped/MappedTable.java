@@ -1,21 +1,21 @@
 package io.tidemark.experiments.mapped;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.tidemark.core.Change;
-import java.util.Deque;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.nio.file.Path;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 
 /** One thread loads, applies and compacts; each reader has a {@link Reader} of its own. */
 public final class MappedTable implements AutoCloseable {
@@ -72,7 +72,8 @@ public final class MappedTable implements AutoCloseable {
   /** Shows all the changes at once. */
   public void apply(List<Change> changes) {
     var byKey = new LinkedHashMap<ByteBuffer, List<Change>>();
-    changes.forEach(change -> byKey.computeIfAbsent(ByteBuffer.wrap(change.key()), _ -> new ArrayList<>()).add(change));
+    changes.forEach(change ->
+        byKey.computeIfAbsent(ByteBuffer.wrap(change.key()), _ -> new ArrayList<>()).add(change));
     byKey.values().forEach(this::applyToRow);
     state = new State(state.step + 1, state.parts);
   }

@@ -1,10 +1,10 @@
 package io.tidemark.experiments.mapped;
 
+import io.tidemark.core.RowEditor;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.core.RowEditor;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** The rows that changed since a segment was written: an open hash table that one thread fills. */
 final class Overlay {
@@ -40,7 +40,9 @@ final class Overlay {
     var table = slots;
     for (int position = hash; ; position++) {
       Image image = table.get(position & (table.length() - 1));
-      if (image == null || (image.hash == hash && Arrays.equals(image.row, 0, image.tagsOffset, prefix, 0, prefixLength))) {
+      if (image == null
+          || (image.hash == hash
+              && Arrays.equals(image.row, 0, image.tagsOffset, prefix, 0, prefixLength))) {
         return image;
       }
     }
@@ -49,7 +51,7 @@ final class Overlay {
   /** Makes an image its row's newest, and returns the bytes that this adds. */
   long put(Image image) {
     Image replaced = image.previous;
-    long added = image.row.length + IMAGE_BYTES;
+    long added = (long) image.row.length + IMAGE_BYTES;
     if (replaced == null && ++count * 2 > slots.length()) {
       var larger = new AtomicReferenceArray<@Nullable Image>(slots.length() * 2);
       forEach(each -> place(larger, each, null));
@@ -66,7 +68,8 @@ final class Overlay {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static void place(AtomicReferenceArray<@Nullable Image> table, Image image, @Nullable Image replaced) {
+  private static void place(
+      AtomicReferenceArray<@Nullable Image> table, Image image, @Nullable Image replaced) {
     int position = image.hash;
     while (table.get(position & (table.length() - 1)) != replaced) {
       position++;

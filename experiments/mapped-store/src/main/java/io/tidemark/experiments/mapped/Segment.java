@@ -1,24 +1,25 @@
 package io.tidemark.experiments.mapped;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import io.tidemark.core.Encoder;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Set;
-import java.io.UncheckedIOException;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tidemark.core.Encoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** One mapped file: a hash index of 8-byte slots, then rows behind their lengths. */
 final class Segment {
@@ -83,7 +84,9 @@ final class Segment {
 
   /** Where the row with this encoded key starts, or -1. */
   int find(int hash, byte[] prefix, int prefixLength) {
-    for (int position = home(hash, capacity); ; position = position + 1 == capacity ? 0 : position + 1) {
+    for (int position = home(hash, capacity);
+        ;
+        position = position + 1 == capacity ? 0 : position + 1) {
       long slot = memory.getAtIndex(JAVA_LONG, position);
       if (slot == 0) {
         return -1;
@@ -91,7 +94,14 @@ final class Segment {
       int row = (int) slot + Integer.BYTES;
       if ((int) (slot >>> 32) == hash
           && length(row) >= prefixLength
-          && MemorySegment.mismatch(memory, row, (long) row + prefixLength, MemorySegment.ofArray(prefix), 0, prefixLength) < 0) {
+          && MemorySegment.mismatch(
+                  memory,
+                  row,
+                  (long) row + prefixLength,
+                  MemorySegment.ofArray(prefix),
+                  0,
+                  prefixLength)
+              < 0) {
         return row;
       }
     }

@@ -1,0 +1,52 @@
+package io.tidemark.reads;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.RowEditor;
+import io.tidemark.core.Tags;
+import io.tidemark.reads.stores.Contender;
+import io.tidemark.rig.workload.Churn;
+import io.tidemark.rig.workload.Workload;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** What changed rows should come to, worked out apart from the store. */
+final class Expected {
+  private final Workload workload;
+  private final Churn churn;
+  private final RowEditor editor = new RowEditor();
+  private final Map<Integer, Optional<Tags>> rows = new HashMap<>();
+
+  Expected(Workload workload, Churn churn) {
+    this.workload = workload;
+    this.churn = churn;
+  }
+
+  void apply(int key, Change change) {
+    editor.loadAbsent(change.key());
+    rows.computeIfAbsent(key, this::initial)
+        .ifPresent(tags -> editor.apply(Change.put(change.key(), tags)));
+    editor.apply(change);
+    rows.put(key, Optional.ofNullable(editor.tags()));
+  }
+
+  private Optional<Tags> initial(int key) {
+    Optional<Map<String, String>> row = Optional.ofNullable(workload.initialRow(key));
+    row.ifPresent(tags -> workload.rebuild(key, tags, churn));
+    return row.map(Tags::of);
+  }
+
+  void check(Contender.Reader reader) throws Exception {
+    var buffer = new byte[Requests.BUFFER_BYTES];
+    for (var row : rows.entrySet()) {
+      int length = reader.row(workload.key(row.getKey()).getBytes(UTF_8), buffer);
+      byte[] found = length < 0 ? null : Arrays.copyOf(buffer, length);
+      if (!Arrays.equals(found, row.getValue().map(Tags::encoded).orElse(null))) {
+        throw new AssertionError("a changed row is wrong");
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.tidemark.reads;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.ThreadMXBean;
+import io.tidemark.reads.stores.Contender;
+import io.tidemark.reads.stores.MapStore;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.infra.ThreadParams;
+
+/** The JMH benchmarks. They run in the JVM that loaded the store, as loading takes minutes. */
+@State(Scope.Thread)
+public class Lookups {
+  /** What the benchmarks read. The strings are the requests' keys, already hashed. */
+  record Subject(Contender store, Requests requests, String[] strings) {}
+
+  static volatile @Nullable Subject subject;
+
+  /** What the readers alone allocated in the latest iteration, which JMH's profiler cannot tell. */
+  static final LongAdder ALLOCATED_BYTES = new LongAdder();
+
+  static final LongAdder LOOKUPS = new LongAdder();
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final byte[] TAG = Dataset.TAG.getBytes(UTF_8);
+
+  private final byte[] buffer = new byte[Requests.BUFFER_BYTES];
+  private Contender store;
+  private Contender.Reader reader;
+  private Requests requests;
+  private String[] strings;
+  private byte[] key;
+  private long count;
+  private long countBefore;
+  private long bytesBefore;
+
+  @Setup(Level.Trial)
+  public void connect(ThreadParams thread) throws IOException {
+    Subject given = Objects.requireNonNull(subject);
+    store = given.store;
+    reader = store.reader();
+    requests = given.requests;
+    strings = given.strings;
+    key = requests.newKeyBuffer();
+    count = (long) Requests.COUNT * thread.getThreadIndex() / thread.getThreadCount();
+  }
+
+  @Setup(Level.Iteration)
+  public void startCounting() {
+    ALLOCATED_BYTES.reset();
+    LOOKUPS.reset();
+    countBefore = count;
+    bytesBefore = THREADS.getCurrentThreadAllocatedBytes();
+  }
+
+  @TearDown(Level.Iteration)
+  public void stopCounting() {
+    ALLOCATED_BYTES.add(THREADS.getCurrentThreadAllocatedBytes() - bytesBefore);
+    LOOKUPS.add(count - countBefore);
+  }
+
+  private int next() {
+    return (int) count++ & (Requests.COUNT - 1);
+  }
+
+  /** Finds a row, and reads none of it. */
+  @Benchmark
+  public void find() throws Exception {
+    int request = next();
+    Requests.checkPresent(requests.rowPrints[request], reader.has(requests.key(request, key)));
+  }
+
+  /** Copies a whole row. */
+  @Benchmark
+  public void row() throws Exception {
+    int request = next();
+    Requests.check(
+        requests.rowPrints[request], buffer, reader.row(requests.key(request, key), buffer));
+  }
+
+  /** Copies one tag. */
+  @Benchmark
+  public void tag() throws Exception {
+    int request = next();
+    Requests.check(
+        requests.tagPrints[request], buffer, reader.tag(requests.key(request, key), TAG, buffer));
+  }
+
+  @Benchmark
+  public void findByString() {
+    int request = next();
+    Requests.checkPresent(
+        requests.rowPrints[request], ((MapStore) store).get(strings[request]) != null);
+  }
+
+  @Benchmark
+  public void rowByString() {
+    int request = next();
+    Requests.check(
+        requests.rowPrints[request],
+        buffer,
+        Contender.Reader.copy(((MapStore) store).get(strings[request]), buffer));
+  }
+}

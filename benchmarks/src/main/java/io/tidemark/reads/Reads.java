@@ -1,0 +1,28 @@
+package io.tidemark.reads;
+
+import io.tidemark.reads.races.RacesCommand;
+import io.tidemark.rig.Durations;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/rig reads}. */
+@Command(
+    name = "rig reads",
+    description = "Measures the store and its peers.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {LookupsCommand.class, SwitchCommand.class, DayCommand.class, RacesCommand.class})
+public final class Reads {
+  private Reads() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Reads())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, Durations::parse)
+            .execute(args));
+  }
+}

@@ -1,7 +1,7 @@
 package io.tidemark.reads;
 
+import io.tidemark.cli.Quantities;
 import io.tidemark.reads.races.RacesCommand;
-import io.tidemark.rig.Durations;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,7 +22,7 @@ public final class Reads {
     System.exit(
         new CommandLine(new Reads())
             .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Duration.class, Durations::parse)
+            .registerConverter(Duration.class, Quantities::duration)
             .execute(args));
   }
 }

@@ -67,6 +67,7 @@ public final class Decoder {
       value |= (long) (next & 0x7F) << shift;
       if (next < 0x80) {
         require(next != 0 || shift == 0, "padded number");
+        require(next <= 1 || shift < 63, "overlong number");
         return value;
       }
     }

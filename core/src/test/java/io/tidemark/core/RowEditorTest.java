@@ -1,0 +1,98 @@
+package io.tidemark.core;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.RowEditor.Outcome;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RowEditorTest {
+  private static final BigInteger MIN = BigInteger.valueOf(Long.MIN_VALUE);
+  private static final BigInteger MAX = BigInteger.valueOf(Long.MAX_VALUE);
+
+  /** A row as a sorted map of Latin-1 text, whose order is that of unsigned bytes. */
+  private static final class Model {
+    @Nullable TreeMap<String, String> row;
+
+    Outcome apply(Change change) {
+      TreeMap<String, String> given = toMap(change.tags());
+      TreeMap<String, String> created = row == null ? new TreeMap<>() : row;
+      switch (change.op()) {
+        case PUT -> row = given;
+        case DELETE -> row = null;
+        case REMOVE_TAGS -> created.keySet().removeAll(given.keySet());
+        case SET_TAGS -> {
+          row = created;
+          row.putAll(given);
+        }
+        case INCREMENT -> {
+          row = created;
+          return increment(given.firstKey(), change.by());
+        }
+      }
+      return Outcome.APPLIED;
+    }
+
+    private Outcome increment(String name, long by) {
+      String old = row.getOrDefault(name, "0");
+      boolean number = old.matches("[-+]?[0-9]+") && new BigInteger(old).bitLength() < Long.SIZE;
+      BigInteger sum = (number ? new BigInteger(old) : BigInteger.ZERO).add(BigInteger.valueOf(by));
+      row.put(name, sum.max(MIN).min(MAX).toString());
+      return !number
+          ? Outcome.NOT_A_NUMBER
+          : sum.bitLength() < Long.SIZE ? Outcome.APPLIED : Outcome.OVERFLOW;
+    }
+  }
+
+  private static TreeMap<String, String> toMap(Tags tags) {
+    var map = new TreeMap<String, String>();
+    for (TagCursor tag = tags.cursor(); tag.next(); ) {
+      map.put(new String(tag.name(), ISO_8859_1), new String(tag.value(), ISO_8859_1));
+    }
+    return map;
+  }
+
+  @Test
+  void anyChangesGiveTheModelsRowInCanonicalBytes() {
+    var samples = new Samples();
+    var editor = new RowEditor();
+    for (int history = 0; history < 2000; history++) {
+      byte[] key = samples.name();
+      var model = new Model();
+      editor.loadAbsent(key);
+      for (int i = 0; i < 30; i++) {
+        Change change = samples.change(key);
+        assertThat(editor.apply(change)).isEqualTo(model.apply(change));
+        assertThat(editor.exists()).isEqualTo(model.row != null);
+        var expected = new Encoder().bytes(key);
+        if (model.row != null) {
+          model.row.forEach((name, value) ->
+              expected.bytes(name.getBytes(ISO_8859_1)).bytes(value.getBytes(ISO_8859_1)));
+        }
+        assertThat(Arrays.copyOf(editor.array(), editor.length())).isEqualTo(expected.toBytes());
+        // How changes fall into batches must not matter.
+        if (editor.exists() && samples.random.nextBoolean()) {
+          editor.load(expected.array(), 0, expected.length());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRowPassesItsLimitButSaysSoAndMayShrinkAgain() {
+    var editor = new RowEditor().loadAbsent("k".getBytes(UTF_8));
+    String half = "x".repeat(Limits.ROW_BYTES / 2);
+    assertThat(editor.apply(Change.setTags("k", Map.of("a", half, "small", "1"))))
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(editor.apply(Change.setTags("k", Map.of("b", half))))
+        .isEqualTo(Outcome.ROW_TOO_LARGE);
+    assertThat(editor.apply(Change.removeTags("k", "small"))).isEqualTo(Outcome.APPLIED);
+    assertThat(editor.tags().toMap()).containsOnlyKeys("a", "b");
+  }
+}

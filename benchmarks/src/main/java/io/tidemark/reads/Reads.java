@@ -14,7 +14,13 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {LookupsCommand.class, SwitchCommand.class, DayCommand.class, RacesCommand.class})
+    subcommands = {
+      LookupsCommand.class,
+      SwitchCommand.class,
+      DayCommand.class,
+      LoadCommand.class,
+      RacesCommand.class
+    })
 public final class Reads {
   private Reads() {}
 

@@ -83,7 +83,8 @@ class EncodingsTest {
       assertThat(format.read.apply(bytes)).usingRecursiveComparison().isEqualTo(value);
       for (int i = 0; i < DAMAGES_PER_ROUND; i++) {
         try {
-          format.write.apply(format.read.apply(damage(bytes)));
+          byte[] accepted = format.write.apply(format.read.apply(damage(bytes)));
+          assertThat(format.write.apply(format.read.apply(accepted))).isEqualTo(accepted);
         } catch (MalformedException e) {
           assertThat(e).hasMessageMatching(".+");
         }

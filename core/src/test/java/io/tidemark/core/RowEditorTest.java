@@ -8,6 +8,7 @@ import io.tidemark.core.RowEditor.Outcome;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -18,11 +19,11 @@ class RowEditorTest {
 
   /** A row as a sorted map of Latin-1 text, whose order is that of unsigned bytes. */
   private static final class Model {
-    @Nullable TreeMap<String, String> row;
+    @Nullable NavigableMap<String, String> row;
 
     Outcome apply(Change change) {
-      TreeMap<String, String> given = toMap(change.tags());
-      TreeMap<String, String> created = row == null ? new TreeMap<>() : row;
+      NavigableMap<String, String> given = toMap(change.tags());
+      NavigableMap<String, String> created = row == null ? new TreeMap<>() : row;
       switch (change.op()) {
         case PUT -> row = given;
         case DELETE -> row = null;
@@ -50,7 +51,7 @@ class RowEditorTest {
     }
   }
 
-  private static TreeMap<String, String> toMap(Tags tags) {
+  private static NavigableMap<String, String> toMap(Tags tags) {
     var map = new TreeMap<String, String>();
     for (TagCursor tag = tags.cursor(); tag.next(); ) {
       map.put(new String(tag.name(), ISO_8859_1), new String(tag.value(), ISO_8859_1));

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -80,15 +81,26 @@ final class Allocator {
     return slab;
   }
 
-  /**
-   * Frees a block, and says whether memory went back to the system. An address that is not one of
-   * this table's blocks came from rotted memory, and is ignored.
-   */
-  boolean free(long block) {
+  /** Whether this is a block of this table's that is in use. If not, its address is rot. */
+  boolean inUse(long block) {
     Slab slab = slabsByUnit.get(block >>> Space.UNIT_BITS);
-    if (slab == null || !slab.holds(block)) {
-      return false;
-    }
+    return slab != null && slab.wants(block);
+  }
+
+  /** Takes a block that is {@link #inUse} out of use, to be freed later. */
+  void retire(long block) {
+    Slab slab = slabOf(block);
+    Table.require(slab.wants(block), "a block is retired twice");
+    slab.unwant(block);
+  }
+
+  private Slab slabOf(long block) {
+    return Objects.requireNonNull(slabsByUnit.get(block >>> Space.UNIT_BITS));
+  }
+
+  /** Frees a retired block, and says whether memory went back to the system. */
+  boolean free(long block) {
+    Slab slab = slabOf(block);
     slab.free(block);
     usedBytes -= slab.cellBytes;
     SizeClass sizeClass = slab.draining ? null : classes.get(slab.cellBytes);

@@ -21,6 +21,9 @@ import java.nio.ByteOrder;
 final class Block {
   static final int HEADER_BYTES = 24;
 
+  /** In place of the replaced slot, marks a block that no slot may lead to. */
+  static final long NOT_AN_IMAGE = -1;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -51,12 +54,20 @@ final class Block {
         && Integer.toUnsignedLong(length(block)) <= Math.min(room, Integer.MAX_VALUE);
   }
 
-  /** Returns the block, or throws unless it is {@link #sound}. */
-  static long checked(long block, int shard) {
-    if (!sound(block, shard)) {
+  /** Whether a slot leads to a sound header that was written for the slot's hash. */
+  static boolean soundImage(long slot, int shard) {
+    long block = Slot.address(slot);
+    return sound(block, shard)
+        && previous(block) != NOT_AN_IMAGE
+        && Slot.hash(previous(block)) == Slot.hash(slot);
+  }
+
+  /** Returns the slot's block, or throws unless it is a {@link #soundImage}. */
+  static long image(long slot, int shard) {
+    if (!soundImage(slot, shard)) {
       throw damaged(shard);
     }
-    return block;
+    return Slot.address(slot);
   }
 
   static DivergedException damaged(int shard) {

@@ -39,7 +39,7 @@ final class Edits {
 
   void add(Encoder edits) {
     if (edits.length() > 0) {
-      long block = engine.shards.newBlock(0, 0, edits.length());
+      long block = engine.shards.newBlock(0, edits.length());
       Block.write(Block.body(block), edits.array(), 0, edits.length());
       pending.add(
           new Pending(block, edits.length(), Digest.ofRow(edits.array(), 0, edits.length())));

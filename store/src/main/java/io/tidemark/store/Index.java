@@ -60,8 +60,7 @@ final class Index {
         break;
       }
       if (Slot.hash(slot) == Slot.hash(wanted)
-          && Block.hasKey(
-              Block.checked(Slot.address(slot), Shards.of(keyHash)), key, offset, length)) {
+          && Block.hasKey(Block.image(slot, Shards.of(keyHash)), key, offset, length)) {
         return slot;
       }
       position = position + 1 == capacity ? 0 : position + 1;

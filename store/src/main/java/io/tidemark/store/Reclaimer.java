@@ -51,6 +51,7 @@ final class Reclaimer {
 
   /** Takes a block that views of this step and later ones cannot reach. */
   void retire(long block) {
+    allocator.retire(block);
     retiring.push(block);
   }
 

@@ -28,6 +28,9 @@ final class RowWriter {
   void apply(RowChanges row, Shard shard, @Nullable Shard sharer) {
     try {
       long previous = shard.find(row.keyHash, row.key);
+      if (previous != 0 && !shards.genuine(previous, shard.number)) {
+        throw Block.damaged(shard.number);
+      }
       Totals before = load(previous, row.key);
       for (Change change : row.changes) {
         if (editor.apply(change) != RowEditor.Outcome.APPLIED) {

@@ -112,7 +112,8 @@ public final class Scan implements AutoCloseable {
       requireOpen();
       Table.require(progress.compareAndSet(shard, UNREAD, READING), "a shard is scanned twice");
       boolean sound =
-          !refused.get(shard) && ShardReader.read(shard, indexes[shard], digests[shard], out, true);
+          !refused.get(shard)
+              && ShardReader.read(shard, indexes[shard], digests[shard], _ -> true, out, true);
       requireOpen();
       if (!sound) {
         throw new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");

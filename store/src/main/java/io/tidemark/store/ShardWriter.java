@@ -22,8 +22,12 @@ final class ShardWriter {
     this.reclaimer = reclaimer;
   }
 
-  /** Allocates a block with a header, for the caller to fill. */
-  long newBlock(int shard, long previous, int length) {
+  /** Allocates a block that is not a row's image, for the caller to fill. */
+  long newBlock(int shard, int length) {
+    return newBlock(shard, Block.NOT_AN_IMAGE, length);
+  }
+
+  private long newBlock(int shard, long previous, int length) {
     long block = allocator.allocate(Block.HEADER_BYTES + length);
     Block.writeHeader(block, reclaimer.step(), previous, shard, length);
     return block;
@@ -62,10 +66,15 @@ final class ShardWriter {
     }
   }
 
+  /** Whether a slot leads to its own image, in use. A rotted one must not free or share another. */
+  boolean genuine(long slot, int shard) {
+    return Block.soundImage(slot, shard) && allocator.inUse(Slot.address(slot));
+  }
+
   private void letGo(Shard shard, long slot) {
-    // The header is checked so that a rotted slot cannot free another shard's row.
+
     if ((shard.twin == null || !Index.holds(shard.twin.index(), slot))
-        && Block.sound(Slot.address(slot), shard.number)) {
+        && genuine(slot, shard.number)) {
       reclaimer.retire(Slot.address(slot));
     }
   }
@@ -90,7 +99,7 @@ final class ShardWriter {
     long index = Index.EMPTY;
     if (count + more > 0) {
       int capacity = (int) ((count + more) * 100L / REBUILT_PERCENT) + 2;
-      index = Index.of(newBlock(shard.number, 0, capacity * Long.BYTES), capacity);
+      index = Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity);
       MEMORY.asSlice(Block.body(Index.block(index)), (long) capacity * Long.BYTES).fill((byte) 0);
     }
     while (!kept.isEmpty()) {
@@ -123,7 +132,7 @@ final class ShardWriter {
       return Index.EMPTY;
     }
     int bytes = capacity * Long.BYTES;
-    long block = newBlock(shard.number, 0, bytes);
+    long block = newBlock(shard.number, bytes);
     MemorySegment.copy(
         MEMORY, Block.body(Index.block(shard.index())), MEMORY, Block.body(block), bytes);
     return Index.of(block, capacity);

@@ -11,6 +11,10 @@ final class Slab {
   final int cellBytes;
   final int cells;
   private final BitSet taken = new BitSet();
+
+  /** The taken cells that are not yet on their way to being freed. */
+  private final BitSet wanted = new BitSet();
+
   private int firstFree;
   private int used;
   private long residentBytes;
@@ -42,6 +46,7 @@ final class Slab {
   long take() {
     int cell = taken.nextClearBit(firstFree);
     taken.set(cell);
+    wanted.set(cell);
     firstFree = cell + 1;
     used++;
     residentBytes =
@@ -49,9 +54,13 @@ final class Slab {
     return address + (long) cell * cellBytes;
   }
 
-  boolean holds(long block) {
+  boolean wants(long block) {
     int offset = (int) (block - address);
-    return offset % cellBytes == 0 && taken.get(offset / cellBytes);
+    return offset % cellBytes == 0 && wanted.get(offset / cellBytes);
+  }
+
+  void unwant(long block) {
+    wanted.clear((int) (block - address) / cellBytes);
   }
 
   void free(long block) {
@@ -61,9 +70,9 @@ final class Slab {
     used--;
   }
 
-  /** The first block that starts at or after the address, or 0. */
+  /** The first wanted block that starts at or after the address, or 0. */
   long blockFrom(long from) {
-    int cell = taken.nextSetBit(Math.ceilDiv((int) (from - address), cellBytes));
+    int cell = wanted.nextSetBit(Math.ceilDiv((int) (from - address), cellBytes));
     return cell < 0 ? 0 : address + (long) cell * cellBytes;
   }
 

@@ -106,7 +106,7 @@ public final class Stage {
     }
   }
 
-  private static long equalServedRow(Shard live, PreparedChunk.Entry entry, byte[] bytes) {
+  private long equalServedRow(Shard live, PreparedChunk.Entry entry, byte[] bytes) {
     try {
       long slot = entry.findIn(live, bytes);
       boolean equal =
@@ -114,7 +114,7 @@ public final class Stage {
               && Block.length(Slot.address(slot)) == entry.rowLength()
               && Block.equal(
                   Block.body(Slot.address(slot)), bytes, entry.rowOffset(), entry.rowLength());
-      return equal ? slot : 0;
+      return equal && engine.shards.genuine(slot, live.number) ? slot : 0;
     } catch (DivergedException e) {
       return 0;
     }

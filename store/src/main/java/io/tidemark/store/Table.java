@@ -170,7 +170,8 @@ public final class Table implements AutoCloseable {
     Shard shard = shards[number];
     if (!closed
         && !shard.damaged()
-        && !ShardReader.read(number, shard.index(), shard.digest, scrubbed, false)) {
+        && !ShardReader.read(
+            number, shard.index(), shard.digest, engine.allocator::inUse, scrubbed, false)) {
       shard.markDamaged();
     }
     return !shard.damaged();

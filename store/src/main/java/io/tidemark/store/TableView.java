@@ -124,7 +124,7 @@ public final class TableView implements AutoCloseable {
   private static long imageAt(long step, long newest, int shard) {
     long slot = newest;
     for (long later = Long.MAX_VALUE; Slot.address(slot) != 0; ) {
-      long block = Block.checked(Slot.address(slot), shard);
+      long block = Block.image(slot, shard);
       long born = Block.born(block);
       if (born <= step) {
         break;

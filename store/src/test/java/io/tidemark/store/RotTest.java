@@ -86,7 +86,7 @@ class RotTest {
     var random = new SplittableRandom(Fixtures.seed());
     try (Table table = table()) {
       Model truth = model();
-      for (int round = 0; round < 1500; round++) {
+      for (int round = 0; round < Integer.getInteger("rounds", 1500); round++) {
         int shard = random.nextInt(2);
         rot(table.shards()[shard].index(), random);
         readEverything(table);

@@ -149,7 +149,7 @@ final class FleetSubscriber extends TableSubscriber {
         counts.snapshotLoads(),
         counts.repairs(),
         counts.anomalies(),
-        counts.rows(),
+        replica.rows(),
         counts.rowBytes(),
         counts.memoryBytes(),
         bulk.bytesSent(),

@@ -53,6 +53,11 @@ public final class View implements AutoCloseable {
     return view.position();
   }
 
+  /** How many rows it has. */
+  public long rows() {
+    return view.rows();
+  }
+
   /** How old this view's state may be, as of this call. */
   public Staleness staleness() {
     return Staleness.of(view.freshAsOfNanos(), clock);

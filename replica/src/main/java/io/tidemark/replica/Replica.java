@@ -37,12 +37,7 @@ public final class Replica {
 
   /** What metrics count. Loads and repairs are since the start. */
   public record Counts(
-      long snapshotLoads,
-      long repairs,
-      long anomalies,
-      long rows,
-      long rowBytes,
-      long memoryBytes) {}
+      long snapshotLoads, long repairs, long anomalies, long rowBytes, long memoryBytes) {}
 
   private final Parts parts;
   private final Table table;
@@ -238,7 +233,6 @@ public final class Replica {
                 planner.snapshotLoads(),
                 planner.repairs(),
                 table.anomalies(),
-                table.rows(),
                 table.rowBytes(),
                 table.memoryBytes())));
     tell(standing.health());
@@ -278,6 +272,10 @@ public final class Replica {
   /** The name of its primary parent; null when it has none. */
   public @Nullable String upstream() {
     return standing.facts().upstream();
+  }
+
+  public long rows() {
+    return standing.rows();
   }
 
   public Counts counts() {

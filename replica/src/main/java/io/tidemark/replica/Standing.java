@@ -48,7 +48,7 @@ final class Standing {
           Health.NONE,
           Health.NONE,
           reason,
-          new Replica.Counts(0, 0, 0, 0, 0, 0));
+          new Replica.Counts(0, 0, 0, 0, 0));
     }
   }
 
@@ -74,6 +74,16 @@ final class Standing {
 
   Facts facts() {
     return facts;
+  }
+
+  /** Never behind what a read has shown, as a count that the loop posted could be. */
+  synchronized long rows() {
+    if (facts.logId() == null) {
+      return 0;
+    }
+    try (TableView open = view.open()) {
+      return open.rows();
+    }
   }
 
   synchronized Health health() {

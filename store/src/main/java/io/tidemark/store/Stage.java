@@ -357,6 +357,7 @@ public final class Stage {
                 null,
                 version,
                 position,
+                Totals.of(shards).rows(),
                 followsTable() ? freshAsOfNanos : Table.UNKNOWN)
             : null;
   }

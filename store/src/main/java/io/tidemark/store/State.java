@@ -15,6 +15,7 @@ record State(
     @Nullable AtomicLongArray directory,
     long version,
     long position,
+    long rows,
     long freshAsOfNanos) {
   /** In a directory, says to ask the shard. */
   static final long UNLISTED = 0;

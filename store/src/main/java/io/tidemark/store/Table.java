@@ -259,7 +259,8 @@ public final class Table implements AutoCloseable {
   void publish() {
     long step = engine.reclaimer.step();
     if (loaded) {
-      published.current = new State(step, shards, directory, version, position, freshAsOfNanos);
+      published.current =
+          new State(step, shards, directory, version, position, totals.rows(), freshAsOfNanos);
     }
     if (stage != null) {
       stage.publish(step, freshAsOfNanos);

@@ -71,6 +71,10 @@ public final class TableView implements AutoCloseable {
     return state().position();
   }
 
+  public long rows() {
+    return state().rows();
+  }
+
   /** When this state was known to be the head, on the table's clock, or {@link Table#UNKNOWN}. */
   public long freshAsOfNanos() {
     return state().freshAsOfNanos();

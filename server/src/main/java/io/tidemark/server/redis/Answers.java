@@ -38,10 +38,7 @@ final class Answers {
       case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
       case EXISTS -> out.integer(words.stream().skip(1).filter(this::find).count());
       case TYPE -> out.status(find(words.get(1)) ? "hash" : "none");
-      case DBSIZE -> {
-        view();
-        out.integer(subscriber.status().rows());
-      }
+      case DBSIZE -> out.integer(view().rows());
       case INFO -> out.bulk(info());
       case PING, ECHO -> {
         if (words.size() == 1) {

@@ -22,7 +22,7 @@ final class Asker {
     this.joinedAt = site.now();
   }
 
-  void ask(boolean hasPeers) {
+  void ask() {
     long now = site.now();
     if (parent.kind != Neighbour.Kind.PARENT
         || (now < againAt && askedWith != Message.Need.FRESH)) {
@@ -36,12 +36,12 @@ final class Asker {
     // Whether the peers are slow or this node is, only a trial of the parent can tell.
     boolean anything = alone || (puller.allAreSlow() && parent.supply.blockNanos() == 0);
     BitSet chunks = anything ? unclaimed : puller.outOfReach(unclaimed);
-    if (chunks.isEmpty()) {
+    if (chunks.isEmpty() || swarm.peers.areSettling()) {
       return;
     }
     Message.Need need;
     if (anything
-        || !hasPeers
+        || !swarm.peers.anyQuick()
         || now - Math.max(joinedAt, puller.peerGaveAt()) > starvationNanos(chunks)) {
       need = Message.Need.STARVED;
     } else {

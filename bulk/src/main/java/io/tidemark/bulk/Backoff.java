@@ -4,8 +4,7 @@ import java.time.Duration;
 
 /** How much of its usual queue the bulk plane may build, given what it does to the stream. */
 final class Backoff {
-  private static final long TOLERATED_NANOS =
-      Duration.ofMillis(Long.getLong("bulk.tolerate", 60)).toNanos();
+  private static final long TOLERATED_NANOS = Duration.ofMillis(30).toNanos();
   private static final long CUT_EVERY_NANOS = Duration.ofMillis(200).toNanos();
   private static final double RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
   private static final double CUT = 0.6;

@@ -22,6 +22,8 @@ final class Holdings {
 
   /** Hears of chunks that come on offer or go. */
   interface Listener {
+    void onScanned();
+
     void onGained(int chunk);
 
     void onLost(int chunk);
@@ -93,6 +95,7 @@ final class Holdings {
 
   void add(OpenDownload download) {
     downloads.add(download);
+    site.wake();
     changed();
   }
 
@@ -211,6 +214,7 @@ final class Holdings {
         manifest == null ? null : manifestBytes,
         found -> {
           loaded = true;
+          listener.onScanned();
           if (found != null) {
             manifest = found.manifest();
             manifestBytes = found.bytes();
@@ -222,7 +226,7 @@ final class Holdings {
 
   /** Lets the downloads see what is new. */
   void changed() {
-    if (site.disk.works()) {
+    if (site.disk.works() && !unstored.isEmpty()) {
       var waiting = new LinkedHashMap<>(unstored);
       unstored.clear();
       waiting.forEach((index, bytes) -> receive(index, bytes, () -> {}));
@@ -231,7 +235,11 @@ final class Holdings {
       List.copyOf(downloads).forEach(download -> download.advance(manifest));
     }
     trimUnstored();
-    site.wake();
+    if (!site.disk.works()
+        || site.intake.isShortOfMemory()
+        || (landing.isEmpty() && !wantsMore())) {
+      site.wake();
+    }
   }
 
   void close() {
@@ -286,6 +294,7 @@ final class Holdings {
       stored.clear(index);
       damaged.set(index, site.self.role() == Role.ORIGIN);
       listener.onLost(index);
+      site.wake();
       site.later(Duration.ZERO, this::changed);
     }
   }

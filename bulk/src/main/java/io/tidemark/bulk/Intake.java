@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The limits on what all of a node's downloads together have under way. */
 final class Intake {
   /** Covers the wait in a busy neighbour's queue as well as the time on the wire. */
-  static final Duration HORIZON = Duration.ofMillis(Long.getLong("bulk.down", 80));
+  static final Duration HORIZON = Duration.ofMillis(70);
 
   private final Clock clock;
   private final Backoff backoff;
@@ -16,6 +16,7 @@ final class Intake {
   private int blocks;
   private long bytes;
   private long memoryBytes;
+  private boolean shortOfMemory;
   private Chunks.Fetch mostUrgent = Chunks.Fetch.BACKGROUND;
 
   Intake(Clock clock, BulkSettings settings, Backoff backoff) {
@@ -30,6 +31,7 @@ final class Intake {
     blocks = 0;
     bytes = 0;
     memoryBytes = 0;
+    shortOfMemory = false;
     mostUrgent = Chunks.Fetch.BACKGROUND;
   }
 
@@ -54,7 +56,14 @@ final class Intake {
   }
 
   boolean hasMemory(int chunkBytes) {
-    return memoryBytes + chunkBytes <= mostMemoryBytes;
+    boolean fits = memoryBytes + chunkBytes <= mostMemoryBytes;
+    shortOfMemory |= !fits;
+    return fits;
+  }
+
+  /** Whether a chunk has been held back since the last count. */
+  boolean isShortOfMemory() {
+    return shortOfMemory;
   }
 
   void requested(int blockBytes) {

@@ -64,8 +64,14 @@ sealed interface Message {
   /** From a parent, more siblings; from a child, a wish for them. */
   record Introduce(List<Node> siblings) implements Message {}
 
-  /** Requests blocks, and confirms how many have come since the last request. */
-  record Request(Chunks.Fetch urgency, int received, List<BlockId> blocks) implements Message {}
+  /**
+   * Requests blocks.
+   *
+   * @param held how many chunks the sender has
+   * @param received how many blocks have come since its last request
+   */
+  record Request(Chunks.Fetch urgency, int held, int received, List<BlockId> blocks)
+      implements Message {}
 
   /** The block's bytes are those of the frame from {@code offset} on. */
   record Block(BlockId id, byte[] frame, int offset) implements Message {

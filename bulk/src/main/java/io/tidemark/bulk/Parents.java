@@ -105,10 +105,10 @@ final class Parents {
     }
   }
 
-  void ask(boolean hasPeers) {
+  void ask() {
     for (Candidate candidate : linked) {
       if (candidate.asker != null) {
-        candidate.asker.ask(hasPeers);
+        candidate.asker.ask();
       }
     }
   }

@@ -32,6 +32,7 @@ final class Puller {
   private final List<Neighbour> sources = new ArrayList<>();
   private short[] holders = new short[0];
   private long bestNanos;
+  private boolean anyLate;
   private int blocks;
   private int chunks;
   private long movedAt;
@@ -88,6 +89,12 @@ final class Puller {
     }
   }
 
+  /** Whether a request to this neighbour would fit the windows. */
+  boolean couldUse(Neighbour source) {
+    return source.supply.hasRoom(site.now())
+        && (blocks == 0 || site.intake.hasRoom(holdings.urgency()));
+  }
+
   /** When a wanted block last came, or this node's own limits last held a request back. */
   long movedAt() {
     return movedAt;
@@ -139,11 +146,13 @@ final class Puller {
     blocks = 0;
     chunks = holdings.chunksInMemory();
     site.intake.count(0, 0, holdings.bytesInMemory());
+    anyLate = false;
     for (Neighbour source : sources) {
+      anyLate |= source.supply.blocks() > 0 && isSlow(source);
       if (!isOverdue(source)) {
         source.supply.countIn(site.intake);
         blocks += source.supply.blocks();
-        chunks += source.supply.chunks().cardinality();
+        chunks += source.supply.chunkCount();
       }
     }
   }
@@ -153,9 +162,14 @@ final class Puller {
     long now = site.now();
     BitSet needed = holdings.needed();
     BitSet open = Bits.copy(needed);
+    var underWay = new BitSet();
     for (Neighbour source : sources) {
-      open.andNot(source.supply.chunks());
-      Bits.minus(source.supply.chunks(), needed).stream().forEach(this::cancel);
+      underWay.or(source.supply.chunks());
+    }
+    open.andNot(underWay);
+    underWay.andNot(needed);
+    if (!underWay.isEmpty()) {
+      underWay.stream().forEach(this::cancel);
     }
     if (needed.isEmpty()) {
       movedAt = now;
@@ -183,8 +197,9 @@ final class Puller {
     if (blocks > 0) {
       site.intake.claim(urgency);
     }
+    int held = holdings.stored().cardinality();
     for (Neighbour source : sources) {
-      Message.Request request = source.supply.takeRequest(urgency);
+      Message.Request request = source.supply.takeRequest(urgency, held);
       if (request != null) {
         source.send(request);
       }
@@ -231,6 +246,9 @@ final class Puller {
   /** A chunk that this idle neighbour would deliver sooner than whoever is sending it; or -1. */
   private int lagging(Neighbour source, boolean endgame) {
     if (isSlow(source) && !endgame) {
+      return -1;
+    }
+    if (!endgame && !anyLate) {
       return -1;
     }
     var once = new BitSet();

@@ -33,7 +33,7 @@ final class Supply {
 
   private final LinkedHashMap<Integer, Transfer> transfers = new LinkedHashMap<>();
   private final BitSet chunks = new BitSet();
-  private final Window window = new Window(Intake.HORIZON, 1);
+  private final Window window = new Window(Intake.HORIZON.multipliedBy(2), 0);
   private final List<Message.BlockId> unsent = new ArrayList<>();
   private int unconfirmed;
   private int blocks;
@@ -45,6 +45,10 @@ final class Supply {
   /** The chunks under way. Not to be changed. */
   BitSet chunks() {
     return chunks;
+  }
+
+  int chunkCount() {
+    return transfers.size();
   }
 
   int blocks() {
@@ -103,11 +107,11 @@ final class Supply {
   }
 
   /** The requests and confirmations that have gathered; null if there are none. */
-  Message.@Nullable Request takeRequest(Chunks.Fetch urgency) {
+  Message.@Nullable Request takeRequest(Chunks.Fetch urgency, int held) {
     if (unsent.isEmpty() && unconfirmed == 0) {
       return null;
     }
-    var request = new Message.Request(urgency, unconfirmed, List.copyOf(unsent));
+    var request = new Message.Request(urgency, held, unconfirmed, List.copyOf(unsent));
     unsent.clear();
     unconfirmed = 0;
     return request;

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Swarm implements Holdings.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Swarm.class);
   private static final int RETRY_MILLIS = 200;
-  private static final int MOST_WAITING_PEERS = 16;
+  
 
   private record Waiting(Message.Join join, long notBefore) {}
 
@@ -38,6 +38,8 @@ final class Swarm implements Holdings.Listener {
   private final Set<Neighbour> neighbours = new LinkedHashSet<>();
   private final Map<Neighbour, Waiting> waiting = new LinkedHashMap<>();
   private final Set<Neighbour> dialling = new HashSet<>();
+  private boolean reviewDue;
+  private boolean wanted;
   private Chunks.@Nullable Fetch prefetch;
   private Chunks.Fetch childUrgency = Chunks.Fetch.BACKGROUND;
 
@@ -106,7 +108,7 @@ final class Swarm implements Holdings.Listener {
       notBefore += verdict.delay().toNanos();
     } else if (node.role() != site.self.role()
         || site.isBanned(node)
-        || waiting.size() > MOST_WAITING_PEERS
+        
         || !peers.makeRoomFor(node)) {
       return refuse(link, new Message.Refuse(false, RETRY_MILLIS, List.of()));
     }
@@ -122,7 +124,7 @@ final class Swarm implements Holdings.Listener {
     } else {
       peers.add(neighbour);
     }
-    site.wake();
+    review();
     return neighbour;
   }
 
@@ -138,6 +140,9 @@ final class Swarm implements Holdings.Listener {
       case Message.Have have when !child && !parent -> {
         puller.onHave(from, have.chunks());
         peers.onHave(from, have.satisfied());
+        if (!puller.couldUse(from)) {
+          return;
+        }
       }
       case Message.Have _ -> {
         return;
@@ -186,7 +191,12 @@ final class Swarm implements Holdings.Listener {
       puller.remove(neighbour);
       parents.onClosed(neighbour);
     }
-    site.wake();
+    review();
+  }
+
+  @Override
+  public void onScanned() {
+    review();
   }
 
   @Override
@@ -204,24 +214,33 @@ final class Swarm implements Holdings.Listener {
     if (!holdings.isLoaded()) {
       return;
     }
-    List.copyOf(waiting.keySet()).forEach(this::answer);
     boolean wants = holdings.wantsMore();
-    if (wants) {
-      peers.maintain();
-      parents.maintain();
-    } else {
-      parents.release();
+    // Blocks come far more often than there is reason to think about neighbours.
+    boolean review = reviewDue || wants != wanted;
+    reviewDue = false;
+    wanted = wants;
+    if (review) {
+      List.copyOf(waiting.keySet()).forEach(this::answer);
+      if (wants) {
+        peers.maintain();
+        parents.maintain();
+      } else {
+        parents.release();
+      }
     }
     if (holdings.hasManifest()) {
       puller.pull();
-      if (wants && !peers.areSettling()) {
-        parents.ask(peers.anyQuick());
+      if (wants) {
+        parents.ask();
       }
-      peers.announce(!wants);
+      if (review) {
+        peers.announce(!wants);
+      }
     }
   }
 
   void tick() {
+    reviewDue = true;
     boolean satisfied = !holdings.wantsMore();
     for (Neighbour neighbour : List.copyOf(neighbours)) {
       neighbour.tick(satisfied, neighbour.isJoined() ? 1 : parents.patience(neighbour));
@@ -254,6 +273,11 @@ final class Swarm implements Holdings.Listener {
       }
       default -> throw new MalformedException("no answer to the join");
     }
+    review();
+  }
+
+  private void review() {
+    reviewDue = true;
     site.wake();
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** All of a node's swarms: when each starts, runs and ends, and when its files go. */
 final class Swarms {
   /** Runs only while something moves. Also the least time between announcements to one peer. */
-  static final Duration TICK = Duration.ofMillis(Long.getLong("bulk.tick", 40));
+  static final Duration TICK = Duration.ofMillis(40);
 
   private static final Duration SWEEP_EVERY = Duration.ofSeconds(2);
 
@@ -150,6 +150,7 @@ final class Swarms {
       }
       swarm.holdings.changed();
     }
+    site.wake();
   }
 
   private void sweep() {

@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * the link, where the stream would wait behind them.
  */
 final class Uploader {
-  private static final Duration HORIZON = Duration.ofMillis(Long.getLong("bulk.up", 40));
+  private static final Duration HORIZON = Duration.ofMillis(30);
 
   /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
-  private static final long OVERDUE_NANOS = HORIZON.multipliedBy(4).toNanos();
+  private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
 
-  private static final int LINK_QUEUE_BYTES = 1 << 20;
+  private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
+  private static final Comparator<Job> BY_DUE_TIME = Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order);
+private static final int LINK_QUEUE_BYTES = 1 << 20;
   private static final int MOST_BYTES = 8 << 20;
 
   /** A request, from its arrival until the receiver has confirmed the block. */
@@ -55,11 +58,10 @@ final class Uploader {
   private final Site site;
   private final Window window = new Window(HORIZON, 4);
   private final Pace budget;
-  private final PriorityQueue<Job> queue =
-      new PriorityQueue<>(
-          Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order));
+  private final PriorityQueue<Job> queue = new PriorityQueue<>(BY_DUE_TIME);
   private final Deque<Job> sent = new ArrayDeque<>();
-  private long arrivals;
+  
+private long arrivals;
   private int blocks;
   private long bytes;
 
@@ -78,11 +80,11 @@ final class Uploader {
     }
     int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
     Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
+    long dueAt = site.now() + handicapNanos(request.urgency()) + leadNanos(request, holdings);
     for (Message.BlockId block : request.blocks()) {
       int chunkBytes = holdings.chunk(block.chunk()).bytes();
       Decoder.require(block.block() < Blocks.count(chunkBytes), "no such block");
-      var job =
-          new Job(from, holdings, block, site.now() + handicapNanos(request.urgency()), arrivals++);
+      var job = new Job(from, holdings, block, dueAt, arrivals++);
       job.bytes = Blocks.length(chunkBytes, block.block());
       account.waiting.add(job);
       queue.add(job);
@@ -98,9 +100,7 @@ final class Uploader {
   }
 
   void onDrained(Neighbour neighbour) {
-    queue.addAll(neighbour.account.parked);
-    neighbour.account.parked.clear();
-    serve();
+    if (!neighbour.account.parked.isEmpty()) {queue.addAll(neighbour.account.parked); neighbour.account.parked.clear(); serve();}
   }
 
   void onClosed(Neighbour neighbour) {
@@ -156,12 +156,21 @@ final class Uploader {
     }
   }
 
+  /**
+   * Serves those who are behind first. A node's link is its limit, so it can never make up for time
+   * that it has lost, and without this the last finishes long after the rest.
+   */
+  private static long leadNanos(Message.Request request, Holdings holdings) {
+    double lead = (request.held() - holdings.stored().cardinality()) / (holdings.size() + 1.0);
+    return Math.clamp((long) (lead * LEAD_NANOS), -MOST_LEAD_NANOS, MOST_LEAD_NANOS);
+  }
+
   /** Less urgent requests queue as if they had come later, so they yield but never starve. */
   private static long handicapNanos(Chunks.Fetch urgency) {
     return switch (urgency) {
       case LOCAL, CATCH_UP -> 0;
-      case TABLE -> 50_000_000;
-      case BACKGROUND -> 150_000_000;
+      case TABLE -> 100_000_000;
+      case BACKGROUND -> 200_000_000;
     };
   }
 }

@@ -37,7 +37,11 @@ final class Wire {
       case Message.Offer m -> put(m.chunks(), out.u8(6)).bool(m.alone());
       case Message.Introduce m -> out.u8(7).list(m.siblings(), Node::encode);
       case Message.Request m ->
-          out.u8(8).constant(m.urgency()).varint(m.received()).list(m.blocks(), Wire::put);
+          out.u8(8)
+              .constant(m.urgency())
+              .varint(m.held())
+              .varint(m.received())
+              .list(m.blocks(), Wire::put);
       case Message.Block m -> {
         return blockHeader(m.id(), m.length()).raw(m.frame(), m.offset(), m.length()).array();
       }
@@ -77,6 +81,7 @@ final class Wire {
               case 8 ->
                   new Message.Request(
                       in.constant(Chunks.Fetch.values()),
+                      in.upTo(MOST_CHUNKS),
                       in.upTo(Integer.MAX_VALUE),
                       in.list(Wire::blockId));
               case BLOCK ->

@@ -30,7 +30,16 @@ class SwarmTest {
   }
 
   @Test
-  void withoutRelaysTheOriginsStillSendOneCopy() {
+  void relaysFindEachOtherThoughACrowdIsAlreadyWaiting() {
+    fleet.add(ORIGIN, 1, 1).getFirst().host.workerDelay(Duration.ofMillis(20));
+    fleet.add(RELAY, 2, 1);
+    List<Member> subscribers = fleet.add(SUBSCRIBER, 120, 1);
+    Table table = fleet.publish(100, 10_000);
+    fleet.finish(fleet.load(subscribers, table));
+    assertThat(fleet.copies(ORIGIN, RELAY, table)).isLessThan(1.2);
+  }
+
+  @Test void withoutRelaysTheOriginsStillSendOneCopy() {
     fleet.add(ORIGIN, 3, 1);
     List<Member> subscribers = fleet.add(SUBSCRIBER, 20, 1);
     Table table = fleet.publish(200, 50_000);

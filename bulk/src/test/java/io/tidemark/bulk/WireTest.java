@@ -36,7 +36,7 @@ class WireTest {
         new Message.Ask(dense, Message.Need.HUNGRY, 1000),
         new Message.Offer(sparse, false),
         new Message.Introduce(List.of()),
-        new Message.Request(Chunks.Fetch.CATCH_UP, 0, List.of(block)),
+        new Message.Request(Chunks.Fetch.CATCH_UP, 5, 0, List.of(block)),
         new Message.Block(block, new byte[] {1, 2, 3}, 1),
         new Message.Cancel(3));
   }

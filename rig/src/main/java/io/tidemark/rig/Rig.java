@@ -11,6 +11,8 @@ import io.tidemark.rig.roles.MonitorCommand;
 import io.tidemark.rig.roles.SubscriberCommand;
 import io.tidemark.rig.sim.SimCommand;
 import io.tidemark.rig.tree.TreeCommand;
+import io.tidemark.rig.swarm.SwarmCommand;
+import io.tidemark.rig.swarm.SwarmSimCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -26,6 +28,8 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       TableCommand.class,
+      SwarmCommand.class,
+      SwarmSimCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

@@ -41,7 +41,7 @@ final class SimLink implements Link {
   public void send(byte[] frame) {
     if (state == State.OPEN) {
       queue.add(frame);
-      queuedBytes += frame.length;
+      queuedBytes += sim.network().bytesOf(frame);
       pump();
       owesDrained |= !queue.isEmpty();
     }
@@ -139,11 +139,12 @@ final class SimLink implements Link {
 
   private void sendSegment(SimLink to) {
     byte[] frame = queue.element();
-    int bytes = Math.min(frame.length - firstFrameSentBytes, sim.network().segmentBytes());
+    int frameBytes = sim.network().bytesOf(frame);
+int bytes = Math.min(frameBytes - firstFrameSentBytes, sim.network().segmentBytes());
     firstFrameSentBytes += bytes;
     queuedBytes -= bytes;
     unreadBytes += bytes;
-    boolean last = firstFrameSentBytes == frame.length;
+    boolean last = firstFrameSentBytes == frameBytes;
     if (last) {
       queue.remove();
       firstFrameSentBytes = 0;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongBiFunction;
 
 /** What lies between hosts. As with TCP, a blocked path holds bytes back and loses none. */
@@ -22,7 +23,8 @@ public final class SimNetwork {
   private final List<Block> blocks = new ArrayList<>();
   private final List<Runnable> stalled = new ArrayList<>();
   private ToLongBiFunction<SimHost, SimHost> delayNanos = (_, _) -> 200_000;
-  private long jitterNanos = 50_000;
+  private ToIntFunction<byte[]> weight = frame -> frame.length;
+private long jitterNanos = 50_000;
   private int segmentBytes = 32 << 10;
   private int windowBytes = 256 << 10;
 
@@ -73,6 +75,18 @@ public final class SimNetwork {
   public void granularity(int segmentBytes, int windowBytes) {
     this.segmentBytes = segmentBytes;
     this.windowBytes = windowBytes;
+  }
+
+  /**
+   * Sets how many bytes a frame counts as, in queues, on links and in the counters. That can add the
+   * cost of packet headers, or let a few bytes stand for many. Call it before anything is sent.
+   */
+  public void weigh(ToIntFunction<byte[]> bytes) {
+    weight = bytes;
+  }
+
+  int bytesOf(byte[] frame) {
+    return weight.applyAsInt(frame);
   }
 
   int segmentBytes() {

@@ -1,0 +1,114 @@
+package io.tidemark.rig.swarm;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.Callable;
+import io.tidemark.core.ChunkId;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.core.Decoder;
+import java.time.Duration;
+import io.tidemark.core.Encoder;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import io.tidemark.core.Node;
+import java.util.Objects;
+import io.tidemark.core.Role;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.rig.swarm.Shape.Fate;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * The transfer of {@link SwarmCommand} in the simulator, where computing is free and fleets can be
+ * large. A chunk is a token of a few bytes that takes the place of a whole one on the links; all
+ * other messages count at their true size, and everything pays for packet headers.
+ */
+@Command(name = "swarm-sim", description = "Simulates one transfer on the reference network.")
+public final class SwarmSimCommand implements Callable<Integer> {
+  private static final byte[] MARK = "a-chunk!".getBytes(UTF_8);
+  private static final int PACKET_PAYLOAD = 1448;
+  private static final int PACKET_HEADERS = 66;
+  private static final Duration IN_ZONE = Duration.ofNanos(200_000);
+  private static final Duration ACROSS_ZONES = Duration.ofMillis(1);
+
+  @Spec private CommandSpec spec;
+  @Mixin private Shape shape;
+
+  private record Member(SimHost host, Node node, Fate fate, Mover mover) {}
+
+  @Override
+  public Integer call() throws IOException {
+    var sim = new Simulation(shape.seed);
+    sim.network().weigh(this::wireBytes);
+    List<Member> members = members(sim);
+    var zones = new HashMap<SimHost, String>();
+    members.forEach(member -> zones.put(member.host, member.node.zone()));
+    sim.network().delay((from, to) -> Objects.equals(zones.get(from), zones.get(to)) ? IN_ZONE : ACROSS_ZONES, IN_ZONE);
+
+    var tokens = new ArrayList<byte[]>();
+    for (int i = 0; i < shape.chunks; i++) {
+      tokens.add(new Encoder().i64(i).raw(MARK).toBytes());
+    }
+    ChunkId table = members.getFirst().mover.seed(tokens);
+    members.get(1).mover.seed(tokens);
+    members.get(2).mover.seed(tokens);
+    double[] seconds = race(sim, members, table);
+
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf("simulated, seed %d; copies include packet headers%n", shape.seed);
+    shape.print(out, seconds, sent(members, Role.ORIGIN), sent(members, Role.RELAY));
+    long received = members.stream().filter(member -> member.node.role() == Role.SUBSCRIBER && member.fate == Fate.HEALTHY).mapToLong(member -> member.host.bytesReceived()).sum();
+    out.printf("received beside one copy (manifest, introductions, announcements, duplicates): %.0f KB a subscriber%n",
+        ((double) received / seconds.length - (double) shape.chunks * wireBytes(tokens.getFirst())) / 1e3);
+    out.flush();
+    return 0;
+  }
+
+  private List<Member> members(Simulation sim) {
+    var members = new ArrayList<Member>();
+    for (Fate fate : shape.fates(sim.random())) {
+      int i = members.size();
+      SimHost host = sim.host("node" + i).linkRate(shape.mbit(i, fate) * 1_000_000L);
+      var node = new Node(host.name(), shape.role(i), shape.zone(i), host.address(), "");
+      members.add(new Member(host, node, fate, Mover.make(shape.mover, host.env(), host.disk(), node)));
+    }
+    return members;
+  }
+
+  private double[] race(Simulation sim, List<Member> members, ChunkId table) {
+    List<Node> tree = members.stream().map(Member::node).filter(node -> node.role() != Role.SUBSCRIBER).toList();
+    var seconds = new ArrayList<Double>();
+    long healthy = members.stream().skip(tree.size()).filter(member -> member.fate == Fate.HEALTHY).count();
+    for (Member member : members) {
+      var got = new BitSet();
+      CompletableFuture<Void> done = member.mover.start(table, tree, token -> got.set((int) new Decoder(token).i64()));
+      if (member.fate == Fate.DYING) {
+        sim.schedule(Duration.ofNanos((long) (sim.random().nextDouble() * shape.wireSeconds() * 1e9)), member.host::kill);
+      } else if (member.fate == Fate.HEALTHY) {
+        done.thenRun(() -> seconds.add(got.cardinality() == shape.chunks ? sim.nanos() / 1e9 : Double.NaN));
+      }
+    }
+    sim.runUntil(() -> seconds.size() == healthy, Duration.ofSeconds(60 + (long) (20 * shape.wireSeconds())));
+    if (seconds.contains(Double.NaN)) {
+      throw new IllegalStateException("a subscriber finished without all its chunks");
+    }
+    return seconds.stream().mapToDouble(Double::doubleValue).toArray();
+  }
+
+  private int wireBytes(byte[] frame) {
+    boolean chunk = frame.length >= MARK.length && Arrays.equals(frame, frame.length - MARK.length, frame.length, MARK, 0, MARK.length);
+    int bytes = frame.length + (chunk ? shape.chunkBytes : 0);
+    return bytes + Math.ceilDiv(bytes, PACKET_PAYLOAD) * PACKET_HEADERS;
+  }
+
+  private static long sent(List<Member> members, Role role) {
+    return members.stream().filter(member -> member.node.role() == role).mapToLong(member -> member.host.bytesSent()).sum();
+  }
+}

@@ -29,6 +29,7 @@
     <module>experiments/stream</module>
     <module>benchmarks</module>
     <module>experiments/mapped-store</module>
+    <module>experiments/assigned-paths</module>
   </modules>
 
   <properties>

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class Swarm implements Holdings.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Swarm.class);
   private static final int RETRY_MILLIS = 200;
-  
 
   private record Waiting(Message.Join join, long notBefore) {}
 
@@ -106,10 +105,8 @@ final class Swarm implements Holdings.Listener {
             new Message.Refuse(true, (int) verdict.delay().toMillis(), children.siblingsOf(node)));
       }
       notBefore += verdict.delay().toNanos();
-    } else if (node.role() != site.self.role()
-        || site.isBanned(node)
-        
-        || !peers.makeRoomFor(node)) {
+    } else if (node.role() != site.self.role() || site.isBanned(node) || !peers.makeRoomFor(node)) {
+
       return refuse(link, new Message.Refuse(false, RETRY_MILLIS, List.of()));
     }
     var neighbour =

@@ -24,8 +24,9 @@ final class Uploader {
 
   private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
-  private static final Comparator<Job> BY_DUE_TIME = Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order);
-private static final int LINK_QUEUE_BYTES = 1 << 20;
+  private static final Comparator<Job> BY_DUE_TIME =
+      Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order);
+  private static final int LINK_QUEUE_BYTES = 1 << 20;
   private static final int MOST_BYTES = 8 << 20;
 
   /** A request, from its arrival until the receiver has confirmed the block. */
@@ -60,8 +61,8 @@ private static final int LINK_QUEUE_BYTES = 1 << 20;
   private final Pace budget;
   private final PriorityQueue<Job> queue = new PriorityQueue<>(BY_DUE_TIME);
   private final Deque<Job> sent = new ArrayDeque<>();
-  
-private long arrivals;
+
+  private long arrivals;
   private int blocks;
   private long bytes;
 
@@ -100,7 +101,11 @@ private long arrivals;
   }
 
   void onDrained(Neighbour neighbour) {
-    if (!neighbour.account.parked.isEmpty()) {queue.addAll(neighbour.account.parked); neighbour.account.parked.clear(); serve();}
+    if (!neighbour.account.parked.isEmpty()) {
+      queue.addAll(neighbour.account.parked);
+      neighbour.account.parked.clear();
+      serve();
+    }
   }
 
   void onClosed(Neighbour neighbour) {

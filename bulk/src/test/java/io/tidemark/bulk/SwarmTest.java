@@ -39,7 +39,8 @@ class SwarmTest {
     assertThat(fleet.copies(ORIGIN, RELAY, table)).isLessThan(1.2);
   }
 
-  @Test void withoutRelaysTheOriginsStillSendOneCopy() {
+  @Test
+  void withoutRelaysTheOriginsStillSendOneCopy() {
     fleet.add(ORIGIN, 3, 1);
     List<Member> subscribers = fleet.add(SUBSCRIBER, 20, 1);
     Table table = fleet.publish(200, 50_000);

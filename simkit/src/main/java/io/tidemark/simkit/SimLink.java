@@ -140,7 +140,7 @@ final class SimLink implements Link {
   private void sendSegment(SimLink to) {
     byte[] frame = queue.element();
     int frameBytes = sim.network().bytesOf(frame);
-int bytes = Math.min(frameBytes - firstFrameSentBytes, sim.network().segmentBytes());
+    int bytes = Math.min(frameBytes - firstFrameSentBytes, sim.network().segmentBytes());
     firstFrameSentBytes += bytes;
     queuedBytes -= bytes;
     unreadBytes += bytes;

@@ -24,7 +24,7 @@ public final class SimNetwork {
   private final List<Runnable> stalled = new ArrayList<>();
   private ToLongBiFunction<SimHost, SimHost> delayNanos = (_, _) -> 200_000;
   private ToIntFunction<byte[]> weight = frame -> frame.length;
-private long jitterNanos = 50_000;
+  private long jitterNanos = 50_000;
   private int segmentBytes = 32 << 10;
   private int windowBytes = 256 << 10;
 
@@ -78,8 +78,8 @@ private long jitterNanos = 50_000;
   }
 
   /**
-   * Sets how many bytes a frame counts as, in queues, on links and in the counters. That can add the
-   * cost of packet headers, or let a few bytes stand for many. Call it before anything is sent.
+   * Sets how many bytes a frame counts as, in queues, on links and in the counters. That can add
+   * the cost of packet headers, or let a few bytes stand for many. Call it before anything is sent.
    */
   public void weigh(ToIntFunction<byte[]> bytes) {
     weight = bytes;

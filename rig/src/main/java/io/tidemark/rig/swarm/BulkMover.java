@@ -1,23 +1,22 @@
 package io.tidemark.rig.swarm;
 
-import java.util.Arrays;
-import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.tidemark.core.io.Disk;
-import java.time.Duration;
-import io.tidemark.core.io.Env;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.Node;
-import io.tidemark.core.Role;
-import java.util.UUID;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The product's bulk plane, with its default settings. */
 public final class BulkMover implements Mover {
@@ -30,8 +29,6 @@ public final class BulkMover implements Mover {
     this.bulk = new Bulk(env, disk, self, BulkSettings.defaults());
     this.self = self;
   }
-
-  
 
   @Override
   public ChunkId seed(List<byte[]> chunks) throws IOException {
@@ -53,8 +50,10 @@ public final class BulkMover implements Mover {
     }
     Download download = bulk.fetch(table, Chunks.Fetch.TABLE, _ -> true);
     var done = new CompletableFuture<Void>();
- for (int i = 0; i < TAKERS; i++) { take(download, onChunk, done); }
- return done;
+    for (int i = 0; i < TAKERS; i++) {
+      take(download, onChunk, done);
+    }
+    return done;
   }
 
   @Override
@@ -67,16 +66,19 @@ public final class BulkMover implements Mover {
     bulk.streamDelay(delay);
   }
 
-  private static void take(Download download, Consumer<byte[]> onChunk, CompletableFuture<Void> done) {
-    download.next().whenComplete((piece, failure) -> {
-      if (failure != null) {
-        done.completeExceptionally(failure);
-      } else if (piece.isEmpty()) {
-        done.complete(null);
-      } else {
-        onChunk.accept(piece.get().bytes());
-        take(download, onChunk, done);
-      }
-    });
+  private static void take(
+      Download download, Consumer<byte[]> onChunk, CompletableFuture<Void> done) {
+    download
+        .next()
+        .whenComplete((piece, failure) -> {
+          if (failure != null) {
+            done.completeExceptionally(failure);
+          } else if (piece.isEmpty()) {
+            done.complete(null);
+          } else {
+            onChunk.accept(piece.get().bytes());
+            take(download, onChunk, done);
+          }
+        });
   }
 }

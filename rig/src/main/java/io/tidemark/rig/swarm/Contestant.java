@@ -1,21 +1,27 @@
 package io.tidemark.rig.swarm;
 
-import java.util.Arrays;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.core.Role;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Role;
 import io.tidemark.rig.swarm.Shape.Fate;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 
 /** A node's process, as the benchmark commands it. */
 final class Contestant {
-  
 
   /** The answer to {@code report}, and the processor time used since the start. */
-  record Report(long bytesSent, long crcSum, long medianMicros, long p99Micros, long worstMicros, Duration cpu) {}
+  record Report(
+      long bytesSent,
+      long crcSum,
+      long medianMicros,
+      long p99Micros,
+      long worstMicros,
+      Duration cpu) {}
 
   final Role role;
   final Fate fate;
@@ -27,7 +33,8 @@ final class Contestant {
   Contestant(Role role, Fate fate, List<String> command) throws IOException {
     this.role = role;
     this.fate = fate;
-    this.process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    this.process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     this.answers = process.inputReader(UTF_8);
     this.commands = process.outputWriter(UTF_8);
   }

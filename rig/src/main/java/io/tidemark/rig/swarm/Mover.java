@@ -1,16 +1,17 @@
 package io.tidemark.rig.swarm;
 
-import java.util.ArrayList;
 import io.tidemark.core.ChunkId;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** A way to move a table's chunks from the origins to everyone else. */
 public interface Mover {
   /** Takes the table on an origin, and returns the name that others fetch it by. */
@@ -33,7 +34,10 @@ public interface Mover {
   /** Makes a mover through its constructor of these three arguments. */
   static Mover make(String className, Env env, Disk disk, Node self) {
     try {
-      return Class.forName(className).asSubclass(Mover.class).getConstructor(Env.class, Disk.class, Node.class).newInstance(env, disk, self);
+      return Class.forName(className)
+          .asSubclass(Mover.class)
+          .getConstructor(Env.class, Disk.class, Node.class)
+          .newInstance(env, disk, self);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot make a mover of " + className, e);
     }
@@ -43,7 +47,9 @@ public interface Mover {
   static Manifest manifestOf(List<byte[]> chunks) {
     var entries = new ArrayList<Manifest.Chunk>();
     for (byte[] chunk : chunks) {
-      entries.add(new Manifest.Chunk(ChunkId.of(chunk), chunk.length, chunk.length, entries.size(), entries.size() + 1L));
+      entries.add(
+          new Manifest.Chunk(
+              ChunkId.of(chunk), chunk.length, chunk.length, entries.size(), entries.size() + 1L));
     }
     return new Manifest(null, entries);
   }

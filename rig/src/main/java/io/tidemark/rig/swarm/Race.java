@@ -1,21 +1,20 @@
 package io.tidemark.rig.swarm;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.tidemark.core.Role;
+import io.tidemark.rig.swarm.Contestant.Report;
+import io.tidemark.rig.swarm.Shape.Fate;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
-import io.tidemark.core.Role;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.io.UncheckedIOException;
-import io.tidemark.rig.cluster.Network;
-import io.tidemark.rig.swarm.Shape.Fate;
-import io.tidemark.rig.swarm.Contestant.Report;
-import java.io.PrintWriter;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 
 /** Starts all nodes at once, times the healthy subscribers, and checks what they got. */
 final class Race {
@@ -23,17 +22,19 @@ final class Race {
   private final List<Contestant> healthy;
   private final Shape shape;
   private final long crcSum;
-  
 
   Race(List<Contestant> nodes, Shape shape, long crcSum) {
     this.nodes = nodes;
-    this.healthy = nodes.stream().filter(node -> node.role == Role.SUBSCRIBER && node.fate == Fate.HEALTHY).toList();
+    this.healthy =
+        nodes.stream()
+            .filter(node -> node.role == Role.SUBSCRIBER && node.fate == Fate.HEALTHY)
+            .toList();
     this.shape = shape;
     this.crcSum = crcSum;
-    
   }
 
-  void run(boolean warmUp, RandomGenerator random, PrintWriter out) throws IOException, InterruptedException {
+  void run(boolean warmUp, RandomGenerator random, PrintWriter out)
+      throws IOException, InterruptedException {
     double[] seconds = time(prepare(warmUp), random);
     var reports = new LinkedHashMap<Contestant, Report>();
     for (Contestant node : nodes) {
@@ -52,7 +53,9 @@ final class Race {
     if (worstMillis(loaded, Report::worstMicros) > 0) {
       out.printf(
           "stream round trip at the worst subscriber: median %.0f ms, 99%% %.0f ms, worst %.0f ms%n",
-          worstMillis(loaded, Report::medianMicros), worstMillis(loaded, Report::p99Micros), worstMillis(loaded, Report::worstMicros));
+          worstMillis(loaded, Report::medianMicros),
+          worstMillis(loaded, Report::p99Micros),
+          worstMillis(loaded, Report::worstMicros));
     }
     out.flush();
   }
@@ -72,7 +75,8 @@ final class Race {
     }
     Thread.sleep(Duration.ofSeconds(warmUp ? 5 : 1));
     nodes.forEach(Contestant::markStart);
-    return tables[0]; }
+    return tables[0];
+  }
 
   private void warmUp(String table) throws IOException {
     List<Contestant> quick = nodes.stream().filter(node -> node.fate != Fate.SLOW).toList();
@@ -95,11 +99,16 @@ final class Race {
         long millis = (long) (random.nextDouble() * shape.wireSeconds() * 1e3);
         CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS).execute(node::kill);
       } else if (healthy.contains(node)) {
-        finishes.add(CompletableFuture.supplyAsync(() -> secondsUntilDone(node, start), Thread.ofPlatform().daemon()::start));
+        finishes.add(
+            CompletableFuture.supplyAsync(
+                () -> secondsUntilDone(node, start), Thread.ofPlatform().daemon()::start));
       }
     }
     long limitSeconds = 60 + (long) (20 * shape.wireSeconds());
-    return finishes.stream().mapToDouble(finish -> finish.orTimeout(limitSeconds, TimeUnit.SECONDS).join()).sorted().toArray();
+    return finishes.stream()
+        .mapToDouble(finish -> finish.orTimeout(limitSeconds, TimeUnit.SECONDS).join())
+        .sorted()
+        .toArray();
   }
 
   private static double secondsUntilDone(Contestant node, long start) {
@@ -112,7 +121,10 @@ final class Race {
   }
 
   private static long sent(Map<Contestant, Report> reports, Role role) {
-    return reports.entrySet().stream().filter(entry -> entry.getKey().role == role).mapToLong(entry -> entry.getValue().bytesSent()).sum();
+    return reports.entrySet().stream()
+        .filter(entry -> entry.getKey().role == role)
+        .mapToLong(entry -> entry.getValue().bytesSent())
+        .sum();
   }
 
   private static double worstMillis(List<Report> reports, ToLongFunction<Report> micros) {

@@ -1,12 +1,12 @@
 package io.tidemark.rig.swarm;
 
+import io.tidemark.core.Role;
+import io.tidemark.rig.cluster.Network;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import io.tidemark.core.Role;
-import io.tidemark.rig.cluster.Network;
-import java.io.PrintWriter;
 import picocli.CommandLine.Option;
 
 /** The fleet and the table of a transfer. Nodes are numbered: origins, relays, subscribers. */
@@ -15,7 +15,11 @@ final class Shape {
   private static final int SLOW_FACTOR = 10;
 
   /** What is in store for a node. */
-  enum Fate { HEALTHY, SLOW, DYING }
+  enum Fate {
+    HEALTHY,
+    SLOW,
+    DYING
+  }
 
   @Option(names = "--subscribers", description = "How many subscribers.")
   int subscribers = 50;
@@ -46,7 +50,8 @@ final class Shape {
 
   /** The fate of each node. */
   List<Fate> fates(RandomGenerator random) {
-    var fates = new ArrayList<>(Collections.nCopies((int) Math.ceil(slow * subscribers), Fate.SLOW));
+    var fates =
+        new ArrayList<>(Collections.nCopies((int) Math.ceil(slow * subscribers), Fate.SLOW));
     fates.addAll(Collections.nCopies((int) Math.ceil(dying * subscribers), Fate.DYING));
     if (fates.size() >= subscribers) {
       throw new IllegalArgumentException("at least one subscriber must be healthy");
@@ -80,9 +85,15 @@ final class Shape {
 
   /** Prints the outcome, given the healthy subscribers' times in rising order. */
   void print(PrintWriter out, double[] seconds, long originBytes, long relayBytes) {
-    out.printf("%d healthy subscribers, %.1f MB, wire bound %.2f s%n", seconds.length, bytes() / 1e6, wireSeconds());
-    out.printf("loaded: median %s, 99%% %s, all %s%n", at(seconds, 0.5), at(seconds, 0.99), at(seconds, 1));
-    out.printf("copies sent: origins %.3f a zone, relays %.2f each%n", originBytes / bytes() / zones, relayBytes / bytes() / Math.max(1, relays));
+    out.printf(
+        "%d healthy subscribers, %.1f MB, wire bound %.2f s%n",
+        seconds.length, bytes() / 1e6, wireSeconds());
+    out.printf(
+        "loaded: median %s, 99%% %s, all %s%n",
+        at(seconds, 0.5), at(seconds, 0.99), at(seconds, 1));
+    out.printf(
+        "copies sent: origins %.3f a zone, relays %.2f each%n",
+        originBytes / bytes() / zones, relayBytes / bytes() / Math.max(1, relays));
   }
 
   private String at(double[] sorted, double share) {

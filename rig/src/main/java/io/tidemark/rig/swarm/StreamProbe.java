@@ -1,14 +1,14 @@
 package io.tidemark.rig.swarm;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
 import io.tidemark.core.Decoder;
-import java.time.Duration;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
-import io.tidemark.core.Node;
 import io.tidemark.core.io.Plane;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -32,10 +32,11 @@ final class StreamProbe implements Link.Receiver {
   }
 
   void follow(Node parent) {
-    env.loop().execute(() -> {
-      Link link = env.network().connect(parent.address(), Plane.STREAM, this);
-      env.every(EVERY, () -> link.send(new Encoder().i64(env.clock().nanos()).toBytes()));
-    });
+    env.loop()
+        .execute(() -> {
+          Link link = env.network().connect(parent.address(), Plane.STREAM, this);
+          env.every(EVERY, () -> link.send(new Encoder().i64(env.clock().nanos()).toBytes()));
+        });
   }
 
   void reset() {
@@ -44,7 +45,11 @@ final class StreamProbe implements Link.Receiver {
 
   /** The median, the 99th percentile and the worst of the round trips, in microseconds. */
   String summary() {
-    return micros.getValueAtPercentile(50) + " " + micros.getValueAtPercentile(99) + " " + micros.getMaxValue();
+    return micros.getValueAtPercentile(50)
+        + " "
+        + micros.getValueAtPercentile(99)
+        + " "
+        + micros.getMaxValue();
   }
 
   @Override

@@ -1,27 +1,26 @@
 package io.tidemark.rig.swarm;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.Collections;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Objects;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import io.tidemark.core.Role;
-import java.util.SplittableRandom;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Role;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
-
 import io.tidemark.rig.swarm.Shape.Fate;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,7 +28,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Sets up one transfer: the file, the hosts and a fresh process on each. */
-@Command(name = "swarm", description = "Times one transfer of random bytes on the reference network. Needs root.")
+@Command(
+    name = "swarm",
+    description = "Times one transfer of random bytes on the reference network. Needs root.")
 public final class SwarmCommand implements Callable<Integer> {
   private static final int PORT = 7400;
 
@@ -82,13 +83,19 @@ public final class SwarmCommand implements Callable<Integer> {
     var hosts = new ArrayList<Host>();
     var list = new ArrayList<String>();
     for (int i = 0; i < fates.size(); i++) {
-hosts.add(network.add(shape.mbit(i, fates.get(i))));
+      hosts.add(network.add(shape.mbit(i, fates.get(i))));
       list.add(shape.role(i) + "," + shape.zone(i) + "," + hosts.getLast().address() + ":" + PORT);
     }
     for (int i = 0; i < fates.size(); i++) {
-      var arguments = new ArrayList<>(List.of(folder + "/node" + i, folder + "/table", "" + shape.chunkBytes, "" + i));
+      var arguments =
+          new ArrayList<>(
+              List.of(folder + "/node" + i, folder + "/table", "" + shape.chunkBytes, "" + i));
       arguments.addAll(list);
-      nodes.add(new Contestant(shape.role(i), fates.get(i), hosts.get(i).command(program(shape.role(i), arguments))));
+      nodes.add(
+          new Contestant(
+              shape.role(i),
+              fates.get(i),
+              hosts.get(i).command(program(shape.role(i), arguments))));
     }
   }
 
@@ -98,10 +105,13 @@ hosts.add(network.add(shape.mbit(i, fates.get(i))));
       flags.addAll(role == Role.SUBSCRIBER ? List.of("-Xms96m", "-Xmx256m") : List.of("-Xmn64m"));
       flags.addAll(jvmFlags);
       flags.add("-D" + SwarmNode.MOVER + "=" + shape.mover);
-return Commands.java(flags, SwarmNode.class.getName(), arguments);
+      return Commands.java(flags, SwarmNode.class.getName(), arguments);
     }
-    try (InputStream script = Objects.requireNonNull(getClass().getResourceAsStream("torrent_node.py"))) {
-      var command = new ArrayList<>(List.of("/usr/bin/python3", "-u", "-c", new String(script.readAllBytes(), UTF_8)));
+    try (InputStream script =
+        Objects.requireNonNull(getClass().getResourceAsStream("torrent_node.py"))) {
+      var command =
+          new ArrayList<>(
+              List.of("/usr/bin/python3", "-u", "-c", new String(script.readAllBytes(), UTF_8)));
       command.addAll(arguments);
       return command;
     }

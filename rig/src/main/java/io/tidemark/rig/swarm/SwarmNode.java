@@ -1,34 +1,35 @@
 package io.tidemark.rig.swarm;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.ChunkId;
-import java.util.Comparator;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.io.Disk;
-import io.tidemark.core.io.Env;
-import java.nio.file.Files;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import org.slf4j.LoggerFactory;
 import io.tidemark.core.Node;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node of a transfer. Its arguments are a folder, a file, the size of a chunk, its own place in
- * the list of nodes, and that list, each as {@code ROLE,ZONE,HOST:PORT}. It says {@code ready}. An origin, which alone reads the file, adds the table's name, and may add that of a smaller one to warm up with. Then:
+ * the list of nodes, and that list, each as {@code ROLE,ZONE,HOST:PORT}. It says {@code ready}. An
+ * origin, which alone reads the file, adds the table's name, and may add that of a smaller one to
+ * warm up with. Then:
  *
  * <ul>
  *   <li>{@code follow} starts the stream, and is answered with {@code following}.
@@ -38,12 +39,11 @@ import java.util.zip.CRC32;
  * </ul>
  */
 public final class SwarmNode {
-  
 
   /** The system property that names the class of the mover. */
- static final String MOVER = "tidemark.rig.mover";
+  static final String MOVER = "tidemark.rig.mover";
 
-private SwarmNode() {}
+  private SwarmNode() {}
 
   /** Obeys the standard input until it ends. */
   public static void main(String[] args) throws IOException {
@@ -55,11 +55,18 @@ private SwarmNode() {}
     Node self = nodes.get(Integer.parseInt(args[3]));
     List<Node> tree = nodes.stream().filter(node -> node.role() != Role.SUBSCRIBER).toList();
     try (var transport = new Transport(Address.parse(self.address()), null, SwarmNode::die)) {
-      Mover mover = Mover.make(System.getProperty(MOVER), transport.bulkEnv(), new FileDisk(Path.of(args[0])), self);
+      Mover mover =
+          Mover.make(
+              System.getProperty(MOVER), transport.bulkEnv(), new FileDisk(Path.of(args[0])), self);
       var probe = new StreamProbe(transport.streamEnv(), mover::streamDelay);
       boolean origin = self.role() == Role.ORIGIN;
-      List<byte[]> chunks = origin ? chunks(Path.of(args[1]), Integer.parseInt(args[2])) : List.of();
-      System.out.println("ready " + (origin ? mover.seed(chunks) + " " + mover.seed(chunks.subList(0, chunks.size() / 2)) : ""));
+      List<byte[]> chunks =
+          origin ? chunks(Path.of(args[1]), Integer.parseInt(args[2])) : List.of();
+      System.out.println(
+          "ready "
+              + (origin
+                  ? mover.seed(chunks) + " " + mover.seed(chunks.subList(0, chunks.size() / 2))
+                  : ""));
       long sentBefore = 0;
       var sum = new AtomicLong();
       var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -71,11 +78,18 @@ private SwarmNode() {}
             System.out.println("following");
           }
           case "start" -> {
-            probe.reset(); sum.set(0); sentBefore = mover.bytesSent();
+            probe.reset();
+            sum.set(0);
+            sentBefore = mover.bytesSent();
             ChunkId table = ChunkId.decode(new Decoder(HexFormat.of().parseHex(words[1])));
-            mover.start(table, tree, chunk -> sum.addAndGet(crc(chunk))).whenComplete((_, failure) -> System.out.println(failure == null ? "done" : failure));
+            mover
+                .start(table, tree, chunk -> sum.addAndGet(crc(chunk)))
+                .whenComplete(
+                    (_, failure) -> System.out.println(failure == null ? "done" : failure));
           }
-          default -> System.out.println((mover.bytesSent() - sentBefore) + " " + sum + " " + probe.summary());
+          default ->
+              System.out.println(
+                  (mover.bytesSent() - sentBefore) + " " + sum + " " + probe.summary());
         }
       }
     }
@@ -85,7 +99,10 @@ private SwarmNode() {}
   public static Optional<Node> parentOf(Node self, List<Node> tree) {
     return Rendezvous.rank(self.name(), tree).stream()
         .filter(node -> node.role().compareTo(self.role()) < 0)
-        .min(Comparator.comparing(Node::role).reversed().thenComparing(node -> !node.zone().equals(self.zone())));
+        .min(
+            Comparator.comparing(Node::role)
+                .reversed()
+                .thenComparing(node -> !node.zone().equals(self.zone())));
   }
 
   static long crc(byte[] chunk) {
@@ -97,7 +114,9 @@ private SwarmNode() {}
   private static List<byte[]> chunks(Path file, int chunkBytes) throws IOException {
     var chunks = new ArrayList<byte[]>();
     try (InputStream in = Files.newInputStream(file)) {
-      for (byte[] chunk = in.readNBytes(chunkBytes); chunk.length > 0; chunk = in.readNBytes(chunkBytes)) {
+      for (byte[] chunk = in.readNBytes(chunkBytes);
+          chunk.length > 0;
+          chunk = in.readNBytes(chunkBytes)) {
         chunks.add(chunk);
       }
     }

@@ -1,25 +1,26 @@
 package io.tidemark.rig.swarm;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.concurrent.Callable;
-import io.tidemark.core.ChunkId;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Decoder;
-import java.time.Duration;
-import io.tidemark.core.Encoder;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.core.Node;
-import java.util.Objects;
-import io.tidemark.core.Role;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.rig.swarm.Shape.Fate;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,7 +51,10 @@ public final class SwarmSimCommand implements Callable<Integer> {
     List<Member> members = members(sim);
     var zones = new HashMap<SimHost, String>();
     members.forEach(member -> zones.put(member.host, member.node.zone()));
-    sim.network().delay((from, to) -> Objects.equals(zones.get(from), zones.get(to)) ? IN_ZONE : ACROSS_ZONES, IN_ZONE);
+    sim.network()
+        .delay(
+            (from, to) -> Objects.equals(zones.get(from), zones.get(to)) ? IN_ZONE : ACROSS_ZONES,
+            IN_ZONE);
 
     var tokens = new ArrayList<byte[]>();
     for (int i = 0; i < shape.chunks; i++) {
@@ -64,9 +68,15 @@ public final class SwarmSimCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.printf("simulated, seed %d; copies include packet headers%n", shape.seed);
     shape.print(out, seconds, sent(members, Role.ORIGIN), sent(members, Role.RELAY));
-    long received = members.stream().filter(member -> member.node.role() == Role.SUBSCRIBER && member.fate == Fate.HEALTHY).mapToLong(member -> member.host.bytesReceived()).sum();
-    out.printf("received beside one copy (manifest, introductions, announcements, duplicates): %.0f KB a subscriber%n",
-        ((double) received / seconds.length - (double) shape.chunks * wireBytes(tokens.getFirst())) / 1e3);
+    long received =
+        members.stream()
+            .filter(member -> member.node.role() == Role.SUBSCRIBER && member.fate == Fate.HEALTHY)
+            .mapToLong(member -> member.host.bytesReceived())
+            .sum();
+    out.printf(
+        "received beside one copy (manifest, introductions, announcements, duplicates): %.0f KB a subscriber%n",
+        ((double) received / seconds.length - (double) shape.chunks * wireBytes(tokens.getFirst()))
+            / 1e3);
     out.flush();
     return 0;
   }
@@ -77,25 +87,34 @@ public final class SwarmSimCommand implements Callable<Integer> {
       int i = members.size();
       SimHost host = sim.host("node" + i).linkRate(shape.mbit(i, fate) * 1_000_000L);
       var node = new Node(host.name(), shape.role(i), shape.zone(i), host.address(), "");
-      members.add(new Member(host, node, fate, Mover.make(shape.mover, host.env(), host.disk(), node)));
+      members.add(
+          new Member(host, node, fate, Mover.make(shape.mover, host.env(), host.disk(), node)));
     }
     return members;
   }
 
   private double[] race(Simulation sim, List<Member> members, ChunkId table) {
-    List<Node> tree = members.stream().map(Member::node).filter(node -> node.role() != Role.SUBSCRIBER).toList();
+    List<Node> tree =
+        members.stream().map(Member::node).filter(node -> node.role() != Role.SUBSCRIBER).toList();
     var seconds = new ArrayList<Double>();
-    long healthy = members.stream().skip(tree.size()).filter(member -> member.fate == Fate.HEALTHY).count();
+    long healthy =
+        members.stream().skip(tree.size()).filter(member -> member.fate == Fate.HEALTHY).count();
     for (Member member : members) {
       var got = new BitSet();
-      CompletableFuture<Void> done = member.mover.start(table, tree, token -> got.set((int) new Decoder(token).i64()));
+      CompletableFuture<Void> done =
+          member.mover.start(table, tree, token -> got.set((int) new Decoder(token).i64()));
       if (member.fate == Fate.DYING) {
-        sim.schedule(Duration.ofNanos((long) (sim.random().nextDouble() * shape.wireSeconds() * 1e9)), member.host::kill);
+        sim.schedule(
+            Duration.ofNanos((long) (sim.random().nextDouble() * shape.wireSeconds() * 1e9)),
+            member.host::kill);
       } else if (member.fate == Fate.HEALTHY) {
-        done.thenRun(() -> seconds.add(got.cardinality() == shape.chunks ? sim.nanos() / 1e9 : Double.NaN));
+        done.thenRun(
+            () -> seconds.add(got.cardinality() == shape.chunks ? sim.nanos() / 1e9 : Double.NaN));
       }
     }
-    sim.runUntil(() -> seconds.size() == healthy, Duration.ofSeconds(60 + (long) (20 * shape.wireSeconds())));
+    sim.runUntil(
+        () -> seconds.size() == healthy,
+        Duration.ofSeconds(60 + (long) (20 * shape.wireSeconds())));
     if (seconds.contains(Double.NaN)) {
       throw new IllegalStateException("a subscriber finished without all its chunks");
     }
@@ -103,12 +122,17 @@ public final class SwarmSimCommand implements Callable<Integer> {
   }
 
   private int wireBytes(byte[] frame) {
-    boolean chunk = frame.length >= MARK.length && Arrays.equals(frame, frame.length - MARK.length, frame.length, MARK, 0, MARK.length);
+    boolean chunk =
+        frame.length >= MARK.length
+            && Arrays.equals(frame, frame.length - MARK.length, frame.length, MARK, 0, MARK.length);
     int bytes = frame.length + (chunk ? shape.chunkBytes : 0);
     return bytes + Math.ceilDiv(bytes, PACKET_PAYLOAD) * PACKET_HEADERS;
   }
 
   private static long sent(List<Member> members, Role role) {
-    return members.stream().filter(member -> member.node.role() == role).mapToLong(member -> member.host.bytesSent()).sum();
+    return members.stream()
+        .filter(member -> member.node.role() == role)
+        .mapToLong(member -> member.host.bytesSent())
+        .sum();
   }
 }

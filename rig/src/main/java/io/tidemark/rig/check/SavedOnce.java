@@ -1,6 +1,7 @@
 package io.tidemark.rig.check;
 
 import io.tidemark.rig.history.Event.Saved;
+import io.tidemark.rig.history.Event.Stalled;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,12 +28,14 @@ final class SavedOnce {
                 + write.last());
       }
     }
+    // A run that was given up leaves writes in flight.
+    boolean allAnswered = evidence.history().all(Stalled.class).isEmpty();
     long head = 0;
     for (Saved write :
         byOperation.values().stream().sorted(Comparator.comparingLong(Saved::first)).toList()) {
       if (write.first() <= head) {
         found.add("two writes were acknowledged at position " + write.first());
-      } else if (write.first() > head + 1) {
+      } else if (write.first() > head + 1 && allAnswered) {
         found.add(
             "no write was acknowledged at positions " + (head + 1) + " to " + (write.first() - 1));
       }

@@ -86,6 +86,7 @@ public final class Driver implements AutoCloseable {
   /** Waits until the origins know of every subscriber, then starts the traffic. */
   public void start() {
     awaitFleet("join", subscriber -> !state(subscriber).equals("silent"));
+    pipeline.cutEmptyLog();
     load.start();
   }
 

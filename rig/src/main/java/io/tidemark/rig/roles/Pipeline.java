@@ -54,6 +54,17 @@ public final class Pipeline {
     this.patience = patience;
   }
 
+  /** Holds the log from its start, where the first table stands. */
+  void cutEmptyLog() {
+    if (cut() != 0) {
+      throw ledger.stall("the cluster is not new: its log has changes that the model cannot know");
+    }
+  }
+
+  private long cut() {
+    return retried(List.of("cut")).get("position").asLong();
+  }
+
   /** Writes the next table. The first is the workload's initial table, at position 0. */
   public void build(double share, boolean whole) throws IOException {
     Workload workload = ledger.workload();
@@ -65,7 +76,7 @@ public final class Pipeline {
               JsonLines.writeTable(workload, workload::initialRow, folder, PARTS));
       return;
     }
-    var read = new State(ledger.version(), retried(List.of("cut")).get("position").asLong());
+    var read = new State(ledger.version(), cut());
     if (!Waits.until(
         patience, () -> ledger.highest() >= read.position() && ledger.model().exists(read))) {
       throw ledger.stall("the cut " + read + " is not the end of a run of acknowledged writes");
@@ -118,6 +129,7 @@ public final class Pipeline {
     for (Path file : build.files()) {
       Files.delete(file);
     }
+    release(read.position());
   }
 
   /** Returns to the version before the newest, if there is one and the origins still can. */
@@ -149,6 +161,14 @@ public final class Pipeline {
               0));
     } catch (RefusedException e) {
       LOG.warn("the rollback to version {} was refused: {}", to, e.getMessage());
+    }
+  }
+
+  private void release(long cut) {
+    try {
+      origins.call(Call.of("DELETE", "/v1/cuts/" + cut).retryFor(patience));
+    } catch (RefusedException _) {
+      // An earlier attempt released it, and its answer was lost.
     }
   }
 

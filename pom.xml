@@ -30,6 +30,7 @@
     <module>benchmarks</module>
     <module>experiments/mapped-store</module>
     <module>experiments/assigned-paths</module>
+    <module>experiments/whole-row-delta</module>
   </modules>
 
   <properties>

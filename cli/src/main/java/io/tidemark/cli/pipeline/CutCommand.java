@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
     footer = {
       "",
       "Examples:",
-      "  P=$(tidemark cut --json | jq .position)",
+      "  P=$(tidemark cut --quiet)",
       "  tidemark cut list",
       "  tidemark cut release $P"
     })
@@ -38,6 +38,11 @@ public final class CutCommand extends Action {
       description = "How long to hold the log. Default: 48h.")
   @Nullable Duration lifetime;
 
+  @Option(
+      names = {"-q", "--quiet"},
+      description = "Print only the position.")
+  boolean quiet;
+
   @Override
   public Integer call() throws IOException {
     // Named here, so that a retry finds the cut that a lost answer was about.
@@ -46,7 +51,7 @@ public final class CutCommand extends Action {
             .query("name", "cut-" + UUID.randomUUID())
             .query("lifetime_ms", lifetime == null ? null : lifetime.toMillis());
     JsonNode cut = ask(cluster, call);
-    return result(cut, "Cut at " + describe(cut));
+    return result(cut, quiet ? cut.path("position").toString() : "Cut at " + describe(cut));
   }
 
   private static JsonNode ask(ClusterOptions cluster, Call call) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.cli.pipeline;
 
 import io.tidemark.server.origin.publish.PublishResult;
+import io.tidemark.server.origin.status.Words;
 import java.util.ArrayList;
 
 /** A publish's result in words. */
@@ -16,7 +17,7 @@ final class Summary {
                     ? "Dry run, nothing published:"
                     : "Published version " + result.version() + ":",
                 result.rows(),
-                size(result.rowBytes()),
+                Words.bytes(result.rowBytes()),
                 result.position()));
     if (result.base() != 0) {
       lines.add(
@@ -26,12 +27,13 @@ final class Summary {
                   result.added(),
                   result.removed(),
                   result.changed(),
-                  size(result.deltaBytes()),
-                  size(result.snapshotBytes())));
+                  Words.bytes(result.deltaBytes()),
+                  Words.bytes(result.snapshotBytes())));
     }
     lines.add(
         "A subscriber needs about %s of memory for it, and %s during the refresh."
-            .formatted(size(result.memoryBytes()), size(result.refreshMemoryBytes())));
+            .formatted(
+                Words.bytes(result.memoryBytes()), Words.bytes(result.refreshMemoryBytes())));
     lines.add(
         switch (result.seam()) {
           case "confirmed" -> "The seam audit confirmed the stamp.";
@@ -39,11 +41,5 @@ final class Summary {
           default -> "The seam audit could not tell: the build shows too little of the log.";
         });
     return String.join("\n", lines);
-  }
-
-  private static String size(long bytes) {
-    return bytes >= 1e9
-        ? "%.1f GB".formatted(bytes / 1e9)
-        : bytes >= 1e6 ? "%.1f MB".formatted(bytes / 1e6) : "%.1f kB".formatted(bytes / 1e3);
   }
 }

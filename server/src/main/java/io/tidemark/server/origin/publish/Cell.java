@@ -16,9 +16,8 @@ final class Cell {
    *
    * @param place the change's place on the cell's axis
    * @param chance how likely the build is to agree without reflecting the change
-   * @param counted whether the value came from an increment
    */
-  record Step(long place, long position, boolean agrees, double chance, boolean counted) {}
+  record Step(long place, long position, boolean agrees, double chance) {}
 
   /** The place of a step that gives a counter's value before the stretch. */
   static final long BEFORE = Long.MIN_VALUE;
@@ -29,7 +28,7 @@ final class Cell {
   @Nullable Step at(long place) {
     int found =
         Collections.binarySearch(
-            steps, new Step(place, 0, false, 0, false), Comparator.comparingLong(Step::place));
+            steps, new Step(place, 0, false, 0), Comparator.comparingLong(Step::place));
     int index = found >= 0 ? found : -found - 2;
     return index < 0 ? null : steps.get(index);
   }

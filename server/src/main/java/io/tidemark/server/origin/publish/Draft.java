@@ -132,7 +132,7 @@ final class Draft implements AutoCloseable {
 
   /** Makes the chunks durable on a majority, and then publishes the version. */
   Published commit(Terms terms) throws IOException {
-    job.report("making it durable on a majority", 0);
+    job.report("syncing its chunks", 0);
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {
       Manifest manifest = manifests.get(i);
@@ -143,6 +143,7 @@ final class Draft implements AutoCloseable {
             new Transfer(build.output(i).finish(manifest), base, position, manifest.bytes()));
       }
     }
+    job.report("copying it to a majority", 0);
     job.await(site.versions().replicate(transfers.stream().map(Transfer::manifest).toList()));
     job.report("committing", 0);
     List<Transfer> deltas = List.copyOf(transfers.subList(1, transfers.size()));

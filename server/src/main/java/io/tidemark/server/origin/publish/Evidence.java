@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** What the sampled rows say about where a build stands along one axis of the log. */
+/** What the sampled rows say about where a build stands along one strand of the log. */
 final class Evidence {
   /** A G statistic that chance passes about once in four billion tries. */
   private static final double CONVINCING = 40;
@@ -55,13 +55,23 @@ final class Evidence {
   private final List<List<Cell>> rows = new ArrayList<>();
 
   private final long stamp;
+  private final boolean counters;
 
-  Evidence(long stamp) {
+  /** The least share of its cells that a build which reflects the log holds. */
+  private final double least;
+
+  Evidence(long stamp, boolean counters) {
+    this.counters = counters;
+    least = counters ? COUNTERS_HELD : SETS_HELD;
     this.stamp = stamp;
   }
 
   void add(List<Cell> row) {
     rows.add(row);
+  }
+
+  void addAll(Evidence other) {
+    rows.addAll(other.rows);
   }
 
   boolean isThin() {
@@ -110,34 +120,31 @@ final class Evidence {
 
   /** Whether the build plainly stands at this place and not at the stamp. */
   boolean refutesStamp(long fit) {
-    return fit < stamp
-        ? isLate(fit, false) || isLate(fit, true)
-        : fit > stamp && (isEarly(fit, false) || isEarly(fit, true));
+    return fit < stamp ? isLate(fit) : fit > stamp && isEarly(fit);
   }
 
   /** Stretches of equal length are compared, so that hot rows weigh the same in each. */
-  private boolean isLate(long fit, boolean counters) {
-    Tally older = tally(2 * fit - stamp, fit, fit, counters);
-    Tally last = tally(fit, stamp, stamp, counters);
-    return older.beatsChance(counters ? COUNTERS_HELD : SETS_HELD)
+  private boolean isLate(long fit) {
+    Tally older = tally(2 * fit - stamp, fit, fit);
+    Tally last = tally(fit, stamp, stamp);
+    return older.beatsChance(least)
         && last.held() <= older.held() / 5
         && older.differenceFrom(last) >= CONVINCING;
   }
 
-  private boolean isEarly(long fit, boolean counters) {
-    Tally older = tally(2 * stamp - fit, stamp, fit, counters);
-    Tally later = tally(stamp, fit, fit, counters);
-    Tally beyond = tally(fit, 2 * fit - stamp, 2 * fit - stamp, counters);
-    double least = counters || older.rows() < FEW ? COUNTERS_HELD : SETS_HELD;
+  private boolean isEarly(long fit) {
+    Tally older = tally(2 * stamp - fit, stamp, fit);
+    Tally later = tally(stamp, fit, fit);
+    Tally beyond = tally(fit, 2 * fit - stamp, 2 * fit - stamp);
     // Writers that repeat what a row already held also leave later changes in the build, but a
     // smaller share than of the older ones, and with no end.
     boolean repeats =
         (later.held() < 0.8 * older.held() && later.differenceFrom(older) > CONVINCING / 4)
             || (beyond.rows() >= FEW && beyond.held() > later.held() / 3);
-    return later.beatsChance(least)
+    return later.beatsChance(older.rows() < FEW ? TELLING : least)
         && !repeats
         && (!counters || older.held() >= COUNTERS_HELD)
-        && tally(stamp, fit, stamp, counters).agreeing() <= later.agreeing() / 5;
+        && tally(stamp, fit, stamp).agreeing() <= later.agreeing() / 5;
   }
 
   /**
@@ -145,13 +152,12 @@ final class Evidence {
    */
   boolean confirmsStamp(long fit) {
     long end = Math.max(fit, stamp);
-    return tally(Math.min(fit, stamp), end, end, true).rows() < 4 * FEW
-        && (tally(Cell.BEFORE, stamp, stamp, false).beatsChance(SETS_HELD)
-            || tally(Cell.BEFORE, stamp, stamp, true).beatsChance(COUNTERS_HELD));
+    return tally(Math.min(fit, stamp), end, end).rows() < 4 * FEW
+        && tally(Cell.BEFORE, stamp, stamp).beatsChance(least);
   }
 
   /** Compares the cells that change in a stretch with the build, as they stood at some place. */
-  private Tally tally(long after, long through, long place, boolean counters) {
+  private Tally tally(long after, long through, long place) {
     int voters = 0;
     double agreeing = 0;
     double byChance = 0;
@@ -161,7 +167,7 @@ final class Evidence {
       double chance = 0;
       for (Cell cell : row) {
         Cell.Step step = cell.changesIn(after, through) ? cell.at(place) : null;
-        if (step != null && step.chance() <= TELLING && (counters || !step.counted())) {
+        if (step != null && step.chance() <= TELLING) {
           cells++;
           agree += step.agrees() ? 1 : 0;
           chance += step.chance();

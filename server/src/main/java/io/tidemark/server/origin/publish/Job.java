@@ -1,6 +1,8 @@
 package io.tidemark.server.origin.publish;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * One piece of long work: its progress, and the flag that stops it. Threads are never interrupted,
@@ -23,13 +26,25 @@ final class Job {
 
   private volatile Progress progress = new Progress("starting", 0);
   private volatile boolean cancelled;
+  private final Map<String, Long> stepNanos = new LinkedHashMap<>();
+  private long reportedNanos = System.nanoTime();
 
   Progress progress() {
     return progress;
   }
 
-  /** Records progress, or throws if the job has been cancelled. */
+  /** How long each finished step took. */
+  String times() {
+    return stepNanos.entrySet().stream()
+        .map(step -> step.getKey() + " " + step.getValue() / 1_000_000 + " ms")
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Records progress, or throws if the job has been cancelled. For the leading thread. */
   void report(String step, double share) {
+    long now = System.nanoTime();
+    stepNanos.merge(progress.step(), now - reportedNanos, Long::sum);
+    reportedNanos = now;
     progress = new Progress(step, share);
     check();
   }

@@ -126,7 +126,7 @@ final class PublishRoutes {
       }
       try {
         PublishResult result = publication.finish(rows);
-        LOG.info("publish done: {}", result);
+        LOG.info("publish done: {}; {}", result, upload.job().times());
         return Json.object("result", result);
       } finally {
         turn.release();

@@ -155,36 +155,38 @@ final class RowHistory {
   }
 
   /**
-   * Compares the replay with the build's row, and gives the cells by axis. A cell that changes
+   * Compares the replay with the build's row, and gives the cells by strand. A cell that changes
    * along two axes is left out, as it has no one place at which the build could stand.
    */
-  Map<String, List<Cell>> compare(byte @Nullable [] tags, Stamp stamp, Odds odds) {
+  Map<Strand, List<Cell>> compare(byte @Nullable [] tags, Stamp stamp, Odds odds) {
     var byName = new TreeMap<String, List<Event>>();
     events.forEach(
         event -> byName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event));
     Map<String, String> built =
         tags == null ? Map.of() : cells(tags, 0, tags.length, byName::containsKey);
-    var byAxis = new HashMap<String, List<Cell>>();
+    var byStrand = new HashMap<Strand, List<Cell>>();
     byName.forEach((name, own) -> {
       var cell = new Cell();
+      boolean counter = false;
       var axes = new HashSet<String>();
       for (Event event : own) {
         boolean agrees = Objects.equals(event.value(), built.get(name));
         double chance = odds.chance(name, event.value(), event.first());
         Logged logged = event.change();
         if (logged == null) {
-          cell.steps.add(new Cell.Step(Cell.BEFORE, 0, agrees, chance, true));
+          cell.steps.add(new Cell.Step(Cell.BEFORE, 0, agrees, chance));
         } else {
           axes.add(stamp.axis(logged));
-          boolean counted = logged.change().op() == Change.Op.INCREMENT;
-          cell.steps.add(
-              new Cell.Step(stamp.place(logged), logged.position(), agrees, chance, counted));
+          counter |= logged.change().op() == Change.Op.INCREMENT && !name.equals(WHOLE);
+          cell.steps.add(new Cell.Step(stamp.place(logged), logged.position(), agrees, chance));
         }
       }
       if (axes.size() == 1) {
-        byAxis.computeIfAbsent(axes.iterator().next(), _ -> new ArrayList<>()).add(cell);
+        byStrand
+            .computeIfAbsent(new Strand(axes.iterator().next(), counter), _ -> new ArrayList<>())
+            .add(cell);
       }
     });
-    return byAxis;
+    return byStrand;
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Every change, within a stretch of log, to the keys of the first few partitions. It thins itself
@@ -71,8 +70,8 @@ final class Sample {
     }
   }
 
-  /** Looks the sampled keys up in the build, and gives the evidence for each axis. */
-  Map<String, Evidence> weigh(UploadedRows build, Stamp stamp, Workers workers, Job job) {
+  /** Looks the sampled keys up in the build, and gives the evidence for each strand. */
+  Map<Strand, Evidence> weigh(UploadedRows build, Stamp stamp, Workers workers, Job job) {
     var odds = new Odds();
     var wanted = new HashMap<Integer, List<Row>>();
     rows.forEach((key, row) -> {
@@ -108,11 +107,14 @@ final class Sample {
                 RowHistory.cells(row.array(), row.tagsOffset(), row.tagsLength(), _ -> true));
           }
         });
-    var evidence = new TreeMap<String, Evidence>();
+    var evidence = new HashMap<Strand, Evidence>();
     rows.forEach((key, row) ->
         row.compare(built.get(key), stamp, odds)
-            .forEach((axis, cells) ->
-                evidence.computeIfAbsent(axis, _ -> new Evidence(stamp.end(axis))).add(cells)));
+            .forEach((strand, cells) ->
+                evidence
+                    .computeIfAbsent(
+                        strand, _ -> new Evidence(stamp.end(strand.axis()), strand.counters()))
+                    .add(cells)));
     return evidence;
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.origin.publish;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -17,7 +19,7 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
   /** How much of a large build the first two looks read. */
   private static final long READ_BYTES = 256 << 20;
 
-  private record Look(boolean confirmed, Map<String, Evidence.Fit> fits) {}
+  private record Look(boolean confirmed, Map<Strand, Evidence.Fit> fits) {}
 
   /** Audits against the log after {@code logAfter}, which the caller holds. */
   Verdict run(Seam seam, long logAfter, long head) {
@@ -42,18 +44,30 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
           look.fits().values().stream().mapToLong(Evidence.Fit::position).summaryStatistics();
       after = Math.max(logAfter, around.getMin() - CLOSE);
       through = Math.min(head, around.getMax() + CLOSE);
-      Map<String, Evidence> close = weigh(stamp, after, through, Partitions.COUNT, true);
+      Map<Strand, Evidence> close = weigh(stamp, after, through, Partitions.COUNT, true);
       look.fits()
-          .forEach((axis, rough) -> {
-            Evidence evidence = close.get(axis);
-            long exact = evidence == null ? rough.place() : evidence.best().place();
-            fits.put(axis, exact == stamp.end(axis) ? rough.place() : exact);
-          });
+          .forEach((strand, rough) -> fits.put(strand.axis(), exact(strand, rough, close, stamp)));
     }
     return new Verdict(look.confirmed(), fits);
   }
 
-  private Map<String, Evidence> weigh(
+  /**
+   * Counters add precision to set values, but set values that were computed afresh only mislead.
+   */
+  private static long exact(
+      Strand strand, Evidence.Fit rough, Map<Strand, Evidence> close, Stamp stamp) {
+    long end = stamp.end(strand.axis());
+    var both = new Evidence(end, strand.counters());
+    close.forEach((other, evidence) -> {
+      if (other.equals(strand) || other.equals(new Strand(strand.axis(), true))) {
+        both.addAll(evidence);
+      }
+    });
+    long place = both.best().place();
+    return place == end ? rough.place() : place;
+  }
+
+  private Map<Strand, Evidence> weigh(
       Stamp stamp, long after, long through, int partitions, boolean counters) {
     var sample = new Sample(partitions);
     log.forEach(
@@ -72,21 +86,23 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
     return sample.weigh(build, stamp, workers, job);
   }
 
-  private static Look judge(Map<String, Evidence> axes) {
-    var fits = new TreeMap<String, Evidence.Fit>();
-    int confirmed = 0;
-    int doubted = 0;
-    for (var axis : axes.entrySet()) {
-      Evidence evidence = axis.getValue();
+  private static Look judge(Map<Strand, Evidence> strands) {
+    var fits = new HashMap<Strand, Evidence.Fit>();
+    var confirmed = new HashSet<String>();
+    var doubted = new HashSet<String>();
+    strands.forEach((strand, evidence) -> {
       Evidence.Fit fit = evidence.best();
       if (evidence.refutesStamp(fit.place())) {
-        fits.put(axis.getKey(), fit);
+        fits.put(strand, fit);
       } else if (evidence.confirmsStamp(fit.place())) {
-        confirmed++;
+        confirmed.add(strand.axis());
       } else if (!evidence.isThin()) {
-        doubted++;
+        doubted.add(strand.axis());
       }
-    }
-    return new Look(fits.isEmpty() && confirmed > 0 && doubted == 0, fits);
+    });
+    fits.keySet()
+        .removeIf(
+            strand -> strand.counters() && fits.containsKey(new Strand(strand.axis(), false)));
+    return new Look(fits.isEmpty() && !confirmed.isEmpty() && confirmed.containsAll(doubted), fits);
   }
 }

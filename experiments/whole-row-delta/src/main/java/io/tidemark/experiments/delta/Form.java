@@ -1,0 +1,18 @@
+package io.tidemark.experiments.delta;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowChunk;
+import io.tidemark.server.origin.publish.RowDelta;
+
+/** How a delta says that a row differs. */
+enum Form {
+  WHOLE_ROWS,
+  TAG_EDITS;
+
+  void add(Encoder entries, byte[] oldRow, byte[] newRow) {
+    switch (this) {
+      case WHOLE_ROWS -> RowChunk.addRow(entries, newRow, 0, newRow.length);
+      case TAG_EDITS -> new RowDelta().add(entries, oldRow, newRow);
+    }
+  }
+}

@@ -42,7 +42,7 @@ class FrameTest {
     for (String command : Main.commands().keySet()) {
       Outcome help = run(command, "--help");
       assertThat(help.code()).isZero();
-      assertThat(help.out()).as(command).containsPattern("(?s)Example.*tidemark " + command);
+      assertThat(help.out()).as(command).containsPattern("(?m)^  .*tidemark " + command);
       assertThat(reference).contains("`" + command);
     }
   }

@@ -13,6 +13,7 @@ import io.tidemark.rig.sim.SimCommand;
 import io.tidemark.rig.swarm.SwarmCommand;
 import io.tidemark.rig.swarm.SwarmSimCommand;
 import io.tidemark.rig.tree.TreeCommand;
+import io.tidemark.rig.wire.WireCommand;
 import io.tidemark.rig.workload.TableCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       TableCommand.class,
       SwarmCommand.class,
       SwarmSimCommand.class,
+      WireCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

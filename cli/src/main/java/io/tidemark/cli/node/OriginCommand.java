@@ -78,7 +78,7 @@ public final class OriginCommand extends NodeCommand {
       names = "--disk-reserve",
       paramLabel = "SIZE",
       converter = Quantities.Bytes.class,
-      description = "Refuse writes with less free disk than this. Default: ${DEFAULT-VALUE} bytes.")
+      description = "Refuse writes with less free disk than this. Default: 256MiB.")
   long diskReserve = DEFAULTS.diskReserveBytes();
 
   @Mixin BulkOptions bulk;
@@ -87,7 +87,7 @@ public final class OriginCommand extends NodeCommand {
   RunningNode start() throws IOException {
     if (!peers.isEmpty()) {
       Address own = name == null ? null : peers.get(name);
-      if (own == null || (peers.size() != 1 && peers.size() != 3)) {
+      if (own == null || peers.size() != 3) {
         throw usage("--peers must list three members, and --name must be one of them");
       }
       // The list already says where the others look for this member.

@@ -15,9 +15,7 @@ import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -73,15 +71,6 @@ public final class HttpServer implements AutoCloseable {
 
   public void delete(String path, Permission permission, Handler handler) {
     routes.add("DELETE", path, permission, handler);
-  }
-
-  /** The permission of each route, by its method and path. */
-  public Map<String, Permission> permissions() {
-    var all = new TreeMap<String, Permission>();
-    routes
-        .all()
-        .forEach(r -> all.put(r.method() + " " + String.join("/", r.segments()), r.permission()));
-    return all;
   }
 
   public void start() {

@@ -25,10 +25,6 @@ final class Routes {
     routes.add(new Route(method, segments, permission, handler));
   }
 
-  List<Route> all() {
-    return List.copyOf(routes);
-  }
-
   /** The first route that fits, with its parameters put in the request. */
   Route find(Request request) {
     List<String> path = List.of(request.rawPath().split("/"));

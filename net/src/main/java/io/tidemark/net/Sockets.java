@@ -114,14 +114,18 @@ public final class Sockets {
         .handler(initializer(created));
   }
 
-  /** The innermost reason for a failure, without the name of the system call. */
+  /** The innermost reason for a failure, with the libraries' codes put into words. */
   public static String describe(Throwable failure) {
     Throwable cause = failure;
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
-        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
+        .replaceFirst(
+            "^error:.*_ALERT_(.*CERTIFICATE.*|UNKNOWN_CA)", "it refused these credentials")
+        .replaceFirst(
+            "^unable to find valid certification path.*", "its authority is not in ca.crt");
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> then) {

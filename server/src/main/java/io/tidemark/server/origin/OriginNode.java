@@ -1,4 +1,5 @@
 package io.tidemark.server.origin;
+import java.util.concurrent.CompletableFuture;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
@@ -248,8 +249,13 @@ public final class OriginNode implements RunningNode {
         .toList();
   }
 
-  @Override
-  public Node node() {
+  /** See {@link OriginTables#flipByte}. */
+public CompletableFuture<Void> flipByte(byte[] key) {
+  return tables.flipByte(key);
+}
+
+@Override
+public Node node() {
     return host.self();
   }
 

@@ -1,0 +1,176 @@
+package io.tidemark.cli.fleet;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.time.Duration;
+import io.tidemark.core.Failures;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.cli.Main;
+import io.tidemark.client.Review;
+import io.tidemark.client.Subscriber;
+import io.tidemark.net.Address;
+import io.tidemark.server.NodeOptions;
+import io.tidemark.server.http.Json;
+import io.tidemark.server.origin.OriginNode;
+import io.tidemark.server.origin.OriginOptions;
+import io.tidemark.server.relay.RelayNode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import tools.jackson.databind.JsonNode;
+
+/** Real origins, a relay and subscribers in this process, driven through the commands. */
+final class Cluster implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  record Result(int code, String out, String err) {
+    JsonNode json() {
+      return Json.mapper().readTree(out);
+    }
+  }
+
+  final Map<String, OriginNode> origins = new TreeMap<>();
+  final List<Subscriber> subscribers = new ArrayList<>();
+  private final Path dir;
+  private final Map<String, NodeOptions> options = new TreeMap<>();
+  private final OriginOptions shared;
+  private final Deque<AutoCloseable> others = new ArrayDeque<>();
+
+  Cluster(Path dir, int members, Duration retention) throws IOException {
+    this.dir = dir;
+    var peers = new TreeMap<String, String>();
+    int base = freePorts(3 * members);
+    for (int i = 0; i < members; i++) {
+      String name = "origin-" + (i + 1);
+      Address listen = Address.ANY_LOOPBACK_PORT.withPort(base + 3 * i);
+      peers.put(name, listen.toString());
+      options.put(
+          name,
+          NodeOptions.loopback(dir.resolve(name), name, List.of()).withAddresses(listen, listen.withPort(listen.port() + 2)));
+    }
+    shared = OriginOptions.of(members == 1 ? Map.of() : peers).withTimes(retention, Duration.ofMillis(200));
+    for (String name : options.keySet()) {
+      start(name);
+    }
+  }
+
+  /** Below the ephemeral range, so that no outgoing connection takes a port during a restart. */
+  private static int freePorts(int count) {
+    while (true) {
+      int base = 30_000 + new Random().nextInt(2_700);
+      try {
+        for (int port = base; port < base + count; port++) {
+          new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        }
+        return base;
+      } catch (IOException taken) {
+        continue;
+      }
+    }
+  }
+
+  void start(String origin) throws IOException {
+    origins.put(origin, OriginNode.start(options.get(origin), shared));
+  }
+
+  void stop(String origin) {
+    origins.remove(origin).close();
+  }
+
+  List<String> urls() {
+    return options.values().stream().map(origin -> "http://" + origin.http()).toList();
+  }
+
+  void addRelay(String name) throws IOException {
+    others.push(RelayNode.start(NodeOptions.loopback(dir.resolve(name), name, urls()), BulkSettings.defaults()));
+    await().atMost(PATIENCE).until(() -> run("status", "--json").out().contains(name));
+  }
+
+  Subscriber subscribe(String name, Review review) {
+    Subscriber subscriber =
+        Subscriber.builder()
+            .origins(urls())
+            .directory(dir.resolve("subscriber-" + subscribers.size()))
+            .name(name)
+            .zone("z1")
+            .review(review)
+            .start();
+    subscribers.add(subscriber);
+    others.push(subscriber);
+    await().atMost(PATIENCE).until(() -> json("status").path("subscribers").findValuesAsString("name").contains(name));
+    return subscriber;
+  }
+
+  Result run(String... args) {
+    return runAt(String.join(",", urls()), args);
+  }
+
+  static Result runAt(String urls, String... args) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int code = Main.run(Map.of("TIDEMARK_ORIGIN", urls), new PrintWriter(out), new PrintWriter(err), args);
+    return new Result(code, out.toString(), err.toString());
+  }
+
+  /** The answer of a command that must succeed. */
+  JsonNode json(String... args) {
+    var all = new ArrayList<>(List.of(args));
+    all.add("--json");
+    Result result = run(all.toArray(String[]::new));
+    assertThat(result.code()).as("%s: %s", all, result.err()).isZero();
+    return result.json();
+  }
+
+  /** Publishes, at a fresh cut, a table whose every row has this one tag. */
+  Result publish(String night, String... flags) throws IOException {
+    var rows = new ArrayList<String>();
+    for (int row = 0; row < 200; row++) {
+      rows.add("{\"key\": \"user-%d\", \"tags\": {\"night\": \"%s\"}}".formatted(row, night));
+    }
+    Path file = Files.write(dir.resolve(night + ".jsonl"), rows);
+    var args = new ArrayList<>(List.of("publish", file.toString(), "--force", "--timeout", "60s"));
+    args.addAll(List.of("--at", json("status").path("head").asString()));
+    args.addAll(List.of(flags));
+    return run(args.toArray(String[]::new));
+  }
+
+  String leader() {
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                json("status").path("origins").valueStream()
+                    .filter(origin -> origin.path("leader").asBoolean())
+                    .map(origin -> origin.path("name").asString())
+                    .filter(origins::containsKey)
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  void awaitCheck(int code) {
+    await().atMost(PATIENCE).untilAsserted(() -> {
+      Result check = run("check");
+      assertThat(check.code()).as(check.out()).isEqualTo(code);
+    });
+  }
+
+  @Override
+  public void close() {
+    Failures.closeAll(others);
+    origins.values().forEach(OriginNode::close);
+  }
+}

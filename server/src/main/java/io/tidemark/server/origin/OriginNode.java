@@ -1,4 +1,5 @@
 package io.tidemark.server.origin;
+import io.tidemark.server.origin.status.Dashboard;
 import java.util.concurrent.CompletableFuture;
 
 import io.tidemark.bulk.Bulk;
@@ -169,7 +170,8 @@ public final class OriginNode implements RunningNode {
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
     http.post("/v1/read", Permission.READ, new Lookups(versions, tables, controlEnv.clock())::read);
     new StatusRoutes(observer, timeline, proposer).register(http);
-    new AdminRoutes(state, proposer, rollbacks, watch).register(http);
+    Dashboard.register(http);
+new AdminRoutes(state, proposer, rollbacks, watch).register(http);
     status.register(host.http().metrics());
     new FleetMetrics(observer).register(host.http().metrics());
 

@@ -41,7 +41,13 @@ public record Observer(
     public static final Query TOTALS = new Query(0, Duration.ofHours(36), Duration.ofMinutes(5));
   }
 
-  /** Empty until the cluster has formed. */
+  /** Whether this origin is in touch with a majority, and has had time to hear from the fleet. */
+boolean informed() {
+  List<Node> counted = state.control().roster().nodes().values().stream().filter(node -> node.role() != Role.ORIGIN).toList();
+  return watch.current() && watch.survey().settled(counted);
+}
+
+/** Empty until the cluster has formed. */
   Optional<FleetStatus> status(Query query) {
     ControlState.Applied applied = state.applied();
     return Optional.ofNullable(applied.catalog())

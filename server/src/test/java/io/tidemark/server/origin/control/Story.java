@@ -1,4 +1,8 @@
 package io.tidemark.server.origin.control;
+import java.util.ArrayList;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.Observer;
+import io.tidemark.server.origin.fleet.Standing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +46,9 @@ public final class Story implements Clock {
     public long incarnation = 1;
     public long vetoes = Health.NONE;
     public long loadingAt = Health.NONE;
-    public boolean silent;
+    public String upstream = "";
+public long stalenessMillis = 20;
+public boolean silent;
     public boolean stuck;
     public boolean leaving;
     public State state = State.LIVE;
@@ -58,7 +64,8 @@ public final class Story implements Clock {
   public final Map<String, Actor> actors = new TreeMap<>();
   public FleetWatch watch = new FleetWatch(this, Roster.MAX_NODES);
   public long head;
-  long changesPerStep = 10;
+  public long changesPerStep = 10;
+public final List<FleetStatus.Source> sources = new ArrayList<>();
   int commands;
   private final TreeMap<Long, Long> headByMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private List<Decider> deciders = List.of();
@@ -111,7 +118,11 @@ public final class Story implements Clock {
     }
   }
 
-  public Control control() {
+  public Observer observer() {
+  return new Observer("origin-1", () -> millis, state, watch, () -> head, name -> new Standing(name.equals("origin-1"), true, head, 0, "", Set.of()), () -> sources);
+}
+
+public Control control() {
     return state.control();
   }
 
@@ -212,14 +223,13 @@ public final class Story implements Clock {
                 : actor.state,
             actor.logId,
             actor.version,
-            head,
-            20,
+            head, actor.stalenessMillis,
             head,
             wanted > actor.version,
             control().history().next() - 1,
             actor.rejected,
             actor.rejected > actor.version ? "vetoed" : "",
             actor.loadingAt);
-    return new Report(actor.node, actor.incarnation, millis, health, "", 0, actor.leaving);
+    return new Report(actor.node, actor.incarnation, millis, health, actor.upstream, 0, actor.leaving);
   }
 }

@@ -1,0 +1,44 @@
+/** @import { Sample } from "./api.js" */
+import { part, time } from "./page.js";
+
+const [LEFT, RIGHT, TOP, BOTTOM] = [48, 712, 10, 168];
+const GAP_MS = 10_000;
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text] @returns {Element} */
+function shape(tag, attributes, text = "") {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.textContent = text;
+  return element;
+}
+
+/** Draws staleness over time, on a log scale from 10 ms. @param {Sample[]} samples @returns {void} */
+export function drawChart(samples) {
+  const end = samples.at(-1)?.at_ms ?? 0;
+  const span = Math.max(60_000, end - (samples[0]?.at_ms ?? 0));
+  const worst = Math.max(10_000, ...samples.map((sample) => sample.reported_ms?.max ?? 0));
+  const decades = Math.ceil(Math.log10(worst)) - 1;
+  const x = (/** @type {number} */ at) => (RIGHT - ((end - at) / span) * (RIGHT - LEFT)).toFixed(1);
+  const y = (/** @type {number} */ ms) => BOTTOM - ((Math.log10(Math.max(10, ms)) - 1) / decades) * (BOTTOM - TOP);
+
+  const shapes = [
+    shape("text", { x: LEFT, y: 196 }, `${time(span)} ago`),
+    shape("text", { x: RIGHT, y: 196, "text-anchor": "end" }, "now"),
+  ];
+  for (let ms = 10; ms <= 10 ** (decades + 1); ms *= 10) {
+    shapes.push(shape("path", { d: `M${LEFT} ${y(ms)}H${RIGHT}` }));
+    shapes.push(shape("text", { x: LEFT - 6, y: y(ms) + 4, "text-anchor": "end" }, time(ms)));
+  }
+  for (const rank of /** @type {const} */ (["max", "p99", "p50"])) {
+    const points = samples.map(({ at_ms, reported_ms }, i) => {
+      const before = samples[i - 1];
+      const joined = before?.reported_ms && at_ms - before.at_ms < GAP_MS;
+      return reported_ms ? `${joined ? "L" : "M"}${x(at_ms)} ${y(reported_ms[rank]).toFixed(1)}` : "";
+    });
+    shapes.push(shape("path", { class: rank, d: points.join("") }));
+  }
+  const width = Math.max(1, (RIGHT - LEFT) * (2000 / span));
+  const late = samples.filter((sample) => sample.live < sample.subscribers);
+  shapes.push(shape("path", { class: "late", d: late.map(({ at_ms }) => `M${x(at_ms)} 178h-${width}`).join("") }));
+  part("chart").replaceChildren(...shapes);
+}

@@ -1,0 +1,109 @@
+/** @import { Fleet, Rollout, Rows } from "./api.js" */
+import { drawChart } from "./chart.js";
+import { ask, count, make, part, table, time } from "./page.js";
+import { drawTree } from "./tree.js";
+
+const REFRESH_MS = 2000;
+const WORST = 8;
+
+/** @param {string} label @param {string} figure @param {string} note @returns {HTMLElement} */
+function tile(label, figure, note) {
+  return make("div", "tile", make("span", "quiet", label), make("b", "", figure), make("span", "quiet", note));
+}
+
+/** @param {Fleet} fleet @returns {void} */
+function drawTiles(fleet) {
+  const { subscribers, states, reported_ms } = fleet.totals;
+  // Rounded down, so that one late subscriber never shows as 100%.
+  const share = subscribers ? `${Math.floor((1e4 * states.live) / subscribers) / 100}%` : "none";
+  const ready = fleet.origins.filter((origin) => origin.state === "ready").length;
+  const leader = fleet.origins.find((origin) => origin.leader);
+  const relays = fleet.relays.filter((relay) => relay.state === "live").length;
+  part("tiles").replaceChildren(
+    tile(`Within ${time(fleet.limit_ms)}`, share, `${count(states.live)} of ${count(subscribers)} subscribers`),
+    tile("Staleness, 99%", time(reported_ms?.p99 ?? null), `worst ${time(reported_ms?.max ?? null)}`),
+    tile("Head", count(fleet.head), "changes saved"),
+    tile("Version", String(fleet.version || "none"), fleet.version ? `built ${time(fleet.version_age_ms)} ago` : ""),
+    tile("Origins ready", `${ready} of ${fleet.origins.length}`, leader ? `${leader.name} leads` : "no leader"),
+    tile("Relays live", `${relays} of ${fleet.relays.length}`, ""),
+  );
+}
+
+/** @param {Rollout | null} rollout @returns {(Node | string)[]} */
+function rolloutParts(rollout) {
+  if (!rollout) return ["No table has been published yet."];
+  const bar = Object.assign(make("progress", ""), { max: rollout.subscribers || 1, value: rollout.serving });
+  const reach = rollout.share ? `, reaching ${Math.round(100 * rollout.share)}% of the fleet` : ", canaries first";
+  const moving = ["rolling", "paused"].includes(rollout.state);
+  return [
+    make("p", "", `Version ${rollout.version} is ${rollout.state}${moving ? reach : ""}. ${rollout.note}`),
+    bar,
+    make("p", "quiet", `${count(rollout.serving)} of ${count(rollout.subscribers)} serve it; ${count(rollout.downloaded)} have downloaded it.`),
+    rollout.queued.length ? make("p", "quiet", `Queued: ${rollout.queued.join(", ")}`) : "",
+  ];
+}
+
+/** @param {Fleet} fleet @returns {HTMLElement} */
+function worstNodes(fleet) {
+  const relays = fleet.relays.filter((relay) => relay.state !== "live").slice(0, WORST / 2);
+  const rows = [...relays, ...fleet.subscribers.slice(0, WORST - relays.length)].map((node) => [
+    node.name,
+    node.zone,
+    node.state.replace("_", " "),
+    String(node.version ?? ""),
+    count(node.lag),
+    time(node.staleness_ms),
+    node.upstream ?? "",
+    node.reason,
+  ]);
+  return table(["Name", "Zone", "State", "Version", "Changes behind, at most", "Time behind, at most", "Parent", "Reason"], rows);
+}
+
+/** @param {string} verdict @param {string[]} problems @returns {void} */
+function judge(verdict, problems) {
+  document.body.className = verdict;
+  document.title = `Tidemark: ${verdict}`;
+  part("verdict").textContent = verdict;
+  part("problems").replaceChildren(...problems.map((text) => make("li", "", text)));
+}
+
+/** @returns {Promise<void>} */
+async function refresh() {
+  try {
+    /** @type {Fleet} */
+    const fleet = await ask("/v1/fleet");
+    judge(fleet.verdict, fleet.problems.map((problem) => problem.text));
+    part("source").textContent = `as ${fleet.origin} saw it at ${new Date().toLocaleTimeString()}`;
+    drawTiles(fleet);
+    drawTree(fleet);
+    part("rollout").replaceChildren(...rolloutParts(fleet.rollout));
+    part("worst").replaceChildren(worstNodes(fleet));
+    drawChart((await ask("/v1/fleet/timeline")).samples);
+  } catch (error) {
+    judge("unknown", [`This origin gives no status, so what is below is old. Try another. ${error}`]);
+  }
+  setTimeout(refresh, REFRESH_MS);
+}
+
+/** @param {string} key @returns {Promise<(Node | string)[]>} */
+async function lookUp(key) {
+  try {
+    /** @type {Rows} */
+    const { version, position, rows: [tags] } = await ask("/v1/read", { keys: [key] });
+    const state = make("p", "quiet", `${tags ? "In" : "No such row in"} version ${version} at position ${count(position)}`);
+    const text = (/** @type {unknown} */ value) => (typeof value === "string" ? value : JSON.stringify(value));
+    return [state, tags ? table(["Tag", "Value"], Object.entries(tags).map(([name, value]) => [name, text(value)])) : ""];
+  } catch (error) {
+    return [make("p", "", String(error))];
+  }
+}
+
+part("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const input = /** @type {HTMLInputElement} */ (part("key"));
+  const key = input.value;
+  part("row").replaceChildren();
+  const answer = await lookUp(key);
+  if (input.value === key) part("row").replaceChildren(...answer);
+});
+refresh();

@@ -1,0 +1,45 @@
+// Everything reaches the page as text nodes, so no name or value is ever read as markup.
+
+/** @param {string} id @returns {HTMLElement} */
+export function part(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} tag @param {string} className @param {...(Node | string)} children @returns {HTMLElement} */
+export function make(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @param {string[]} headings @param {string[][]} rows @returns {HTMLElement} */
+export function table(headings, rows) {
+  const result = make("table", "", make("tr", "", ...headings.map((text) => make("th", "", text))));
+  for (const row of rows) {
+    result.append(make("tr", "", ...row.map((text) => make("td", "", make("bdi", "", text)))));
+  }
+  return result;
+}
+
+/** @param {number | null} number @returns {string} */
+export function count(number) {
+  return number === null ? "unknown" : number.toLocaleString("en-US");
+}
+
+/** Rounds up, so that a bound stays a bound. @param {number | null} ms @returns {string} */
+export function time(ms) {
+  if (ms === null) return "unknown";
+  if (ms < 1e3) return `${ms} ms`;
+  const [unit, name] = ms < 12e4 ? [1e3, "s"] : ms < 72e5 ? [6e4, "min"] : [36e5, "h"];
+  return `${Math.ceil((ms * 10) / unit) / 10} ${name}`;
+}
+
+/** @param {string} path @param {object} [body] @returns {Promise<any>} */
+export async function ask(path, body) {
+  const post = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
+  const response = await fetch(path, { signal: AbortSignal.timeout(8000), ...(body ? post : {}) });
+  const answer = await response.json();
+  if (!response.ok) throw new Error(answer.message);
+  return answer;
+}

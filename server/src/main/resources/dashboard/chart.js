@@ -15,7 +15,7 @@ function shape(tag, attributes, text = "") {
 /** Draws staleness over time, on a log scale from 10 ms. @param {Sample[]} samples @returns {void} */
 export function drawChart(samples) {
   const end = samples.at(-1)?.at_ms ?? 0;
-  const span = Math.max(60_000, end - (samples[0]?.at_ms ?? 0));
+  const span = Math.max(10_000, end - (samples[0]?.at_ms ?? 0));
   const worst = Math.max(10_000, ...samples.map((sample) => sample.reported_ms?.max ?? 0));
   const decades = Math.ceil(Math.log10(worst)) - 1;
   const x = (/** @type {number} */ at) => (RIGHT - ((end - at) / span) * (RIGHT - LEFT)).toFixed(1);

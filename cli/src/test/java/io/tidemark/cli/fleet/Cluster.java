@@ -1,18 +1,5 @@
 package io.tidemark.cli.fleet;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.time.Duration;
-import io.tidemark.core.Failures;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,16 +7,29 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.cli.Main;
 import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
+import io.tidemark.core.Failures;
 import io.tidemark.net.Address;
 import io.tidemark.server.NodeOptions;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /** Real origins, a relay and subscribers in this process, driven through the commands. */
@@ -59,9 +59,12 @@ final class Cluster implements AutoCloseable {
       peers.put(name, listen.toString());
       options.put(
           name,
-          NodeOptions.loopback(dir.resolve(name), name, List.of()).withAddresses(listen, listen.withPort(listen.port() + 2)));
+          NodeOptions.loopback(dir.resolve(name), name, List.of())
+              .withAddresses(listen, listen.withPort(listen.port() + 2)));
     }
-    shared = OriginOptions.of(members == 1 ? Map.of() : peers).withTimes(retention, Duration.ofMillis(200));
+    shared =
+        OriginOptions.of(members == 1 ? Map.of() : peers)
+            .withTimes(retention, Duration.ofMillis(200));
     for (String name : options.keySet()) {
       start(name);
     }
@@ -95,7 +98,9 @@ final class Cluster implements AutoCloseable {
   }
 
   void addRelay(String name) throws IOException {
-    others.push(RelayNode.start(NodeOptions.loopback(dir.resolve(name), name, urls()), BulkSettings.defaults()));
+    others.push(
+        RelayNode.start(
+            NodeOptions.loopback(dir.resolve(name), name, urls()), BulkSettings.defaults()));
     await().atMost(PATIENCE).until(() -> run("status", "--json").out().contains(name));
   }
 
@@ -110,7 +115,9 @@ final class Cluster implements AutoCloseable {
             .start();
     subscribers.add(subscriber);
     others.push(subscriber);
-    await().atMost(PATIENCE).until(() -> json("status").path("subscribers").findValuesAsString("name").contains(name));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> json("status").path("subscribers").findValuesAsString("name").contains(name));
     return subscriber;
   }
 
@@ -121,7 +128,8 @@ final class Cluster implements AutoCloseable {
   static Result runAt(String urls, String... args) {
     var out = new StringWriter();
     var err = new StringWriter();
-    int code = Main.run(Map.of("TIDEMARK_ORIGIN", urls), new PrintWriter(out), new PrintWriter(err), args);
+    int code =
+        Main.run(Map.of("TIDEMARK_ORIGIN", urls), new PrintWriter(out), new PrintWriter(err), args);
     return new Result(code, out.toString(), err.toString());
   }
 
@@ -152,7 +160,9 @@ final class Cluster implements AutoCloseable {
         .atMost(PATIENCE)
         .until(
             () ->
-                json("status").path("origins").valueStream()
+                json("status")
+                    .path("origins")
+                    .valueStream()
                     .filter(origin -> origin.path("leader").asBoolean())
                     .map(origin -> origin.path("name").asString())
                     .filter(origins::containsKey)
@@ -162,10 +172,12 @@ final class Cluster implements AutoCloseable {
   }
 
   void awaitCheck(int code) {
-    await().atMost(PATIENCE).untilAsserted(() -> {
-      Result check = run("check");
-      assertThat(check.code()).as(check.out()).isEqualTo(code);
-    });
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> {
+          Result check = run("check");
+          assertThat(check.code()).as(check.out()).isEqualTo(code);
+        });
   }
 
   @Override

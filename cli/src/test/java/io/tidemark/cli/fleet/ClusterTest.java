@@ -1,14 +1,5 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.core.Change;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,6 +7,15 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
+import io.tidemark.core.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -29,7 +29,9 @@ class ClusterTest {
   }
 
   private static void awaitLive(Cluster cluster, long version) {
-    await().atMost(Cluster.PATIENCE).until(() -> cluster.json("status").path("version").asLong() == version);
+    await()
+        .atMost(Cluster.PATIENCE)
+        .until(() -> cluster.json("status").path("version").asLong() == version);
   }
 
   private static void succeeds(Cluster.Result result) {
@@ -72,8 +74,12 @@ class ClusterTest {
       succeeds(cluster.publish("tuesday", "--hold", "--wait"));
       String leader = cluster.leader();
       cluster.stop(leader);
-      await().atMost(Cluster.PATIENCE).until(() -> cluster.json("rollout", "status").path("state").asString().equals("held"));
-      assertThat(cluster.subscribers).filteredOn(one -> tag(one, "user-0", "night").equals("tuesday")).hasSize(1);
+      await()
+          .atMost(Cluster.PATIENCE)
+          .until(() -> cluster.json("rollout", "status").path("state").asString().equals("held"));
+      assertThat(cluster.subscribers)
+          .filteredOn(one -> tag(one, "user-0", "night").equals("tuesday"))
+          .hasSize(1);
       cluster.json("rollout", "resume");
       awaitLive(cluster, 4);
 
@@ -91,7 +97,8 @@ class ClusterTest {
       cluster.start(leader);
       cluster.awaitCheck(0);
       String returned = cluster.origins.get(leader).node().http();
-      assertThat(Cluster.runAt(returned, "get", "user-3").out()).contains("monday", "\"seen\":\"5\"");
+      assertThat(Cluster.runAt(returned, "get", "user-3").out())
+          .contains("monday", "\"seen\":\"5\"");
       assertThat(cluster.run("forget", "a").err()).contains("still reports");
     }
   }
@@ -108,7 +115,9 @@ class ClusterTest {
 
       // The log can be dropped only once the leader has cut a fresh snapshot from its own table.
       long written = writer.write(Change.increment("user-7", "seen", 1)).join().last();
-      await().atMost(Cluster.PATIENCE).until(() -> cluster.json("status").path("log_after").asLong() >= written);
+      await()
+          .atMost(Cluster.PATIENCE)
+          .until(() -> cluster.json("status").path("log_after").asLong() >= written);
       Subscriber newcomer = cluster.subscribe("new", _ -> Optional.empty());
       newcomer.awaitReady(Cluster.PATIENCE);
       assertThat(tag(newcomer, "user-7", "night")).isEqualTo("monday");

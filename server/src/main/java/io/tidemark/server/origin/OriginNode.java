@@ -1,6 +1,4 @@
 package io.tidemark.server.origin;
-import io.tidemark.server.origin.status.Dashboard;
-import java.util.concurrent.CompletableFuture;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
@@ -34,6 +32,7 @@ import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Peers;
 import io.tidemark.server.origin.publish.Publisher;
 import io.tidemark.server.origin.status.AdminRoutes;
+import io.tidemark.server.origin.status.Dashboard;
 import io.tidemark.server.origin.status.FleetMetrics;
 import io.tidemark.server.origin.status.FleetStatus;
 import io.tidemark.server.origin.status.Observer;
@@ -53,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -171,7 +171,7 @@ public final class OriginNode implements RunningNode {
     http.post("/v1/read", Permission.READ, new Lookups(versions, tables, controlEnv.clock())::read);
     new StatusRoutes(observer, timeline, proposer).register(http);
     Dashboard.register(http);
-new AdminRoutes(state, proposer, rollbacks, watch).register(http);
+    new AdminRoutes(state, proposer, rollbacks, watch).register(http);
     status.register(host.http().metrics());
     new FleetMetrics(observer).register(host.http().metrics());
 
@@ -252,12 +252,12 @@ new AdminRoutes(state, proposer, rollbacks, watch).register(http);
   }
 
   /** See {@link OriginTables#flipByte}. */
-public CompletableFuture<Void> flipByte(byte[] key) {
-  return tables.flipByte(key);
-}
+  public CompletableFuture<Void> flipByte(byte[] key) {
+    return tables.flipByte(key);
+  }
 
-@Override
-public Node node() {
+  @Override
+  public Node node() {
     return host.self();
   }
 

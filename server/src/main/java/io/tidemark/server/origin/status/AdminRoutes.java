@@ -100,10 +100,10 @@ public record AdminRoutes(
           "is_origin", "an origin cannot be forgotten: start another under its name");
     }
     Survey survey = watch.survey();
-if (!survey.settled(List.of(node))) {
-  throw ApiException.unavailable("this origin has not listened for long enough to tell");
-}
-if (survey.heard(name) != null) {
+    if (!survey.settled(List.of(node))) {
+      throw ApiException.unavailable("this origin has not listened for long enough to tell");
+    }
+    if (survey.heard(name) != null) {
       throw new RefusedException(
           "not_silent",
           "'%s' still reports: stop it, or wait a few seconds if it has just died".formatted(name));

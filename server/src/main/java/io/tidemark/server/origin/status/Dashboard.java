@@ -1,12 +1,12 @@
 package io.tidemark.server.origin.status;
 
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
-import io.tidemark.net.tls.Permission;
-import io.tidemark.server.http.HttpServer;
-import io.tidemark.server.http.Response;
 
 /** Serves the dashboard's files, under a policy that lets the page load and call nothing else. */
 public final class Dashboard {
@@ -25,8 +25,10 @@ public final class Dashboard {
   }
 
   private static Response file(String name, String type) throws IOException {
-    try (InputStream in = Objects.requireNonNull(Dashboard.class.getResourceAsStream("/dashboard/" + name))) {
-      return Response.of(type + "; charset=utf-8", in.readAllBytes()).withHeader("Content-Security-Policy", POLICY);
+    try (InputStream in =
+        Objects.requireNonNull(Dashboard.class.getResourceAsStream("/dashboard/" + name))) {
+      return Response.of(type + "; charset=utf-8", in.readAllBytes())
+          .withHeader("Content-Security-Policy", POLICY);
     }
   }
 }

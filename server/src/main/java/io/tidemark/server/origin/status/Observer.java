@@ -42,12 +42,15 @@ public record Observer(
   }
 
   /** Whether this origin is in touch with a majority, and has had time to hear from the fleet. */
-boolean informed() {
-  List<Node> counted = state.control().roster().nodes().values().stream().filter(node -> node.role() != Role.ORIGIN).toList();
-  return watch.current() && watch.survey().settled(counted);
-}
+  boolean informed() {
+    List<Node> counted =
+        state.control().roster().nodes().values().stream()
+            .filter(node -> node.role() != Role.ORIGIN)
+            .toList();
+    return watch.current() && watch.survey().settled(counted);
+  }
 
-/** Empty until the cluster has formed. */
+  /** Empty until the cluster has formed. */
   Optional<FleetStatus> status(Query query) {
     ControlState.Applied applied = state.applied();
     return Optional.ofNullable(applied.catalog())

@@ -33,7 +33,8 @@ public record StatusRoutes(Observer observer, Timeline timeline, Proposer propos
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */
   private Response fleet(Request request) {
     if (request.query("current") != null && !observer.informed()) {
-      throw ApiException.unavailable("this origin has only just started, or is cut off from the others");
+      throw ApiException.unavailable(
+          "this origin has only just started, or is cut off from the others");
     }
     Observer.Query defaults = Observer.Query.TOTALS;
     var query =

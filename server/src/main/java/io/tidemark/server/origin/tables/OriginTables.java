@@ -154,11 +154,12 @@ public final class OriginTables implements TableChecks {
   }
 
   /** Fault injection for tests and the rig: damages a row of the live table. */
-public CompletableFuture<Void> flipByte(byte[] key) {
-  return CompletableFuture.runAsync(() -> checked().orElseThrow().table().flipByte(key), env.loop());
-}
+  public CompletableFuture<Void> flipByte(byte[] key) {
+    return CompletableFuture.runAsync(
+        () -> checked().orElseThrow().table().flipByte(key), env.loop());
+  }
 
-public CompletableFuture<Void> close() {
+  public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(
         () -> {
           closed = true;

@@ -1,8 +1,4 @@
 package io.tidemark.server.origin.control;
-import java.util.ArrayList;
-import io.tidemark.server.origin.status.FleetStatus;
-import io.tidemark.server.origin.status.Observer;
-import io.tidemark.server.origin.fleet.Standing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,8 +13,12 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
 import io.tidemark.server.origin.consensus.ReplicatedState.Context;
 import io.tidemark.server.origin.fleet.FleetWatch;
+import io.tidemark.server.origin.fleet.Standing;
+import io.tidemark.server.origin.status.FleetStatus;
+import io.tidemark.server.origin.status.Observer;
 import io.tidemark.stream.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,8 +47,8 @@ public final class Story implements Clock {
     public long vetoes = Health.NONE;
     public long loadingAt = Health.NONE;
     public String upstream = "";
-public long stalenessMillis = 20;
-public boolean silent;
+    public long stalenessMillis = 20;
+    public boolean silent;
     public boolean stuck;
     public boolean leaving;
     public State state = State.LIVE;
@@ -65,7 +65,7 @@ public boolean silent;
   public FleetWatch watch = new FleetWatch(this, Roster.MAX_NODES);
   public long head;
   public long changesPerStep = 10;
-public final List<FleetStatus.Source> sources = new ArrayList<>();
+  public final List<FleetStatus.Source> sources = new ArrayList<>();
   int commands;
   private final TreeMap<Long, Long> headByMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private List<Decider> deciders = List.of();
@@ -119,10 +119,17 @@ public final List<FleetStatus.Source> sources = new ArrayList<>();
   }
 
   public Observer observer() {
-  return new Observer("origin-1", () -> millis, state, watch, () -> head, name -> new Standing(name.equals("origin-1"), true, head, 0, "", Set.of()), () -> sources);
-}
+    return new Observer(
+        "origin-1",
+        () -> millis,
+        state,
+        watch,
+        () -> head,
+        name -> new Standing(name.equals("origin-1"), true, head, 0, "", Set.of()),
+        () -> sources);
+  }
 
-public Control control() {
+  public Control control() {
     return state.control();
   }
 
@@ -223,13 +230,15 @@ public Control control() {
                 : actor.state,
             actor.logId,
             actor.version,
-            head, actor.stalenessMillis,
+            head,
+            actor.stalenessMillis,
             head,
             wanted > actor.version,
             control().history().next() - 1,
             actor.rejected,
             actor.rejected > actor.version ? "vetoed" : "",
             actor.loadingAt);
-    return new Report(actor.node, actor.incarnation, millis, health, actor.upstream, 0, actor.leaving);
+    return new Report(
+        actor.node, actor.incarnation, millis, health, actor.upstream, 0, actor.leaving);
   }
 }

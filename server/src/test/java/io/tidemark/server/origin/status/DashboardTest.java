@@ -1,37 +1,37 @@
 package io.tidemark.server.origin.status;
-import java.util.stream.Stream;
-import io.tidemark.core.Node;
-import io.tidemark.server.origin.control.Command;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.tidemark.core.Health;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Random;
-import io.tidemark.core.Role;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.ReadJson;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.Proposer;
 import io.tidemark.server.origin.control.Story;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -41,7 +41,8 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the page in Chromium, if it and ChromeDriver are on the path, over a pretend fleet. */
 class DashboardTest {
-  private static final String HOSTILE = "<img src=x onerror=alert(1)></td><script>alert(2)</script>";
+  private static final String HOSTILE =
+      "<img src=x onerror=alert(1)></td><script>alert(2)</script>";
 
   private static ChromeDriver browser;
 
@@ -52,13 +53,15 @@ class DashboardTest {
     assumeTrue(chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver");
     var options = new ChromeOptions().setBinary(chromium.get());
     options.addArguments(
-        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,1400"
+        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,1580"
             .split(" ", -1));
     options.addArguments("--user-data-dir=" + profile);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    browser = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
   }
 
   private static Optional<File> onPath(String program) {
@@ -75,17 +78,27 @@ class DashboardTest {
     }
   }
 
-  private static HttpServer serve(Story story, Timeline timeline, Map<String, String> row) throws IOException {
+  private static HttpServer serve(Story story, Timeline timeline, Map<String, String> row)
+      throws IOException {
     var http = new HttpServer();
     Dashboard.register(http);
-    new StatusRoutes(story.observer(), timeline, new Proposer(_ -> new CompletableFuture<>(), Runnable::run)).register(http);
+    new StatusRoutes(
+            story.observer(), timeline, new Proposer(_ -> new CompletableFuture<>(), Runnable::run))
+        .register(http);
     http.post(
         "/v1/read",
         Permission.READ,
         request -> {
-          boolean found = new String(ReadJson.keys(request).getFirst(), UTF_8).startsWith("user-17");
+          boolean found =
+              new String(ReadJson.keys(request).getFirst(), UTF_8).startsWith("user-17");
           return Response.json(
-              Json.object("version", 1, "position", story.head, "rows", Collections.singletonList(found ? row : null)));
+              Json.object(
+                  "version",
+                  1,
+                  "position",
+                  story.head,
+                  "rows",
+                  Collections.singletonList(found ? row : null)));
         });
     http.start();
     browser.get(http.url());
@@ -93,7 +106,9 @@ class DashboardTest {
   }
 
   private static void shows(String id, String text) {
-    await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(browser.findElement(By.id(id)).getText()).contains(text));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(browser.findElement(By.id(id)).getText()).contains(text));
   }
 
   private static void lookUp(String key) {
@@ -110,8 +125,9 @@ class DashboardTest {
     var story = new Story(5_000);
     var random = new Random(1);
     story.changesPerStep = 2_000;
-List<Node> origins = Stream.of(1, 2, 3).map(n -> new Node("origin-" + n, Role.ORIGIN, "z" + n, "", "")).toList();
-story.apply(new Command.Enrol(origins, List.of(), List.of()));
+    List<Node> origins =
+        Stream.of(1, 2, 3).map(n -> new Node("origin-" + n, Role.ORIGIN, "z" + n, "", "")).toList();
+    story.apply(new Command.Enrol(origins, List.of(), List.of()));
     for (int relay = 1; relay <= 50; relay++) {
       story.add("relay-" + relay, Role.RELAY);
     }
@@ -122,7 +138,8 @@ story.apply(new Command.Enrol(origins, List.of(), List.of()));
       for (int i = 0; i < 5_000; i++) {
         Story.Actor actor = story.actors.get("sub-" + i);
         actor.upstream = "relay-" + (1 + i % 50);
-        actor.stalenessMillis = 10 + (long) random.nextDouble(100) + (long) (random.nextExponential() * 12);
+        actor.stalenessMillis =
+            10 + (long) random.nextDouble(100) + (long) (random.nextExponential() * 12);
         actor.silent = sample > 9 && i % 50 == 16 && i % 7 < 2;
       }
       story.actors.get("relay-17").silent = sample > 9;
@@ -132,12 +149,15 @@ story.apply(new Command.Enrol(origins, List.of(), List.of()));
 
     try (var _ = serve(story, timeline, Map.of("auto", "1799000000", "seen", "4"))) {
       shows("verdict", "WARNING");
-      shows("tiles", "99.42%");
+      shows("tiles", "99.44%");
       shows("rollout", "Version 2 is rolling");
       shows("chart", "now");
       assertThat(count(".cells i")).isEqualTo(5_000L);
-      assertThat(count(".down .cells .silent")).isEqualTo(29L);
-      assertThat(count(".cells .switched")).isEqualTo((long) story.observer().status(Observer.Query.TOTALS).orElseThrow().rollout().serving());
+      assertThat(count(".down .cells .silent")).isEqualTo(28L);
+      assertThat(count(".cells .switched"))
+          .isEqualTo(
+              (long)
+                  story.observer().status(Observer.Query.TOTALS).orElseThrow().rollout().serving());
       lookUp("nobody");
       shows("row", "No such row");
       lookUp("user-17");

@@ -1,12 +1,9 @@
 package io.tidemark.server.origin.status;
 
-import java.time.Duration;
-import io.tidemark.core.Health;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Health;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.origin.control.Story;
 import io.tidemark.server.origin.control.Terms;
@@ -14,6 +11,10 @@ import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.status.FleetStatus.Level;
 import io.tidemark.server.origin.status.FleetStatus.Member;
 import io.tidemark.stream.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class FleetStatusTest {
   private final Story story = new Story(4);
@@ -24,7 +25,10 @@ class FleetStatusTest {
   }
 
   private Member member(String name) {
-    return status().subscribers().stream().filter(one -> one.name().equals(name)).findAny().orElseThrow();
+    return status().subscribers().stream()
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .orElseThrow();
   }
 
   private Report report(String name) {
@@ -84,7 +88,9 @@ class FleetStatusTest {
   void anOriginThatHasJustStartedKnowsNothingAndSaysSo() {
     story.refresh();
     story.watch = new FleetWatch(story, 100);
-    assertThat(status().subscribers()).hasSize(4).allMatch(one -> one.state().equals("silent") && one.stalenessMs() == null);
+    assertThat(status().subscribers())
+        .hasSize(4)
+        .allMatch(one -> one.state().equals("silent") && one.stalenessMs() == null);
     assertThat(status().verdict()).isEqualTo(Level.CRITICAL);
     assertThat(status().rollout().done()).isFalse();
   }
@@ -104,8 +110,10 @@ class FleetStatusTest {
     story.sources.add(new FleetStatus.Source("tags-3", 930, 61_000, 0));
     story.publish(new Terms("", 1, false, true));
     story.runUntil(() -> story.catalog().live() == 2);
-    assertThat(status().problems()).map(FleetStatus.Problem::text)
-        .containsExactly("the live table was built 11.1 min ago", "1 of 1 sources silent: tags-3 for 61.0 s");
+    assertThat(status().problems())
+        .map(FleetStatus.Problem::text)
+        .containsExactly(
+            "the live table was built 11.1 min ago", "1 of 1 sources silent: tags-3 for 61.0 s");
   }
 
   @Test
@@ -116,7 +124,9 @@ class FleetStatusTest {
     story.run(Duration.ofSeconds(6));
     story.refresh();
     assertThat(status().rollout().done()).isFalse();
-    assertThat(status().rollout().waitingFor()).map(RolloutStatus.Laggard::name).containsExactly("sub-1");
+    assertThat(status().rollout().waitingFor())
+        .map(RolloutStatus.Laggard::name)
+        .containsExactly("sub-1");
 
     story.actors.get("sub-1").stuck = false;
     story.run(Duration.ofSeconds(1));

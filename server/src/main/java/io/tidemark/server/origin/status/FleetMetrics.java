@@ -25,6 +25,10 @@ public final class FleetMetrics {
   }
 
   public void register(Metrics metrics) {
+    metrics.gauge(
+        "origin_in_touch",
+        "1 while this origin's ticks are being committed.",
+        () -> observer.watch().current() ? 1 : 0);
     gauge(
         metrics,
         "fleet_verdict",

@@ -3,6 +3,7 @@ package io.tidemark.server.origin.tables;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.io.Env;
+import io.tidemark.replica.ExactState;
 import io.tidemark.replica.SnapshotWriter;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlSettings;
@@ -46,8 +47,7 @@ public final class SnapshotCutter {
 
   /** Cuts the snapshot that is due, if any. */
   public void cutIfDue(long wallMillis) throws Exception {
-    long started = env.clock().nanos();
-    if (started < restUntilNanos) {
+    if (env.clock().nanos() < restUntilNanos) {
       return;
     }
     long oldThrough = feed.positionAt(wallMillis - settings.logRetention().toMillis());
@@ -56,13 +56,7 @@ public final class SnapshotCutter {
           version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING;
       Transfer snapshot = version.snapshot();
       if (served && snapshot != null && (snapshot.position() < oldThrough || outgrown(snapshot))) {
-        try {
-          cut(version.number());
-        } finally {
-          long now = env.clock().nanos();
-          long least = Math.min(MIN_REST.toNanos(), settings.logRetention().toNanos());
-          restUntilNanos = now + Math.max(least, REST_FACTOR * (now - started));
-        }
+        cut(version.number());
         return;
       }
     }
@@ -76,12 +70,18 @@ public final class SnapshotCutter {
   }
 
   private void cut(long version) throws Exception {
-    try (Chunks.Writer writer = chunks.write()) {
-      Transfer snapshot =
-          SnapshotWriter.write(env, versions.exactState(version).get(), writer, 1).get();
+    ExactState state = versions.exactState(version).get();
+    long started = env.clock().nanos();
+    try (var _ = state.scan();
+        Chunks.Writer writer = chunks.write()) {
+      Transfer snapshot = SnapshotWriter.write(env, state, writer, 1).get();
       versions.replicate(List.of(snapshot.manifest())).get();
       versions.proposer().propose(new Command.AddSnapshot(version, snapshot)).get();
       LOG.info("version {}: fresh snapshot at position {}", version, snapshot.position());
+    } finally {
+      long now = env.clock().nanos();
+      long least = Math.min(MIN_REST.toNanos(), settings.logRetention().toNanos());
+      restUntilNanos = now + Math.max(least, REST_FACTOR * (now - started));
     }
   }
 }

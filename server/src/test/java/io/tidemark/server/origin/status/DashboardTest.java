@@ -138,8 +138,7 @@ class DashboardTest {
       for (int i = 0; i < 5_000; i++) {
         Story.Actor actor = story.actors.get("sub-" + i);
         actor.upstream = "relay-" + (1 + i % 50);
-        actor.stalenessMillis =
-            10 + (long) random.nextDouble(100) + (long) (random.nextExponential() * 12);
+        actor.stalenessMillis = 10 + random.nextLong(100) + (long) (random.nextExponential() * 12);
         actor.silent = sample > 9 && i % 50 == 16 && i % 7 < 2;
       }
       story.actors.get("relay-17").silent = sample > 9;

@@ -1,0 +1,33 @@
+# promtool test rules deploy/prometheus/alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 30s
+tests:
+  - name: one origin that is cut off raises no alarm about the fleet
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tidemark", cluster="c", instance="a"}', values: 1x10}
+      - {series: 'tidemark_origin_leader{cluster="c", instance="a"}', values: 1x10}
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="live"}', values: 100x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="loading"}', values: 20x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="b", state="live"}', values: 0x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="b", state="silent"}', values: 120x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 5m, exp_samples: []}
+  - name: two subscribers in a hundred go silent
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="live"}', values: 98x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="silent"}', values: 2x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="TidemarkFleetStale"}', value: 1}]
+  - name: every origin is down, so none of their metrics is there
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tidemark", cluster="c", instance="a"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="TidemarkNoLeader"}', value: 1}]

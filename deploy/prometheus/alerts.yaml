@@ -1,0 +1,112 @@
+# Alert rules for Tidemark. Each has an entry in docs/runbook.md.
+# They expect one scrape job named "tidemark" for each cluster, with a "cluster" label on its targets.
+# Every origin reports on the whole fleet, so fleet rules listen to the best-informed one.
+groups:
+  - name: tidemark-origins
+    rules:
+      - alert: TidemarkNoLeader
+        expr: |
+          count by (cluster) (up{job="tidemark"})
+            unless on (cluster) (tidemark_origin_leader == 1 and tidemark_origin_in_touch == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No origin leads a majority, so no write is saved.
+          runbook: docs/runbook.md#tidemarknoleader
+      - alert: TidemarkOriginMissing
+        expr: max by (cluster) (tidemark_fleet_ready_origins) < max by (cluster) (tidemark_fleet_origins)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value }} origins are ready. Losing another stops writes.
+          runbook: docs/runbook.md#tidemarkoriginmissing
+      - alert: TidemarkOriginProblem
+        expr: tidemark_origin_problem == 1 and tidemark_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Origin {{ $labels.instance }} reports a problem with its disk or its table.
+          runbook: docs/runbook.md#tidemarkoriginproblem
+  - name: tidemark-fleet
+    rules:
+      - alert: TidemarkFleetStale
+        expr: |
+          max by (cluster) (
+            sum by (cluster, instance) (tidemark_fleet_subscribers{state="live"})
+              / (sum by (cluster, instance) (tidemark_fleet_subscribers{state!="loading"}) > 0)
+          ) < 0.99
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of subscribers are known to be within 5 seconds.
+          runbook: docs/runbook.md#tidemarkfleetstale
+      - alert: TidemarkSubscribersNotLive
+        expr: min by (cluster, state) (tidemark_fleet_subscribers{state!~"live|diverged"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} subscribers are {{ $labels.state }}."
+          runbook: docs/runbook.md#tidemarksubscribersnotlive
+      - alert: TidemarkDiverged
+        expr: max by (cluster) (tidemark_fleet_subscribers{state="diverged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} subscribers differ from the origins and refuse some reads."
+          runbook: docs/runbook.md#tidemarkdiverged
+      - alert: TidemarkRelaysDown
+        expr: min by (cluster) (sum by (cluster, instance) (tidemark_fleet_relays{state!="live"})) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays are silent or behind."
+          runbook: docs/runbook.md#tidemarkrelaysdown
+  - name: tidemark-data
+    rules:
+      - alert: TidemarkSourceSilent
+        expr: min by (cluster) (max by (cluster, instance) (tidemark_source_silence_seconds)) > 300
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A source has not written for {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#tidemarksourcesilent
+      - alert: TidemarkTableOld
+        expr: min by (cluster) (tidemark_version_age_seconds) > 36 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The live table was built {{ $value | humanizeDuration }} ago.
+          runbook: docs/runbook.md#tidemarktableold
+      - alert: TidemarkBuildStopped
+        expr: min by (cluster) (tidemark_last_build_stopped) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The newest build was vetoed or rolled back before it reached the fleet.
+          runbook: docs/runbook.md#tidemarkbuildstopped
+      - alert: TidemarkRolloutStuck
+        expr: min by (cluster) (tidemark_rollout_age_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout has been going for {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#tidemarkrolloutstuck
+      - alert: TidemarkOutdated
+        expr: min by (cluster) (tidemark_fleet_outdated_subscribers) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} subscribers are left on an old version."
+          runbook: docs/runbook.md#tidemarkoutdated
+  - name: tidemark-nodes
+    rules:
+      - alert: TidemarkDiskLow
+        expr: tidemark_disk_free_bytes / tidemark_disk_total_bytes < 0.1 or tidemark_disk_problem == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is nearly full, or broken.
+          runbook: docs/runbook.md#tidemarkdisklow
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#tidemarkcertificateexpiring

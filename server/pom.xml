@@ -66,5 +66,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

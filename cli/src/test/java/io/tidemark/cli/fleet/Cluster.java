@@ -80,7 +80,7 @@ final class Cluster implements AutoCloseable {
         }
         return base;
       } catch (IOException taken) {
-        continue;
+        // Another range is drawn.
       }
     }
   }

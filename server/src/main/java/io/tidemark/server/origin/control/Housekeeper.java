@@ -1,4 +1,5 @@
 package io.tidemark.server.origin.control;
+import java.util.NavigableSet;
 
 import io.tidemark.core.Role;
 import io.tidemark.server.origin.fleet.Sighting;
@@ -17,9 +18,12 @@ final class Housekeeper implements Decider {
   /** A subscriber that never finishes loading must not keep the log for ever. */
   private static final Duration MAX_LOAD = Duration.ofHours(6);
 
+  private static final Duration DROP_PERIOD = Duration.ofMinutes(1);
+
   private final ControlSettings settings;
   private final LongSupplier wallMillis;
   private final LongUnaryOperator positionAt;
+  private long nextDropMillis;
 
   /** {@code positionAt} gives the end of the last batch saved before a wall time. */
   Housekeeper(ControlSettings settings, LongSupplier wallMillis, LongUnaryOperator positionAt) {
@@ -34,7 +38,7 @@ final class Housekeeper implements Decider {
       return Optional.empty();
     }
     long now = wallMillis.getAsLong();
-    TreeSet<Long> loading =
+    NavigableSet<Long> loading =
         survey.heard(Role.SUBSCRIBER).stream()
             .map(report -> report.health().loadingAt())
             .filter(position -> position >= control.logAfter())
@@ -51,14 +55,23 @@ final class Housekeeper implements Decider {
       }
     }
     long retention = settings.logRetention().toMillis();
-    long oldThrough = positionAt.applyAsLong(now - retention);
-    if (!loading.isEmpty() && loading.first() < oldThrough) {
-      long overdue = positionAt.applyAsLong(now - retention - MAX_LOAD.toMillis());
-      oldThrough = Math.max(overdue, control.logAfter());
-    }
-    var sweep = new Command.Sweep(oldThrough, retention);
+    var sweep = new Command.Sweep(oldThrough(now, retention, loading), retention);
     return Retention.sweep(control, sweep, now).equals(control)
         ? Optional.empty()
         : Optional.of(sweep);
+  }
+
+  /**
+   * Moves in steps, since each one sends a new catalog to the whole fleet. 0 leaves the log alone.
+   */
+  private long oldThrough(long now, long retention, NavigableSet<Long> loading) {
+    if (now < nextDropMillis) {
+      return 0;
+    }
+    nextDropMillis = now + Math.min(DROP_PERIOD.toMillis(), retention / 4);
+    long old = positionAt.applyAsLong(now - retention);
+    return loading.isEmpty() || loading.first() >= old
+        ? old
+        : positionAt.applyAsLong(now - retention - MAX_LOAD.toMillis());
   }
 }

@@ -16,6 +16,9 @@ import java.util.UUID;
 final class RolloutPilot implements Decider {
   private static final int SUBSCRIBERS_PER_CANARY = 100;
 
+  /** Without a limit, a build that kills its hosts would be fed the whole fleet, 1% at a time. */
+  private static final long MAX_ROUNDS = 4;
+
   /** A wave this far along lets the next begin, so that a few slow nodes do not set the pace. */
   private static final double ENOUGH = 0.9;
 
@@ -50,7 +53,7 @@ final class RolloutPilot implements Decider {
     if (counted.isEmpty() && audience.size() == 0) {
       done = true;
     } else if (wave.step() == 0) {
-      List<String> recruits = recruits(wave, audience, impatient);
+      List<String> recruits = recruits(wave, control.roster(), audience, impatient);
       if (!recruits.isEmpty()) {
         return Optional.of(new Command.Draft(wave.version(), recruits));
       }
@@ -68,6 +71,7 @@ final class RolloutPilot implements Decider {
     return survey.sightings().values().stream()
         .map(sighting -> sighting.report())
         .filter(report -> report.health().rejected() == wave.version())
+.filter(report -> report.health().version() < wave.version())
         .filter(report -> !Audience.foreign(report.health(), logId))
         .filter(report -> wave.rollout().reaches(report.node().name()))
         .min(Comparator.comparing(report -> report.node().name()))
@@ -78,14 +82,18 @@ final class RolloutPilot implements Decider {
   }
 
   /** Fills the places of canaries that went silent, and adds one if none gets anywhere. */
-  private static List<String> recruits(Wave wave, Audience audience, boolean impatient) {
+  private static List<String> recruits(
+      Wave wave, Roster roster, Audience audience, boolean impatient) {
     Audience canaries = audience.reachedBy(wave.rollout());
-    int missing = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY) - canaries.size();
-    Audience candidates = audience.serving(1);
+    long wanted = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY);
+    long drafted = wave.canaries().stream().filter(roster.nodes()::containsKey).count();
+    long missing = wanted - canaries.size();
+    Audience candidates = audience;
     if (missing <= 0 && impatient && canaries.serving(wave.version()).size() == 0) {
       missing = 1;
       candidates = candidates.where(report -> report.health().downloaded() >= wave.version());
     }
+    missing = Math.min(missing, MAX_ROUNDS * wanted - drafted);
     if (missing <= 0) {
       return List.of();
     }
@@ -94,6 +102,7 @@ final class RolloutPilot implements Decider {
         .filter(report -> !wave.canaries().contains(report.node().name()))
         .sorted(
             Comparator.comparing((Report report) -> report.health().state() != Health.State.LIVE)
+                .thenComparing(report -> report.health().state() == Health.State.DIVERGED)
                 .thenComparingDouble(report -> Rendezvous.draw(report.node().name(), salt)))
         .limit(missing)
         .map(report -> report.node().name())
@@ -105,7 +114,7 @@ final class RolloutPilot implements Decider {
     Audience canaries = audience.reachedBy(wave.rollout());
     int serving = canaries.serving(wave.version()).size();
     boolean well = serving > 0 && (serving == canaries.size() || impatient);
-    return soak.lasted(List.of(wave.version(), well), settings.waveInterval(), nowNanos) && well;
+    return soak.lasted(List.of(wave, well), settings.waveInterval(), nowNanos) && well;
   }
 
   private boolean wavePassed(Wave wave, Audience audience, Duration elapsed) {

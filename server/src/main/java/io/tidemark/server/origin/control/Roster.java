@@ -1,4 +1,5 @@
 package io.tidemark.server.origin.control;
+import java.util.Map;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -14,13 +15,14 @@ import java.util.TreeSet;
 /**
  * Every node that counts, whether or not it is heard from.
  *
+ * @param nodes by name, in order
  * @param benched the relays that count but, being silent, are not offered as parents
  */
-public record Roster(SortedMap<String, Node> nodes, Set<String> benched) {
+public record Roster(Map<String, Node> nodes, Set<String> benched) {
   /** Five times the largest fleet designed for, so that a flood of names cannot fill the heap. */
   public static final int MAX_NODES = 100_000;
 
-  static final Roster EMPTY = new Roster(Collections.emptySortedMap(), Set.of());
+  static final Roster EMPTY = new Roster(Map.of(), Set.of());
 
   public List<Node> nodes(Role role) {
     return nodes.values().stream().filter(node -> node.role() == role).toList();
@@ -53,7 +55,7 @@ public record Roster(SortedMap<String, Node> nodes, Set<String> benched) {
     nextBenched.addAll(change.benched());
     nextBenched.removeIf(name -> !next.containsKey(name));
     return new Roster(
-        Collections.unmodifiableSortedMap(next), Collections.unmodifiableSet(nextBenched));
+        Collections.unmodifiableMap(next), Collections.unmodifiableSet(nextBenched));
   }
 
   void encode(Encoder out) {

@@ -58,8 +58,7 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
           null,
           null,
           null,
-          0,
-          false,
+          0, false, false,
           "not heard from since this origin started");
     }
     Report report = sighting.report();
@@ -87,7 +86,7 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
         Math.max(0, survey.nowNanos() - sighting.heardNanos()) / 1_000_000,
         report.upstream().isEmpty() ? null : report.upstream(),
         report.children(),
-        health.outdated(),
+        health.outdated(), health.loadingAt() != Health.NONE,
         reason);
   }
 

@@ -92,6 +92,7 @@ public record FleetStatus(
    * @param stalenessMs never below the truth, so it includes the age of the report
    * @param reportedStalenessMs as the node measured it when it reported
    * @param heardMs how long ago its last report came
+   * @param loading whether it is downloading or staging a table, which its reason then describes
    */
   public record Member(
       String name,
@@ -105,6 +106,5 @@ public record FleetStatus(
       @Nullable Long heardMs,
       @Nullable String upstream,
       int children,
-      boolean outdated,
-      String reason) {}
+      boolean outdated, boolean loading, String reason) {}
 }

@@ -72,8 +72,8 @@ public record Observer(
     var verdict = new Verdict();
     verdict.origins(self, watch.current(), origins);
     verdict.table(age, query.maxVersionAge(), totals);
-    verdict.members("relay", relays);
-    verdict.members("subscriber", subscribers);
+    verdict.members("relay", relays, catalog.live());
+    verdict.members("subscriber", subscribers, catalog.live());
     verdict.versions(control.history().inService());
     verdict.sources(feeds, query.maxSourceSilence());
     return new FleetStatus(

@@ -41,15 +41,20 @@ final class Verdict {
     }
   }
 
-  void members(String role, List<Member> members) {
+  /** A node is not counted as outdated while the rollout that it is taking is still under way. */
+  void members(String role, List<Member> members, long live) {
     for (String state : Census.STATES.subList(0, Census.STATES.size() - 1)) {
       some(role, members, member -> member.state().equals(state), state.replace('_', ' '));
     }
-    some(role, members, Member::outdated, "on an outdated version");
     some(
         role,
         members,
-        member -> member.state().equals("live") && !member.outdated() && !member.reason().isEmpty(),
+        member -> member.outdated() && member.version() != null && member.version() < live,
+        "on an outdated version");
+    some(
+        role,
+        members,
+        member -> member.state().equals("live") && !member.outdated() && !member.loading() && !member.reason().isEmpty(),
         "live, but reporting a problem");
   }
 

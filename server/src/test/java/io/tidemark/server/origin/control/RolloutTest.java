@@ -101,6 +101,26 @@ class RolloutTest {
   }
 
   @Test
+  void aBuildThatKillsItsHostsGetsOnlyAFew() {
+    Story story = serving(200);
+    story.publish();
+    for (int second = 0; second < 600; second++) {
+      story.run(Duration.ofSeconds(1));
+      story.everServed(2).forEach(name -> story.actors.get(name).silent = true);
+    }
+    assertThat(story.everServed(2)).hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void aFleetThatVetoedTheFirstTableTakesTheSecond() {
+    var story = new Story(5);
+    story.actors.values().forEach(actor -> actor.vetoes = 1);
+    story.refresh();
+    story.refresh();
+    assertThat(story.everServed(2)).hasSize(5);
+  }
+
+  @Test
   void withNoSubscribersAVersionGoesLiveAtOnce() {
     Story story = serving(0);
     story.publish();

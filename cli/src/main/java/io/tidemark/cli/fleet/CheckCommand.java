@@ -22,7 +22,7 @@ public final class CheckCommand extends Action {
   @Mixin FleetQuery query;
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     cluster.urls();
     try (Origins origins = cluster.connect()) {
       JsonNode answer = query.ask(origins, 5);

@@ -4,6 +4,12 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -23,7 +29,7 @@ final class FleetQuery {
   @Nullable Duration maxSourceSilence;
 
   /** Prefers an origin that is in touch with a majority, since one that is cut off sees little. */
-  JsonNode ask(Origins origins, int worst) {
+  JsonNode ask(Origins origins, int worst) throws InterruptedException {
     Call call =
         Call.get("/v1/fleet")
             .query("worst", worst)
@@ -36,7 +42,21 @@ final class FleetQuery {
     try {
       return Replies.tree(origins.call(call.query("current", true)));
     } catch (UnavailableException e) {
-      return Replies.tree(origins.call(call));
+      return Replies.tree(firstAnswer(origins, call).orElseThrow(() -> e));
+    }
+  }
+
+  /** Asks all at once, so as not to wait for the frozen ones a second time. */
+  private static Optional<byte[]> firstAnswer(Origins origins, Call call)
+      throws InterruptedException {
+    List<Callable<byte[]>> asks =
+        origins.urls().stream()
+            .<Callable<byte[]>>map(url -> () -> origins.callAt(url, call))
+            .toList();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return Optional.of(threads.invokeAny(asks));
+    } catch (ExecutionException e) {
+      return Optional.empty();
     }
   }
 }

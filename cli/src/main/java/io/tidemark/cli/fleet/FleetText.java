@@ -123,7 +123,7 @@ final class FleetText {
           node.zone(),
           node.state(),
           node.outdated() ? node.version() + " (outdated)" : node.version(),
-          Columns.maybe(node.lag(), lag -> "<= " + Words.count(lag)),
+          Columns.maybe(node.lag(), lag -> lag == 0 ? "0" : "<= " + Words.count(lag)),
           Columns.maybe(node.stalenessMs(), millis -> "<= " + Words.time(millis)),
           node.upstream(),
           node.state().equals(FleetStatus.SILENT) && heard != null

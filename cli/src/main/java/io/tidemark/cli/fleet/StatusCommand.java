@@ -69,7 +69,7 @@ public final class StatusCommand extends Action {
     }
   }
 
-  private int show(Origins origins, String before) {
+  private int show(Origins origins, String before) throws InterruptedException {
     int listed = Objects.requireNonNullElse(worst, json() ? Integer.MAX_VALUE : 5);
     JsonNode fleet = query.ask(origins, listed);
     return result(

@@ -1,11 +1,11 @@
 package io.tidemark.server.origin.control;
-import java.util.NavigableSet;
 
 import io.tidemark.core.Role;
 import io.tidemark.server.origin.fleet.Sighting;
 import io.tidemark.server.origin.fleet.Survey;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;

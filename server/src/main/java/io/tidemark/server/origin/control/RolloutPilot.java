@@ -71,7 +71,7 @@ final class RolloutPilot implements Decider {
     return survey.sightings().values().stream()
         .map(sighting -> sighting.report())
         .filter(report -> report.health().rejected() == wave.version())
-.filter(report -> report.health().version() < wave.version())
+        .filter(report -> report.health().version() < wave.version())
         .filter(report -> !Audience.foreign(report.health(), logId))
         .filter(report -> wave.rollout().reaches(report.node().name()))
         .min(Comparator.comparing(report -> report.node().name()))

@@ -1,5 +1,4 @@
 package io.tidemark.server.origin.control;
-import java.util.Map;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -7,8 +6,8 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -54,8 +53,7 @@ public record Roster(Map<String, Node> nodes, Set<String> benched) {
     change.left().forEach(next::remove);
     nextBenched.addAll(change.benched());
     nextBenched.removeIf(name -> !next.containsKey(name));
-    return new Roster(
-        Collections.unmodifiableMap(next), Collections.unmodifiableSet(nextBenched));
+    return new Roster(Collections.unmodifiableMap(next), Collections.unmodifiableSet(nextBenched));
   }
 
   void encode(Encoder out) {

@@ -12,11 +12,15 @@ import java.util.function.Supplier;
 
 /** Runs the leader's deciders, and proposes what they decide. For one thread, which it blocks. */
 public final class Steward {
+  /** A round takes about 2 microseconds a node, so this keeps it under a tenth of a core. */
+  private static final long PAUSE_NANOS_PER_NODE = 25_000;
+
   private final ControlState state;
   private final Proposer proposer;
   private final FleetWatch watch;
   private final Supplier<List<Decider>> fresh;
   private List<Decider> deciders = List.of();
+  private long nextRoundNanos;
 
   /** {@code positionAt} gives the end of the last batch saved before a wall time. */
   public Steward(
@@ -38,6 +42,11 @@ public final class Steward {
       deciders = List.of();
       return;
     }
+    long now = watch.survey().nowNanos();
+    if (now < nextRoundNanos) {
+      return;
+    }
+    nextRoundNanos = now + PAUSE_NANOS_PER_NODE * state.control().roster().nodes().size();
     if (deciders.isEmpty()) {
       deciders = fresh.get();
     }

@@ -58,7 +58,9 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
           null,
           null,
           null,
-          0, false, false,
+          0,
+          false,
+          false,
           "not heard from since this origin started");
     }
     Report report = sighting.report();
@@ -86,7 +88,8 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
         Math.max(0, survey.nowNanos() - sighting.heardNanos()) / 1_000_000,
         report.upstream().isEmpty() ? null : report.upstream(),
         report.children(),
-        health.outdated(), health.loadingAt() != Health.NONE,
+        health.outdated(),
+        health.loadingAt() != Health.NONE,
         reason);
   }
 

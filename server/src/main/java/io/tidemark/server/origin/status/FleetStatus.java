@@ -106,5 +106,7 @@ public record FleetStatus(
       @Nullable Long heardMs,
       @Nullable String upstream,
       int children,
-      boolean outdated, boolean loading, String reason) {}
+      boolean outdated,
+      boolean loading,
+      String reason) {}
 }

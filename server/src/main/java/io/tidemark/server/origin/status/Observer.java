@@ -51,7 +51,7 @@ public record Observer(
   }
 
   /** Empty until the cluster has formed. */
-  Optional<FleetStatus> status(Query query) {
+  public Optional<FleetStatus> status(Query query) {
     ControlState.Applied applied = state.applied();
     return Optional.ofNullable(applied.catalog())
         .map(catalog -> status(query, applied.control(), catalog));

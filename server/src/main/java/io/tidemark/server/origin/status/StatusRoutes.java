@@ -62,7 +62,12 @@ public record StatusRoutes(Observer observer, Timeline timeline, Proposer propos
     return Response.json(
         RolloutStatus.of(
             version.orElseThrow(() ->
-                new ApiException(404, "no_such_version", "no such version has been published")),
+                new ApiException(
+                    404,
+                    "no_such_version",
+                    applied.control().history().all().isEmpty()
+                        ? "no table has been published yet"
+                        : "there is no such version")),
             applied.control(),
             logId,
             observer.watch().survey()));

@@ -34,9 +34,9 @@ final class Verdict {
     }
     for (FleetStatus.Origin origin : origins) {
       if (origin.state().equals(FleetStatus.SILENT)) {
-        add(Level.WARNING, "origin %s is silent".formatted(origin.name()));
+        add(Level.WARNING, "the origin %s is silent".formatted(origin.name()));
       } else if (!origin.reason().isEmpty()) {
-        add(Level.WARNING, "origin %s: %s".formatted(origin.name(), origin.reason()));
+        add(Level.WARNING, "the origin %s: %s".formatted(origin.name(), origin.reason()));
       }
     }
   }
@@ -54,7 +54,11 @@ final class Verdict {
     some(
         role,
         members,
-        member -> member.state().equals("live") && !member.outdated() && !member.loading() && !member.reason().isEmpty(),
+        member ->
+            member.state().equals("live")
+                && !member.outdated()
+                && !member.loading()
+                && !member.reason().isEmpty(),
         "live, but reporting a problem");
   }
 
@@ -86,7 +90,7 @@ final class Verdict {
     if (totals.live() * 2 < totals.subscribers()) {
       add(
           Level.CRITICAL,
-          "only %d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
+          "%d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
     }
   }
 

@@ -62,7 +62,12 @@ public final class LogLines implements SLF4JServiceProvider {
 
   @Override
   public ILoggerFactory getLoggerFactory() {
-    return name -> new Source(name, level.toInt() + (name.startsWith("io.tidemark") ? 0 : 10));
+    return name -> new Source(name, level.toInt() + 10 * levelsLess(name));
+  }
+
+  /** Ratis warns of every message that a dead peer misses, where one line of ours says enough. */
+  private static int levelsLess(String logger) {
+    return logger.startsWith("io.tidemark") ? 0 : logger.startsWith("org.apache.ratis") ? 2 : 1;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tidemark.cli.fleet.RollbackCommand;
 import io.tidemark.cli.fleet.RolloutCommand;
 import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
+import io.tidemark.cli.ingest.IngestCommand;
 import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.OriginCommand;
@@ -20,6 +21,7 @@ import io.tidemark.cli.pipeline.CutCommand;
 import io.tidemark.cli.pipeline.ExportCommand;
 import io.tidemark.cli.pipeline.LogCommand;
 import io.tidemark.cli.pipeline.PublishCommand;
+import io.tidemark.cli.write.WriteCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.MalformedException;
@@ -63,6 +65,8 @@ public final class Main {
     commands.put("credentials", CredentialsCommand.class);
 
     // Changes and rows.
+    commands.put("write", WriteCommand.class);
+    commands.put("ingest", IngestCommand.class);
 
     // The nightly table.
     commands.put("cut", CutCommand.class);

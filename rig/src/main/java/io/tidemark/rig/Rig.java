@@ -15,6 +15,7 @@ import io.tidemark.rig.swarm.SwarmSimCommand;
 import io.tidemark.rig.tree.TreeCommand;
 import io.tidemark.rig.wire.WireCommand;
 import io.tidemark.rig.workload.TableCommand;
+import io.tidemark.rig.writes.WritesCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       SwarmCommand.class,
       SwarmSimCommand.class,
       WireCommand.class,
+      WritesCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

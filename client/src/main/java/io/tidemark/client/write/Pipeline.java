@@ -6,13 +6,13 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Change;
+import io.tidemark.core.Failures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -116,11 +116,7 @@ public final class Pipeline {
     answering.put(order, told);
     receipt.whenCompleteAsync(
         (answer, failure) -> {
-          finish(
-              order,
-              writes,
-              answer,
-              failure instanceof CompletionException ? failure.getCause() : failure);
+          finish(order, writes, answer, failure == null ? null : Failures.cause(failure));
           answering.remove(order);
           told.complete(null);
         },

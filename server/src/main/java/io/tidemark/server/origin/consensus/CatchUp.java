@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.consensus;
 
+import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.stream.OriginFeed;
 import java.util.List;
@@ -57,9 +58,9 @@ final class CatchUp {
       if (problem == null) {
         LOG.warn(
             "Could not copy the log from the other origins, and will go on trying: {}",
-            failure.toString());
+            Failures.describe(failure));
       }
-      problem = failure.toString();
+      problem = Failures.describe(failure);
     }
   }
 

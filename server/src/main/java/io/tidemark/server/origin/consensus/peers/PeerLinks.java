@@ -2,6 +2,7 @@ package io.tidemark.server.origin.consensus.peers;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -13,10 +14,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -146,7 +145,7 @@ public final class PeerLinks {
           .whenCompleteAsync(
               (answer, failure) -> {
                 var out = new Encoder().u8(FORMAT).varint(id);
-                out.optional(failure, (cause, to) -> to.string(describe(cause)));
+                out.optional(failure, (cause, to) -> to.string(Failures.describe(cause)));
                 if (failure == null) {
                   answer.accept(out);
                 }
@@ -159,10 +158,5 @@ public final class PeerLinks {
     public void onClose(String reason) {
       incoming.remove(link);
     }
-  }
-
-  static String describe(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return String.valueOf(Objects.requireNonNullElse(cause, failure).getMessage());
   }
 }

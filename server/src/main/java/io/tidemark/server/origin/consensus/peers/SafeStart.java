@@ -1,6 +1,7 @@
 package io.tidemark.server.origin.consensus.peers;
 
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Failures;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.raft.EntryId;
 import java.time.Duration;
@@ -142,7 +143,7 @@ public final class SafeStart {
               .call(peer, request, in -> reader.apply(peer, in))
               .whenComplete((_, failure) ->
                   awaited.compute(
-                      peer, (_, _) -> failure == null ? null : PeerLinks.describe(failure))));
+                      peer, (_, _) -> failure == null ? null : Failures.describe(failure))));
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
   }

@@ -20,7 +20,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +81,7 @@ public final class RaftMember {
     folder.abstainIn(term);
     onDisk = null;
     opened = true;
-    // Otherwise a port in use would end the process from inside the library.
-    ExitUtils.disableSystemExit();
+
     RaftServer server = build();
     try {
       server.start();

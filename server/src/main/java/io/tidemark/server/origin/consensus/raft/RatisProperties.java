@@ -3,17 +3,32 @@ package io.tidemark.server.origin.consensus.raft;
 import io.tidemark.core.Limits;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults are changed, and why. */
 final class RatisProperties {
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Limits.BATCH_BYTES);
+
+  /** Held, because the JDK forgets the level of a logger that nobody refers to. */
+  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty");
+
+  static {
+    GRPC_LOG.setLevel(Level.SEVERE);
+    // Threads of Ratis's own would add two seconds to every shutdown, so gRPC's shared ones are
+    // used.
+    System.setProperty("org.apache.ratis.thirdparty.io.netty.eventLoopThreads", "4");
+    // Otherwise a port in use would end the process from inside the library.
+    ExitUtils.disableSystemExit();
+  }
 
   private RatisProperties() {}
 
@@ -60,9 +75,6 @@ final class RatisProperties {
     GrpcConfigKeys.Server.setHost(properties, settings.listen().host());
     GrpcConfigKeys.Server.setPort(properties, settings.listen().port());
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
-    GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-    GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-    GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
   }
 
   private static TimeDuration millis(long millis) {

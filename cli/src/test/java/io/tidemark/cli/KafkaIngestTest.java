@@ -1,0 +1,279 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
+import org.apache.kafka.common.test.TestKitNodes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The connector, against a real broker on loopback. */
+class KafkaIngestTest {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  @TempDir static Path dir;
+  static KafkaClusterTestKit kafka;
+  static Admin admin;
+  static OneOrigin origin;
+
+  @BeforeAll
+  static void start() throws Exception {
+    var nodes =
+        new TestKitNodes.Builder()
+            .setCombined(true)
+            .setNumBrokerNodes(1)
+            .setNumControllerNodes(1)
+            .build();
+    var builder = new KafkaClusterTestKit.Builder(nodes);
+    for (String one :
+        List.of(
+            "offsets.topic.replication.factor",
+            "offsets.topic.num.partitions",
+            "transaction.state.log.replication.factor",
+            "transaction.state.log.min.isr",
+            "transaction.state.log.num.partitions")) {
+      builder.setConfigProp(one, "1");
+    }
+    kafka =
+        builder
+            .setConfigProp("group.initial.rebalance.delay.ms", "0")
+            .setConfigProp("group.min.session.timeout.ms", "500")
+            .build();
+    kafka.format();
+    kafka.startup();
+    kafka.waitForReadyBrokers();
+    admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
+    origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {\"city\": \"Oslo\"}}\n");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    origin.close();
+    admin.close();
+    kafka.close();
+  }
+
+  private static KafkaProducer<String, String> producer(
+      String topic, int partitions, Map<String, String> more) throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    var properties = new Properties();
+    properties.putAll(more);
+    properties.put("bootstrap.servers", kafka.bootstrapServers());
+    return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+  }
+
+  private static String increment(String key, String name, long by) {
+    return "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"%s\", \"by\": %d}"
+        .formatted(key, name, by);
+  }
+
+  private static List<String> arguments(String topic, String... more) {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "ingest",
+                "kafka",
+                "--origin",
+                origin.url(),
+                "--bootstrap-server",
+                kafka.bootstrapServers(),
+                "--topic",
+                topic));
+    arguments.addAll(List.of(more));
+    return arguments;
+  }
+
+  private static OneOrigin.Outcome ingestToEnd(String topic, String... more) {
+    List<String> arguments = arguments(topic, more);
+    arguments.add("--until-end");
+    return origin.run(arguments.toArray(String[]::new));
+  }
+
+  private static JsonNode source(String name) {
+    JsonNode sources = origin.call(Call.get("/v1/sources")).get("sources");
+    return sources
+        .valueStream()
+        .filter(each -> each.get("name").asString().equals(name))
+        .findAny()
+        .orElse(sources.path(name));
+  }
+
+  /** What was added to a key, change by change. */
+  private static List<Long> increments(List<JsonNode> log, String key) {
+    return log.stream()
+        .filter(change -> change.get("key").asString().equals(key))
+        .map(change -> change.get("by").asLong())
+        .toList();
+  }
+
+  @Test
+  void everyRecordIsSavedOnceAndInOrderThroughKillsRebalancesAndARival() throws Exception {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    var random = new Random(seed);
+    Path config =
+        Files.writeString(
+            dir.resolve("quick.properties"),
+            "session.timeout.ms=1500\nheartbeat.interval.ms=200\n");
+    var connectors = new ArrayList<Process>();
+    var sent = new long[16];
+    try (var producer = producer("tags", sent.length, Map.of())) {
+      // The rival is in a group of its own, so it reads every partition too, like a zombie.
+      for (String group : List.of("one", "one", "rival", "one")) {
+        connectors.add(
+            launch(
+                arguments("tags", "--config", config.toString(), "--group", group),
+                connectors.size()));
+        Path log = dir.resolve("connector-" + (connectors.size() - 1));
+        long goal = Long.MAX_VALUE;
+        for (long deadline = System.nanoTime() + LIMIT.toNanos(); origin.head() < goal; ) {
+          assertThat(System.nanoTime()).as("%s", Files.readString(log)).isLessThan(deadline);
+          if (goal == Long.MAX_VALUE && Files.readString(log).contains("Now reading")) {
+            goal = origin.head() + 200 + random.nextInt(1000);
+          }
+          for (int i = 0; i < 20; i++) {
+            int partition = Math.min(random.nextInt(sent.length), random.nextInt(sent.length));
+            producer.send(
+                new ProducerRecord<>(
+                    "tags", partition, null, increment("p" + partition, "n", ++sent[partition])));
+          }
+          producer.flush();
+        }
+        if (connectors.size() > 1) {
+          connectors.get(connectors.size() - 2).destroyForcibly().waitFor();
+        }
+      }
+      connectors.getLast().destroyForcibly().waitFor();
+    } finally {
+      connectors.forEach(Process::destroyForcibly);
+    }
+    assertThat(ingestToEnd("tags").code()).isZero();
+
+    List<JsonNode> log = origin.log();
+    for (int partition = 0; partition < sent.length; partition++) {
+      assertThat(increments(log, "p" + partition))
+          .isEqualTo(LongStream.rangeClosed(1, sent[partition]).boxed().toList());
+      assertThat(source("tags-" + partition).get("offset").asLong()).isEqualTo(sent[partition] - 1);
+    }
+  }
+
+  private static Process launch(List<String> arguments, int number) throws IOException {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    var command =
+        new ArrayList<>(
+            List.of(
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(dir.resolve("connector-" + number).toFile())
+        .start();
+  }
+
+  @Test
+  void badRecordsAreSetAsideAndAbortedOnesNeverSeen() throws Exception {
+    try (var producer = producer("mixed", 2, Map.of("transactional.id", "t"))) {
+      Consumer<String> send = value -> producer.send(new ProducerRecord<>("mixed", 0, null, value));
+      producer.initTransactions();
+      producer.beginTransaction();
+      send.accept(increment("m", "n", 666));
+      producer.flush();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      send.accept(increment("m", "n", 1));
+      send.accept("not json");
+      send.accept(null);
+      send.accept("[" + increment("m", "n", 777) + "," + increment("ann", "city", 1) + "]");
+      send.accept("[" + increment("m", "n", 2) + "," + increment("m", "n", 3) + "]");
+      producer.commitTransaction();
+    }
+    var lastStable = Map.of(new TopicPartition("mixed", 0), OffsetSpec.latest());
+    await()
+        .until(() ->
+            admin
+                    .listOffsets(lastStable, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                    .all()
+                    .get()
+                    .values()
+                    .iterator()
+                    .next()
+                    .offset()
+                == 8);
+    Path aside = dir.resolve("aside.jsonl");
+
+    var outcome = ingestToEnd("mixed", "--set-aside", aside.toString());
+
+    assertThat(outcome.out()).as(outcome.err()).contains("Saved 3 changes and set aside 3 records");
+    assertThat(increments(origin.log(), "m")).containsExactly(1L, 2L, 3L);
+    assertThat(Files.readString(aside))
+        .hasLineCount(3)
+        .contains("\"offset\":3", "not json", "not_a_number");
+    assertThat(source("mixed-0").get("set_aside").asLong()).isEqualTo(3);
+  }
+
+  @Test
+  void anIdlePartitionKeepsShowingThatItIsAlive() throws Exception {
+    admin.createTopics(List.of(new NewTopic("idle", 1, (short) 1))).all().get();
+    Process connector = launch(arguments("idle"), 9);
+    try {
+      await().atMost(LIMIT).until(() -> source("idle-0").has("last_contact"));
+      JsonNode first = source("idle-0").get("last_contact");
+      await().atMost(LIMIT).until(() -> !source("idle-0").get("last_contact").equals(first));
+      assertThat(source("idle-0").get("offset").asLong()).isEqualTo(-1);
+    } finally {
+      connector.destroyForcibly();
+    }
+  }
+
+  @Test
+  void recordsThatKafkaDroppedUnsavedStopTheConnectorUntilAnOperatorAgrees() throws Exception {
+    try (var producer = producer("short", 1, Map.of())) {
+      producer.send(new ProducerRecord<>("short", increment("s", "n", 0))).get();
+      assertThat(ingestToEnd("short").code()).isZero();
+      IntStream.rangeClosed(1, 3)
+          .forEach(by -> producer.send(new ProducerRecord<>("short", increment("s", "n", by))));
+    }
+    admin
+        .deleteRecords(Map.of(new TopicPartition("short", 0), RecordsToDelete.beforeOffset(3)))
+        .all()
+        .get();
+
+    assertThat(ingestToEnd("short").err()).contains("Kafka dropped offsets 1 to 2 of short-0");
+    assertThat(ingestToEnd("short", "--skip-expired").code()).isZero();
+    assertThat(increments(origin.log(), "s")).containsExactly(0L, 3L);
+    assertThat(source("short-0").get("set_aside").asLong()).isEqualTo(2);
+    assertThat(ingestToEnd("missing").err()).contains("no topic named missing");
+  }
+}

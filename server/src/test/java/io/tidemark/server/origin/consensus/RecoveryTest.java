@@ -1,0 +1,157 @@
+package io.tidemark.server.origin.consensus;
+
+import static io.tidemark.server.origin.consensus.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Saved;
+import io.tidemark.core.Change;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.net.FileDisk;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+  @TempDir Path root;
+
+  @Test
+  void aWriterLosesAndDoublesNothingWhileLeadersComeAndGo() throws Exception {
+    try (var cluster = TestCluster.started(root, 3);
+        var writer = cluster.writer()) {
+      var done = new AtomicBoolean();
+      var futures = new ArrayList<CompletableFuture<Saved>>();
+      var load =
+          Thread.startVirtualThread(() -> {
+            while (!done.get()) {
+              futures.add(writer.write(Change.delete("k" + futures.size())));
+              LockSupport.parkNanos(500_000);
+            }
+          });
+      for (int round = 0; round < 2; round++) {
+        cluster.stop(cluster.leader());
+        Consensus next = cluster.member(cluster.leader()).consensus;
+        long head = next.head();
+        soon().until(() -> next.head() > head);
+        cluster.startAll();
+      }
+      done.set(true);
+      load.join();
+
+      for (int i = 0; i < futures.size(); i++) {
+        assertThat(futures.get(i).join()).isEqualTo(new Saved(i + 1, i + 1));
+      }
+      cluster.awaitLog(IntStream.range(0, futures.size()).mapToObj(i -> "k" + i).toList());
+    }
+  }
+
+  @Test
+  void writersSourcesAndCommandsSurvivePurgingAWipedDiskAndARestartOfAll() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 32 << 10).startAll()) {
+      UUID logId = cluster.member("a").consensus.logId();
+      cluster.member("b").consensus.propose("hold".getBytes(UTF_8)).join();
+      cluster.post("a", "{'source':'s','after':-1,'through':7,'changes':[]}").positions();
+      var keys = new ArrayList<String>();
+      while (keys.size() < 20 || !isPurgedEverywhere(cluster)) {
+        keys.add(keys.size() + "x".repeat(900));
+        cluster.write("a", "w", keys.size(), keys.getLast()).positions();
+      }
+
+      cluster.stop("c");
+      cluster.wipe("c");
+      cluster.startAll();
+      assertThat(cluster.member("c").keys()).as("caught up includes the whole log").isEqualTo(keys);
+      cluster.stop("a", "b", "c");
+      cluster.startAll().awaitLog(keys);
+
+      for (String name : cluster.running()) {
+        assertThat(cluster.member(name).consensus.logId()).isEqualTo(logId);
+        assertThat(cluster.member(name).commands).containsOnly("hold");
+        assertThat(cluster.write(name, "w", 1, keys.getFirst()).positions())
+            .containsExactly(1L, 1L);
+        assertThat(cluster.write(name, "w", 2, "other").error()).isEqualTo("reused_number");
+        assertThat(cluster.get(name, "/v1/sources").json().at("/sources/0/offset").asLong())
+            .isEqualTo(7);
+      }
+    }
+  }
+
+  private static boolean isPurgedEverywhere(TestCluster cluster) {
+    try {
+      for (String name : cluster.running()) {
+        if (!cluster.raftFiles(name, "log_0-").isEmpty()
+            || !cluster.raftFiles(name, "log_inprogress_0").isEmpty()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException | UncheckedIOException changedMeanwhile) {
+      return false;
+    }
+  }
+
+  @Test
+  void aTornEntryAndADamagedTermFileCostOnlyTime() throws Exception {
+    try (var cluster = TestCluster.started(root, 3)) {
+      cluster.write("a", "w", 1, "k").positions();
+      cluster.awaitLog(List.of("k"));
+      cluster.stop("a", "b", "c");
+      for (String name : List.of("a", "b")) {
+        try (var segment =
+            new RandomAccessFile(
+                cluster.raftFiles(name, "log_inprogress").getFirst().toFile(), "rw")) {
+          segment.seek(segment.length());
+          segment.write(new byte[] {9, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 0, 0, 0, 0, 7});
+        }
+      }
+      Files.writeString(cluster.raftFiles("c", "raft-meta").getFirst(), "rot");
+
+      cluster.startAll().write("c", "w", 2, "l").positions();
+      cluster.awaitLog(List.of("k", "l"));
+      assertThat(cluster.folder("a").resolve("raft/damaged")).doesNotExist();
+      assertThat(cluster.folder("c").resolve("raft/damaged")).exists();
+    }
+  }
+
+  @Test
+  void aMemberWhoseRatisClosedItselfComesBackAndAppliesNothingTwice() throws Exception {
+    try (var cluster = TestCluster.started(root, 1)) {
+      TestMember only = cluster.member("a");
+      only.consensus.propose("once".getBytes(UTF_8)).join();
+      cluster.write("a", "w", 1, "k").positions();
+
+      only.consensus.raft().stop();
+
+      assertThat(cluster.write("a", "w", 2, "l").positions()).containsExactly(2L, 2L);
+      cluster.awaitLog(List.of("k", "l"));
+      assertThat(only.commands).containsExactly("once");
+    }
+  }
+
+  @Test
+  void aOneMemberFolderCannotBeUsedInAClusterOfThree() throws Exception {
+    try (var single = TestCluster.started(root, 1)) {
+      soon().until(() -> Files.exists(single.folder("a").resolve("identity")));
+    }
+    var self = new Node("a", Role.ORIGIN, "z1", "127.0.0.1:1", "");
+    var peers = Map.of("a", "127.0.0.1:1", "b", "127.0.0.1:3", "c", "127.0.0.1:5");
+    var options = ConsensusOptions.of(self, peers, "127.0.0.1", root);
+
+    assertThatThrownBy(() -> new Identity(new FileDisk(root.resolve("a")), options))
+        .hasMessageContaining("belongs to the one-member cluster a");
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.server.origin.consensus;
+
+import static io.tidemark.server.origin.consensus.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.net.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** c lags; a and b acknowledge a write and die; b returns without it. b and c must elect nobody. */
+class SafeStartTest {
+  private static final Duration SEVERAL_ELECTIONS = Duration.ofSeconds(2);
+
+  @TempDir Path root;
+
+  private TestCluster onlyAHoldsTheSecondWrite(boolean emptyDisk) throws IOException {
+    var cluster = TestCluster.started(root, 3);
+    cluster.write("a", "w", 1, "first").positions();
+    cluster.awaitLog(List.of("first"));
+    if (!emptyDisk) {
+      cluster.stop("b");
+      TestCluster.copy(cluster.folder("b"), root.resolve("backup"));
+      cluster.startAll();
+    }
+    cluster.stop("c");
+    assertThat(cluster.write("a", "w", 2, "second").positions()).containsExactly(2L, 2L);
+    cluster.stop("a", "b");
+    cluster.wipe("b");
+    if (!emptyDisk) {
+      Files.move(root.resolve("backup"), cluster.folder("b"));
+    }
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatForgotAWriteElectsNobodyWhoLacksIt(boolean emptyDisk) throws Exception {
+    try (var cluster = onlyAHoldsTheSecondWrite(emptyDisk)) {
+      Consensus b = cluster.start("b").consensus;
+      Consensus c = cluster.start("c").consensus;
+      soon()
+          .untilAsserted(() -> assertThat(b.waitingFor()).startsWith("a (").doesNotContain("c ("));
+      var refusal = cluster.post("b", TestCluster.deletes("w", 2, "other"));
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.json().get("message").asString()).contains("waiting for a (");
+
+      // With its Raft port taken, a tells the others how far it is but stands in no election.
+      int raftPort = Address.parse(cluster.node("a").address()).port() + 1;
+      try (var _ = new ServerSocket(raftPort, 1, InetAddress.getLoopbackAddress())) {
+        Consensus a = cluster.start("a").consensus;
+        soon().until(() -> b.raft().isRunning() && c.raft().isRunning() && a.failed().isDone());
+        cluster.stop("a");
+        soon()
+            .during(SEVERAL_ELECTIONS)
+            .atMost(SEVERAL_ELECTIONS.multipliedBy(2))
+            .until(() -> b.raft().leader() == null && c.raft().leader() == null);
+      }
+
+      cluster.startAll().awaitLog(List.of("first", "second"));
+      assertThat(cluster.write("b", "w", 2, "second").positions()).containsExactly(2L, 2L);
+    }
+  }
+
+  @Test
+  void theOverrideGoesOnWithoutThePeerAndLosesWhatOnlyItHeld() throws Exception {
+    try (var cluster = onlyAHoldsTheSecondWrite(true)) {
+      cluster.start("b", "a");
+      cluster.start("c", "a");
+      cluster.awaitLog(List.of("first"));
+      assertThat(cluster.write("b", "w", 2, "other").positions()).containsExactly(2L, 2L);
+    }
+  }
+
+  @Test
+  void aFloorWhoseOnlyCopyIsGoneDoesNotStopTheClusterForEver() throws Exception {
+    try (var cluster = onlyAHoldsTheSecondWrite(true)) {
+      Consensus b = cluster.start("b").consensus;
+      Consensus c = cluster.start("c").consensus;
+      int raftPort = Address.parse(cluster.node("a").address()).port() + 1;
+      try (var _ = new ServerSocket(raftPort, 1, InetAddress.getLoopbackAddress())) {
+        cluster.start("a");
+        soon().until(() -> b.raft().isRunning() && c.raft().isRunning());
+        cluster.stop("a");
+      }
+      cluster.wipe("a");
+
+      cluster.startAll().awaitLog(List.of("first"));
+    }
+  }
+
+  @Test
+  void aFolderFromAnotherClusterIsNeverJoined(@TempDir Path elsewhere) throws Exception {
+    try (var other = TestCluster.started(elsewhere, 3)) {
+      soon().until(() -> Files.exists(other.folder("c").resolve("identity")));
+    }
+    try (var cluster = TestCluster.started(root, 3)) {
+      soon().until(() -> Files.exists(cluster.folder("a").resolve("identity")));
+      cluster.stop("c");
+      cluster.wipe("c");
+      TestCluster.copy(elsewhere.resolve("c"), cluster.folder("c"));
+      Consensus c = cluster.start("c").consensus;
+
+      soon().untilAsserted(() -> assertThat(c.waitingFor()).contains("but c holds log"));
+      assertThat(c.raft().isRunning()).isFalse();
+      assertThat(cluster.write("a", "w", 1, "k").positions()).containsExactly(1L, 1L);
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package io.tidemark.server.origin.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Writer;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.util.FileUtils;
+import org.awaitility.core.ConditionFactory;
+import tools.jackson.databind.JsonNode;
+
+/** Members named a, b and c (or a alone) that tests stop, start and tamper with. */
+final class TestCluster implements AutoCloseable {
+  record Answer(int status, JsonNode json) {
+    String error() {
+      return json.path("error").asString("");
+    }
+
+    List<Long> positions() {
+      assertThat(status).as("%s", json).isEqualTo(200);
+      return List.of(json.get("first").asLong(), json.get("last").asLong());
+    }
+  }
+
+  private final Path root;
+  private final long snapshotBytes;
+  private final Map<String, Node> nodes = new TreeMap<>();
+  private final Map<String, TestMember> running = new ConcurrentHashMap<>();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  TestCluster(Path root, int size, long snapshotBytes) {
+    this.root = root;
+    this.snapshotBytes = snapshotBytes;
+    for (String name : List.of("a", "b", "c").subList(0, size)) {
+      int port = freePorts();
+      nodes.put(
+          name,
+          new Node(name, Role.ORIGIN, "z1", "127.0.0.1:" + port, "http://127.0.0.1:" + (port + 2)));
+    }
+  }
+
+  static TestCluster started(Path root, int size) throws IOException {
+    return new TestCluster(root, size, ConsensusOptions.DEFAULT_SNAPSHOT_BYTES).startAll();
+  }
+
+  /** Three in a row, below the ports that the system hands out, as members return to them. */
+  private static int freePorts() {
+    while (true) {
+      int port = 30_000 + 3 * new Random().nextInt(900);
+      if (TAKEN.add(port) && isFree(port) && isFree(port + 1) && isFree(port + 2)) {
+        return port;
+      }
+    }
+  }
+
+  private static final Set<Integer> TAKEN = ConcurrentHashMap.newKeySet();
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  static ConditionFactory soon() {
+    return await()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofSeconds(30));
+  }
+
+  TestCluster startAll() throws IOException {
+    for (String name : nodes.keySet()) {
+      if (!running.containsKey(name)) {
+        start(name);
+      }
+    }
+    return awaitCaughtUp();
+  }
+
+  TestCluster awaitCaughtUp() {
+    soon()
+        .untilAsserted(
+            () -> running.values().forEach(m -> assertThat(m.consensus.waitingFor()).isNull()));
+    return this;
+  }
+
+  TestMember start(String name, String... without) throws IOException {
+    var peers = new TreeMap<String, String>();
+    if (nodes.size() > 1) {
+      nodes.forEach((peer, node) -> peers.put(peer, node.address()));
+    }
+    var member =
+        new TestMember(
+            new ConsensusOptions(
+                nodes.get(name),
+                peers,
+                "127.0.0.1",
+                folder(name).resolve("raft"),
+                null,
+                Set.of(without),
+                3,
+                1 << 20,
+                snapshotBytes));
+    running.put(name, member);
+    return member;
+  }
+
+  void stop(String... names) {
+    Arrays.stream(names).map(running::remove).toList().parallelStream().forEach(TestCluster::close);
+  }
+
+  private static void close(TestMember member) {
+    try {
+      member.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Path folder(String name) {
+    return root.resolve(name);
+  }
+
+  void wipe(String name) throws IOException {
+    FileUtils.deleteFully(folder(name));
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    try (var paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path).toString()));
+      }
+    }
+  }
+
+  List<Path> raftFiles(String name, String prefix) throws IOException {
+    try (var paths = Files.walk(folder(name).resolve("raft"))) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  TestMember member(String name) {
+    return running.get(name);
+  }
+
+  Node node(String name) {
+    return nodes.get(name);
+  }
+
+  List<String> running() {
+    return running.keySet().stream().sorted().toList();
+  }
+
+  String leader() {
+    return soon()
+        .until(
+            () -> running().stream().filter(name -> member(name).consensus.isLeader()).findAny(),
+            Optional::isPresent)
+        .get();
+  }
+
+  List<String> followers() {
+    String leader = leader();
+    return running().stream().filter(name -> !name.equals(leader)).toList();
+  }
+
+  List<String> urls() {
+    return nodes.values().stream().map(Node::http).toList();
+  }
+
+  Writer writer() {
+    return Writer.connect(urls());
+  }
+
+  /** Waits until every running member's log holds exactly these keys. */
+  void awaitLog(List<String> keys) {
+    for (TestMember member : running.values()) {
+      soon().until(() -> member.consensus.caughtUp() && member.consensus.head() >= keys.size());
+      assertThat(member.keys()).isEqualTo(keys);
+    }
+  }
+
+  /** Posts JSON, written with single quotes. */
+  Answer post(String name, String json) throws Exception {
+    return send(
+        request(name, "/v1/changes")
+            .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"'))));
+  }
+
+  /** Deletes the keys in a numbered write, and sends it again for as long as that is asked for. */
+  Answer write(String name, String writer, long seq, String... keys) {
+    String json = deletes(writer, seq, keys);
+    return soon().until(() -> post(name, json), answer -> answer.status < 429);
+  }
+
+  static String deletes(String writer, long seq, String... keys) {
+    var changes = Arrays.stream(keys).map(key -> "{'op':'delete','key':'" + key + "'}").toList();
+    return "{'writer':'%s','seq':%d,'changes':%s}".formatted(writer, seq, changes);
+  }
+
+  Answer get(String name, String path) throws Exception {
+    return send(request(name, path));
+  }
+
+  private HttpRequest.Builder request(String name, String path) {
+    return HttpRequest.newBuilder(URI.create(nodes.get(name).http() + path));
+  }
+
+  private Answer send(HttpRequest.Builder request) throws Exception {
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    return new Answer(response.statusCode(), Json.mapper().readTree(response.body()));
+  }
+
+  @Override
+  public void close() {
+    http.close();
+    stop(running().toArray(String[]::new));
+  }
+}

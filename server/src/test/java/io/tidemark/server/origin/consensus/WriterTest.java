@@ -1,0 +1,131 @@
+package io.tidemark.server.origin.consensus;
+
+import static io.tidemark.server.origin.consensus.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Saved;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.Writer;
+import io.tidemark.core.Change;
+import io.tidemark.core.Limits;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriterTest {
+  @TempDir Path root;
+
+  @Test
+  void oneCallersRefusedWriteFailsNobodyElses() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var writer = cluster.writer()) {
+      var futures = new ArrayList<CompletableFuture<Saved>>();
+      for (int i = 0; i < 3000; i++) {
+        String key = "k" + i;
+        futures.add(
+            i % 3 == 1
+                ? writer.write(Change.put(key, Map.of("n", "x")), Change.increment(key, "n", 1))
+                : writer.write(Change.delete(key)));
+      }
+
+      var keys = new ArrayList<String>();
+      for (int i = 0; i < futures.size(); i++) {
+        if (i % 3 == 1) {
+          assertThatThrownBy(futures.get(i)::join)
+              .cause()
+              .isInstanceOf(RefusedException.class)
+              .hasMessageContaining("changes[1]");
+        } else {
+          keys.add("k" + i);
+          assertThat(futures.get(i).join()).isEqualTo(new Saved(keys.size(), keys.size()));
+        }
+      }
+      cluster.awaitLog(keys);
+    }
+  }
+
+  @Test
+  void theLargestWriteIsSavedAndALargerOneThrows() throws Exception {
+    Change row = Change.put("k", Map.of("t", "v".repeat(Limits.ROW_BYTES - 20)));
+    try (var cluster = TestCluster.started(root, 3);
+        var writer = Writer.connect(cluster.node(cluster.followers().getFirst()).http())) {
+      assertThat(writer.write(row, row, row, row).join()).isEqualTo(new Saved(1, 4));
+      assertThatThrownBy(() -> writer.write(row, row, row, row, row))
+          .isInstanceOf(IllegalArgumentException.class);
+      cluster.awaitLog(List.of("k", "k", "k", "k"));
+    }
+  }
+
+  @Test
+  void aSilentOriginIsLeftAndClosingWaitsForEveryAnswer() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      var writer =
+          Writer.connect("http://127.0.0.1:" + silent.getLocalPort(), cluster.urls().getFirst());
+      var futures =
+          IntStream.range(0, 100).mapToObj(i -> writer.write(Change.delete("k" + i))).toList();
+      writer.close();
+
+      assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
+      assertThatThrownBy(() -> writer.write(Change.delete("late")))
+          .isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void everyFutureCompletesWhileTheOriginsAreDownAndWritingThenResumes() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var writer =
+            Writer.builder()
+                .origins(cluster.urls())
+                .timeout(Duration.ofMillis(300))
+                .queueBytes(500)
+                .connect()) {
+      soon()
+          .until(() ->
+              writer.write(Change.delete("before")).handle((saved, _) -> saved != null).join());
+      cluster.stop("a");
+
+      var futures =
+          IntStream.range(0, 12).mapToObj(_ -> writer.write(Change.delete("lost"))).toList();
+      for (var future : futures) {
+        assertThatThrownBy(future::join)
+            .cause()
+            .isInstanceOfAny(UnavailableException.class, RefusedException.class);
+      }
+      cluster.startAll();
+      soon()
+          .until(() ->
+              writer.write(Change.delete("after")).handle((saved, _) -> saved != null).join());
+      assertThat(cluster.member("a").keys()).containsOnly("before", "after");
+    }
+  }
+
+  @Test
+  void anIdThatTheOriginsNoLongerKnowIsReplacedAndTheOrderKept() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var writer = cluster.writer()) {
+      writer.write(Change.delete("old")).join();
+      cluster.stop("a");
+      cluster.wipe("a");
+      cluster.startAll();
+
+      var keys = IntStream.range(0, 500).mapToObj(i -> "k" + i).toList();
+      keys.stream()
+          .map(key -> writer.write(Change.delete(key)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      cluster.awaitLog(keys);
+    }
+  }
+}

@@ -159,7 +159,7 @@ class KafkaIngestTest {
             goal = origin.head() + 200 + random.nextInt(1000);
           }
           for (int i = 0; i < 20; i++) {
-            int partition = Math.min(random.nextInt(sent.length), random.nextInt(sent.length));
+            int partition = random.nextInt(1 + random.nextInt(sent.length));
             producer.send(
                 new ProducerRecord<>(
                     "tags", partition, null, increment("p" + partition, "n", ++sent[partition])));

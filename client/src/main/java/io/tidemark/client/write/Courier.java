@@ -8,8 +8,10 @@ import io.tidemark.client.http.Reply;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Courier {
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long SHUN_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long LONGEST_PAUSE_MILLIS = 100;
 
   /** Allows for the size of a body, at 10 MB/s. */
@@ -32,6 +35,8 @@ public final class Courier {
   private final Origins origins;
   private final AtomicInteger current = new AtomicInteger();
   private final AtomicLong usualNanos = new AtomicLong();
+
+  private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
 
   public Courier(Origins origins) {
     this.origins = origins;
@@ -63,6 +68,7 @@ public final class Courier {
       }
       if (!(problem instanceof RefusedException refusal && refusal.status() == 429)) {
         onDoubt.run();
+        failedAtNanos.put(origin, System.nanoTime());
         current.compareAndSet(index, (index + 1) % origins.urls().size());
       }
       long now = System.nanoTime();
@@ -93,10 +99,13 @@ public final class Courier {
     }
   }
 
-  /** A leader that goes by a URL we were not given may be out of our reach, so it is ignored. */
+  /** A leader that has just failed us, or whose URL we were not given, may be out of our reach. */
   private void follow(@Nullable String leader) {
     for (int i = 0; i < origins.urls().size(); i++) {
-      if (origins.urls().get(i).toString().equals(leader)) {
+      URI url = origins.urls().get(i);
+      Long failed = failedAtNanos.get(url);
+      if (url.toString().equals(leader)
+          && (failed == null || System.nanoTime() - failed > SHUN_NANOS)) {
         current.set(i);
       }
     }

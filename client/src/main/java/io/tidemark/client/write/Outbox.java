@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /** The writes that wait to be sent, in order, with a bound on all that are not yet answered. */
 final class Outbox {
@@ -45,20 +44,27 @@ final class Outbox {
     }
   }
 
-  /**
-   * Waits for writes and takes as many as fit in one request. Returns none after {@link #wake}, and
-   * null once closed with every write answered.
-   */
-  @Nullable List<Pending> take() {
+  /** Waits for writes or a {@link #wake}. Returns false once closed with every write answered. */
+  boolean awaitWork() {
     lock.lock();
     try {
       while (queue.isEmpty() && !woken) {
         if (closed && heldBytes == 0) {
-          return null;
+          return false;
         }
         hasWrites.awaitUninterruptibly();
       }
       woken = false;
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** As many writes as fit in one request. */
+  List<Pending> take() {
+    lock.lock();
+    try {
       var taken = new ArrayList<Pending>();
       long bytes = 0;
       while (!queue.isEmpty()

@@ -187,10 +187,20 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
         .toList();
   }
 
+  /** Whether the member is ticking, with a table that is level with the log. */
+  boolean hasTable(String name) {
+    Heard heard = members.get(name);
+    return heard != null && isRecent(heard) && !heard.beat.digests().isEmpty();
+  }
+
+  private boolean isRecent(Heard heard) {
+    return wallMillis() - heard.atMillis < HEARD_MILLIS;
+  }
+
   /** The name of a running member whose disk is nearly full, if there is one. */
   @Nullable String shortOfDisk() {
     for (Heard heard : members.values()) {
-      if (heard.beat.diskLow() && wallMillis() - heard.atMillis < HEARD_MILLIS) {
+      if (heard.beat.diskLow() && isRecent(heard)) {
         return heard.beat.member().name();
       }
     }

@@ -43,6 +43,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration TICK_DEADLINE = Duration.ofSeconds(1);
+  private static final int TABLELESS_TICKS = 10;
   private static final Duration COMMAND_DEADLINE = Duration.ofSeconds(5);
 
   private final ConsensusOptions options;
@@ -56,11 +57,13 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   private final SafeStart safeStart;
   private final RaftMember raft;
   private final Upkeep upkeep;
+  private final Vetting vetting;
   private final Proposer proposer;
   private final Router router;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private volatile boolean closed;
   private boolean started;
+  private int tablelessTicks;
   private @Nullable String knownLeader;
 
   /**
@@ -101,13 +104,8 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     safeStart = new SafeStart(env, links, awaited.toList(), this::offer);
     raft = new RaftMember(options.raft(), applier, env.workers(), safeStart::floor);
     upkeep = new Upkeep(env, disk, raft, identity, options.reserveBytes());
-    proposer =
-        new Proposer(
-            raft,
-            applier,
-            new Vetting(tables, applier::shortOfDisk),
-            env.clock(),
-            options.maxWriters());
+    vetting = new Vetting(tables, applier::shortOfDisk);
+    proposer = new Proposer(raft, applier, vetting, env.clock(), options.maxWriters());
     router = new Router(env, options.self().name(), links, raft::leader, proposer::submit);
   }
 
@@ -167,6 +165,16 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     if (started && !failed.isDone()) {
       upkeep.run(applier.logId());
       router.submit(beat(), TICK_DEADLINE);
+      yieldIfTableless();
+    }
+  }
+
+  /** A leader whose table is loading or damaged holds up increments that another could check. */
+  private void yieldIfTableless() {
+    tablelessTicks = vetting.lacksTable() && isLeader() ? tablelessTicks + 1 : 0;
+    if (tablelessTicks == TABLELESS_TICKS) {
+      tablelessTicks = 0;
+      env.workers().execute(() -> raft.handOver(applier::hasTable));
     }
   }
 
@@ -293,6 +301,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
+    raft.handOver(_ -> true);
     raft.close();
     proposer.close();
     env.loop()

@@ -175,6 +175,20 @@ class ChangesTest {
   }
 
   @Test
+  void aLeaderWhoseTableIsLoadingMakesWayForOneThatCanCheckIncrements() {
+    TestMember leader = cluster.member(cluster.leader());
+    leader.loading = true;
+    try (var writer = cluster.writer()) {
+      long head = head();
+
+      assertThat(writer.write(Change.increment("k", "n", 1)).join().last()).isEqualTo(head + 1);
+      assertThat(leader.consensus.isLeader()).isFalse();
+    } finally {
+      leader.loading = false;
+    }
+  }
+
+  @Test
   void aCommandFromAFollowerHasBeenAppliedThereWhenItReturns() {
     TestMember follower = cluster.member(cluster.followers().getFirst());
     long head = head();

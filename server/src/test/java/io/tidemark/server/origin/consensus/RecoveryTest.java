@@ -43,7 +43,11 @@ class RecoveryTest {
             }
           });
       for (int round = 0; round < 2; round++) {
-        cluster.stop(cluster.leader());
+        String leader = cluster.leader();
+        if (round == 0) {
+          cluster.member(leader).consensus.raft().close(); // No handing over.
+        }
+        cluster.stop(leader);
         Consensus next = cluster.member(cluster.leader()).consensus;
         long head = next.head();
         soon().until(() -> next.head() > head);

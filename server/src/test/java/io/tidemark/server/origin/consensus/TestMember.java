@@ -41,6 +41,7 @@ final class TestMember implements AutoCloseable, ReplicatedState, TableChecks {
   final List<Throwable> crashes = new CopyOnWriteArrayList<>();
   volatile long freeBytes = Long.MAX_VALUE;
   volatile long digestSalt;
+  volatile boolean loading;
 
   private final Transport transport;
   private final HttpServer http;
@@ -131,6 +132,9 @@ final class TestMember implements AutoCloseable, ReplicatedState, TableChecks {
 
   @Override
   public TableView liveView() {
+    if (loading) {
+      throw new IllegalStateException("loading");
+    }
     return null;
   }
 

@@ -1,31 +1,40 @@
 package io.tidemark.server.origin.consensus.raft;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member's Ratis server. Safe on any thread; the synchronized methods block, the others do not.
  */
 public final class RaftMember {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final long HAND_OVER_MILLIS = 300;
+
   private final RaftSettings settings;
   private final Machine machine;
   private final Executor workers;
@@ -180,6 +189,38 @@ public final class RaftMember {
           });
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * If this member leads, asks the suitable follower that is furthest along to take over. Blocks.
+   */
+  public void handOver(Predicate<String> suitable) {
+    var division = running;
+    if (division == null || !isLeader()) {
+      return;
+    }
+    division.getCommitInfos().stream()
+        .filter(info -> !info.getServer().getId().equals(division.getId().toByteString()))
+        .filter(info -> suitable.test(info.getServer().getId().toStringUtf8()))
+        .max(Comparator.comparingLong(CommitInfoProto::getCommitIndex))
+        .ifPresent(info -> handOver(division, RaftPeerId.valueOf(info.getServer().getId())));
+  }
+
+  private void handOver(RaftServer.Division division, RaftPeerId heir) {
+    try {
+      division
+          .getRaftServer()
+          .transferLeadership(
+              new TransferLeadershipRequest(
+                  clientId,
+                  division.getId(),
+                  RaftFolder.GROUP,
+                  calls.incrementAndGet(),
+                  heir,
+                  HAND_OVER_MILLIS));
+    } catch (IOException e) {
+      LOG.info("{} did not take over, so an election will follow: {}", heir, e.getMessage());
     }
   }
 

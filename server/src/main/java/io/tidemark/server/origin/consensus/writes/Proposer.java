@@ -37,6 +37,12 @@ public final class Proposer {
   /** How long after a commit the followers may be left without news of it. */
   private static final Duration NUDGE = Duration.ofMillis(2);
 
+  /**
+   * The least time between entries while several callers write. An entry costs each member most of
+   * a millisecond of CPU, whatever it holds, and each batch costs every subscriber something too.
+   */
+  private static final Duration BUSY_GAP = Duration.ofMillis(5);
+
   private static final Outcome NOT_LEADER =
       new Outcome.Refused(Reason.NO_LEADER, "there is no leader; send the same again");
 
@@ -64,6 +70,8 @@ public final class Proposer {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Semaphore room = new Semaphore(ENTRIES_IN_FLIGHT);
   private final Thread thread = Thread.ofPlatform().name("proposer").daemon().unstarted(this::run);
+
+  private long notBeforeNanos = System.nanoTime();
 
   public Proposer(RaftMember raft, Applied applied, Vetting vetting, Clock clock, int maxWriters) {
     this.raft = raft;
@@ -116,6 +124,7 @@ public final class Proposer {
 
   /** Waits for room in flight, and takes what then fits in one entry. */
   private List<Waiting> take(@Nullable Waiting first) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(notBeforeNanos - System.nanoTime());
     room.acquire();
     var batch = new ArrayList<Waiting>();
     if (first != null) {
@@ -127,7 +136,14 @@ public final class Proposer {
       }
       queuedBytes.addAndGet(-bytes);
     }
+    // A lone caller that waits for each answer would gain nothing from the gap.
+    boolean busy = batch.stream().mapToInt(Proposer::callers).sum() > 1;
+    notBeforeNanos = System.nanoTime() + (busy ? BUSY_GAP.toNanos() : 0);
     return batch;
+  }
+
+  private static int callers(Waiting waiting) {
+    return waiting.proposal instanceof Proposal.Save save ? save.parts().size() : 0;
   }
 
   private CompletableFuture<?> propose(List<Waiting> batch) {

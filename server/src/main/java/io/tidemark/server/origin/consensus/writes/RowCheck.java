@@ -34,15 +34,14 @@ final class RowCheck {
    */
   RowCheck(@Nullable TableView view, List<Write> writes) {
     this.view = view;
-    var bounds = new HashMap<ByteBuffer, Long>();
+    long bytes =
+        writes.stream().flatMap(write -> write.changes().stream()).mapToLong(Change::size).sum();
     for (Write write : writes) {
       for (Change change : write.changes()) {
-        var key = ByteBuffer.wrap(change.key());
-        long bound = bounds.merge(key, (long) change.size(), Long::sum);
         if (change.op() == Change.Op.INCREMENT
             || (change.op() == Change.Op.SET_TAGS
-                && bound + liveBytes(change) > Limits.ROW_BYTES)) {
-          atRisk.add(key);
+                && bytes + liveBytes(change) > Limits.ROW_BYTES)) {
+          atRisk.add(ByteBuffer.wrap(change.key()));
         }
       }
     }

@@ -31,6 +31,7 @@ public final class Vetting {
   private final TableChecks tables;
   private final Supplier<@Nullable String> shortOfDisk;
   private boolean tableBehind;
+  private volatile long tablelessAtNanos = System.nanoTime() - TABLE_WAIT.toNanos();
 
   /**
    * @param shortOfDisk names a member whose disk is nearly full, if there is one
@@ -60,9 +61,20 @@ public final class Vetting {
     } catch (RuntimeException tableUnusable) {
       // Without the table only a row's size can go unnoticed, and that loses nothing. An increment
       // of a non-number would overwrite it.
-      return check(
-          decline(proposals, TABLE_BEHIND, change -> change.op() == Change.Op.INCREMENT), null);
+      List<Proposal> rest =
+          decline(proposals, TABLE_BEHIND, change -> change.op() == Change.Op.INCREMENT);
+      if (!tableBehind && !rest.equals(proposals)) {
+        tablelessAtNanos = System.nanoTime();
+      }
+      return check(rest, null);
     }
+  }
+
+  /**
+   * Whether a write was just held back by a table that is unusable, not only behind. Any thread.
+   */
+  public boolean lacksTable() {
+    return System.nanoTime() - tablelessAtNanos < TABLE_WAIT.toNanos();
   }
 
   private static boolean dependsOnRow(Change change) {
@@ -73,6 +85,7 @@ public final class Vetting {
   private @Nullable TableView openAt(long position) {
     long deadline = System.nanoTime() + (tableBehind ? 0 : TABLE_WAIT.toNanos());
     while (true) {
+      tableBehind = false;
       TableView view = tables.liveView();
       tableBehind = view != null && view.open().position() < position;
       if (view == null || !tableBehind) {

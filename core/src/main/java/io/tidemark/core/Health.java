@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param verifiedPosition the last position whose digest matched the origins'
  * @param outdated whether its wave has passed and it still serves an older version
  * @param downloaded the newest version whose chunks it holds
- * @param rejected the newest version that it vetoed or whose digest did not match when staged
+ * @param rejected the newest version that it vetoed or whose snapshot did not match its digest
  * @param reason in words, whatever is not as it should be; otherwise empty
  * @param loadingAt the position of the snapshot or delta that it is loading, which the origins keep
  */

@@ -101,6 +101,9 @@ final class Planner {
     if (served.logIsGone(catalog)) {
       return routes.snapshot(version);
     }
+    if (version == table.version() && table.position() >= parts.feed().head()) {
+      return null;
+    }
     // Staging would take the very memory that the log is waiting for.
     return served.block() == Served.Block.MEMORY_FULL ? null : route(routes, version);
   }
@@ -176,7 +179,11 @@ final class Planner {
       case Staging.Mismatched _ when step.kind() == Step.Kind.REPAIR ->
           parts.integrity().repairFellShort();
       case Staging.Mismatched _ -> {
-        rejected = step.version() > table.version() ? step.version() : rejected;
+        // A delta can fail through rot in the rows under it, so only a snapshot accuses the
+        // version.
+        if (step.kind() == Step.Kind.SNAPSHOT && step.version() > table.version()) {
+          rejected = step.version();
+        }
         shun(step, RETRY_MISMATCH, "its digest does not match the origins'");
       }
       case Staging.Failed failed -> shun(step, RETRY, failed.reason());

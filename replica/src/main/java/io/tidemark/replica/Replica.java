@@ -131,9 +131,7 @@ public final class Replica {
   private void step() {
     stepScheduled = false;
     if (table.loaded()) {
-      if (parts.served().follow(this::onApplied)) {
-        parts.env().loop().schedule(Duration.ZERO, this::wake);
-      }
+      follow();
       parts.integrity().check();
       tidy();
     }
@@ -146,12 +144,16 @@ public final class Replica {
     post();
   }
 
-  private void onApplied(List<Change> changes) {
+  /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
+  private void follow() {
     Staging staging = planner.staging();
-    if (staging != null) {
-      staging.onApplied();
+    List<Change> changes = parts.served().follow(staging == null ? () -> {} : staging::onApplied);
+    if (!changes.isEmpty()) {
+      parts.observer().onApplied(table.version(), table.position(), changes);
     }
-    parts.observer().onApplied(table.version(), table.position(), changes);
+    if (changes.size() >= Served.SLICE_CHANGES) {
+      parts.env().loop().schedule(Duration.ZERO, this::wake);
+    }
   }
 
   private void onSwitch() {

@@ -9,9 +9,9 @@ import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
 import io.tidemark.stream.Feed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that reads see, and its way along the log: batches applied and ticks accepted. */
@@ -59,28 +59,27 @@ final class Served {
   }
 
   /**
-   * Applies one slice of the batches at hand.
+   * Applies one slice of the batches at hand, and returns their changes.
    *
-   * @param applied told of each batch's changes once reads show them
-   * @return whether more may be at hand
+   * @param afterEach run once reads show a batch
    */
-  boolean follow(Consumer<List<Change>> applied) {
+  List<Change> follow(Runnable afterEach) {
+    var applied = new ArrayList<Change>();
     if (!onOfferedLog()) {
-      return false;
+      return applied;
     }
-    int changes = 0;
-    while (changes < SLICE_CHANGES && table.position() < holdAt) {
+    while (applied.size() < SLICE_CHANGES && table.position() < holdAt) {
       Batch batch = reader.next(table.position());
       if (batch == null || !apply(batch, applied)) {
         break;
       }
-      changes += batch.count();
+      afterEach.run();
     }
     acceptTick();
-    return changes >= SLICE_CHANGES;
+    return applied;
   }
 
-  private boolean apply(Batch batch, Consumer<List<Change>> applied) {
+  private boolean apply(Batch batch, List<Change> applied) {
     if (batch.chainBefore() != chain) {
       return stop(Block.FORKED);
     }
@@ -100,7 +99,7 @@ final class Served {
     appliedBytes += batch.packed().length;
     appliedChanges += batch.count();
     record();
-    applied.accept(changes);
+    applied.addAll(changes);
     return true;
   }
 

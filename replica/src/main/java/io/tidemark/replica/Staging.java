@@ -218,7 +218,7 @@ final class Staging {
       verifiedPosition = comparison.position();
       return true;
     }
-    // A delta is to blame only once the table under it is known to be right.
+    // If the table under a delta is wrong too, repairing that costs less than the whole snapshot.
     mismatchPosition = Math.min(mismatchPosition, comparison.position());
     if (step.kind() == Step.Kind.REPAIR
         || integrity.verifiedPosition() >= mismatchPosition

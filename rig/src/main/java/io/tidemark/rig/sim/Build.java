@@ -78,7 +78,7 @@ record Build(Manifest manifest, List<byte[]> chunks) {
       @Nullable Map<String, String> row) {
     if (row == null) {
       RowChunk.addTombstone(entries, key.getBytes(UTF_8));
-    } else if (old == null || (!old.equals(row) && shard(key) % 4 == 0)) {
+    } else if (old == null || (!old.equals(row) && !isEdited(key))) {
       byte[] encoded = encode(key, row);
       RowChunk.addRow(entries, encoded, 0, encoded.length);
     } else if (!old.equals(row)) {
@@ -103,6 +103,11 @@ record Build(Manifest manifest, List<byte[]> chunks) {
       digests.merge(shard(key), Digest.ofRow(encoded, 0, encoded.length), Digest::plus);
     });
     return digests;
+  }
+
+  /** Whether a delta gives this key's row as tag edits, and not whole. */
+  static boolean isEdited(String key) {
+    return shard(key) % 4 != 0;
   }
 
   private static int shard(String key) {

@@ -174,6 +174,27 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void rotUnderADeltaDoesNotAccuseTheNewVersion() {
+    settle();
+    String key =
+        fleet.council().truth().rows(1).keySet().stream()
+            .filter(Build::isEdited)
+            .findFirst()
+            .orElseThrow();
+    var rows = fleet.council().truth().rows(1);
+    var row = new TreeMap<>(rows.get(key));
+    row.put("added", "1");
+    rows.put(key, row);
+    fleet.publish(rows);
+    canary.reader().rot(key);
+    sim.afterEachEvent(() -> assertThat(canary.health().rejected()).isEqualTo(Health.NONE));
+    until(health -> health.version() == 2);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(2);
+    sim.runUntil(() -> fleet.council().catalog().rollout() == null, ofSeconds(30));
+    settle();
+  }
+
+  @Test
   void aRecreatedLogIsLoadedOnlyAfterAdopt() {
     outlivesNewHistory(fleet.newLogId());
   }

@@ -13,6 +13,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ final class ChunkFile {
   private final Disk disk;
   private final String name;
   private final Map<ChunkId, Long> offsets = new HashMap<>();
+  private final Set<Manifest.Chunk> unreadable = ConcurrentHashMap.newKeySet();
   private final Object syncing = new Object();
   private @Nullable Handles handles;
   private long chunksEnd;
@@ -92,6 +95,20 @@ final class ChunkFile {
       held.set(i, offsetOf(manifest.chunks().get(i)) >= 0);
     }
     return held;
+  }
+
+  /** Called once the disk works again: a chunk that still cannot be read lies on a bad sector. */
+  void forgetUnreadable() {
+    for (Manifest.Chunk chunk : List.copyOf(unreadable)) {
+      try {
+        read(chunk);
+      } catch (IOException e) {
+        synchronized (this) {
+          offsets.remove(chunk.id());
+        }
+      }
+      unreadable.remove(chunk);
+    }
   }
 
   /** Appends a chunk whose hash has been checked. */
@@ -143,7 +160,13 @@ final class ChunkFile {
     int length = Blocks.length(chunk.bytes(), block);
     long position = offset + (long) block * STORED_BLOCK_BYTES;
     if (offset >= 0 && position + length + Long.BYTES <= file.size()) {
-      byte[] stored = file.read(position, length + Long.BYTES);
+      byte[] stored;
+      try {
+        stored = file.read(position, length + Long.BYTES);
+      } catch (IOException e) {
+        unreadable.add(chunk);
+        throw e;
+      }
       long expected = new Decoder(stored, length, Long.BYTES).i64();
       if (checksum(chunk.id(), block, stored, 0, length) == expected) {
         out.raw(stored, 0, length);

@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a swarm connected to its best sources while it wants something, and never gives up. */
 final class Parents {
+  private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
+  private static final Duration STUCK = Duration.ofSeconds(30);
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration RETRY = Duration.ofMillis(100);
 
@@ -50,6 +54,10 @@ final class Parents {
   private final List<Candidate> linked = new ArrayList<>();
   private Map<String, Candidate> candidates = new LinkedHashMap<>();
   private @Nullable List<Node> tree;
+  private long dialAt;
+  private long wantedSince = -1;
+  private boolean stuck;
+  private String lastFailure = "no source is known";
 
   Parents(Site site, Swarm swarm) {
     this.site = site;
@@ -67,6 +75,7 @@ final class Parents {
 
   /** Lets go of every source, as nothing more is wanted. Peers stay until they are done too. */
   void release() {
+    wantedSince = -1;
     for (Candidate candidate : List.copyOf(linked)) {
       Neighbour link = Objects.requireNonNull(candidate.link);
       unlink(candidate);
@@ -81,6 +90,7 @@ final class Parents {
   void maintain() {
     long now = site.now();
     refresh();
+    reportIfStuck(now);
     for (Candidate candidate : linked) {
       long quietNanos = now - Math.max(candidate.usefulAt, swarm.puller.movedAt());
       if (!candidate.idle && candidate.asker != null && quietNanos > PATIENCE_NANOS) {
@@ -89,7 +99,7 @@ final class Parents {
       }
     }
     List<Candidate> live = linked.stream().filter(candidate -> !candidate.idle).toList();
-    if (live.size() >= WANTED || !swarm.mayDial()) {
+    if (live.size() >= WANTED || now < dialAt || !swarm.mayDial()) {
       return;
     }
     Candidate next = live.isEmpty() ? best(now) : standby(now);
@@ -99,6 +109,9 @@ final class Parents {
             linked.stream().filter(candidate -> candidate.idle).findFirst().orElseThrow();
         Objects.requireNonNull(oldest.link).close("it has nothing");
       }
+      // Many sources, each in turn and all failing, would otherwise be dialled without a pause.
+      dialAt =
+          next.score() < WORST_SCORE ? now : now + site.env.jitter(RETRY.multipliedBy(3)).toNanos();
       next.triedAt = now;
       next.link = swarm.dial(next.source.node(), next.source.kind());
       linked.add(next);
@@ -168,13 +181,24 @@ final class Parents {
     }
   }
 
-  void onClosed(Neighbour link) {
+  void onClosed(Neighbour link, String reason) {
     Candidate candidate = find(link);
     if (candidate != null) {
+      lastFailure = link.node.role().word() + " " + link.node.name() + ": " + reason;
       candidate.failures = Math.min(WORST_SCORE, candidate.failures + (candidate.excused ? 0 : 1));
       long pause = site.env.jitter(RETRY.multipliedBy(1L << candidate.failures)).toNanos();
       candidate.notBefore = Math.max(candidate.notBefore, site.now() + pause);
       unlink(candidate);
+    }
+  }
+
+  private void reportIfStuck(long now) {
+    wantedSince = wantedSince < 0 ? now : wantedSince;
+    boolean was = stuck;
+    stuck = now - Math.max(wantedSince, swarm.puller.movedAt()) > STUCK.toNanos();
+    if (stuck && !was) {
+      LOG.warn(
+          "No chunk of {} for {} s, still trying ({})", swarm.id, STUCK.toSeconds(), lastFailure);
     }
   }
 

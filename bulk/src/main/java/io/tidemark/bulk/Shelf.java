@@ -58,6 +58,7 @@ final class Shelf {
           }
           Manifest manifest = Manifest.fromBytes(bytes);
           files.putManifest(bytes);
+          files.forgetUnreadable();
           return Optional.of(new Found(manifest, bytes, files.holds(manifest)));
         },
         found -> then.accept(found.orElse(null)),

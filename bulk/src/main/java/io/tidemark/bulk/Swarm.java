@@ -186,7 +186,7 @@ final class Swarm implements Holdings.Listener {
     } else {
       peers.remove(neighbour);
       puller.remove(neighbour);
-      parents.onClosed(neighbour);
+      parents.onClosed(neighbour, reason);
     }
     review();
   }
@@ -266,7 +266,7 @@ final class Swarm implements Holdings.Listener {
       case Message.Refuse refusal -> {
         parents.onRefuse(from, refusal);
         meet(from, refusal.siblings());
-        from.close("refused");
+        from.close(refusal.busy() ? "it is busy" : "it cannot give this");
       }
       default -> throw new MalformedException("no answer to the join");
     }

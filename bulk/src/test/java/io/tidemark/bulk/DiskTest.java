@@ -101,6 +101,24 @@ class DiskTest {
   }
 
   @Test
+  void aChunkOnABadSectorIsFetchedAgain() {
+    await(relay.fetch(table).stored());
+    origin.host.disk().spoil(table.id() + ".chunks", 30_000);
+    relay.host.disk().spoil(table.id() + ".chunks", 30_000);
+    Member spare = fleet.add(ORIGIN, 1, 1).getFirst();
+    spare.write(table);
+    fleet.announce(table);
+    subscriber.write(table);
+    disk.spoil(table.id() + ".chunks", 30_000);
+    for (Member member : List.of(origin, relay, subscriber)) {
+      assertThat(fleet.finish(member.load(table))).isLessThan(3);
+      fleet.sim.runFor(Duration.ofSeconds(3));
+      assertThat(member.bulk.problem()).isNull();
+      fleet.finish(fleet.new Load(member, table, local(member, table), 100));
+    }
+  }
+
+  @Test
   void aLocalFetchFailsOnAMissingOrDamagedChunk() {
     assertThatThrownBy(() -> await(local(subscriber, table).manifest()))
         .hasCauseInstanceOf(IOException.class);

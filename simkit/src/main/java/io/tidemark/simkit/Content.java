@@ -15,6 +15,7 @@ final class Content {
   private byte[] bytes = new byte[0];
   private int size;
   private int syncedSize;
+  private long spoiled = -1;
 
   int size() {
     return size;
@@ -43,6 +44,14 @@ final class Content {
 
   void flip(int position) {
     bytes[Objects.checkIndex(position, size)] ^= (byte) 0xFF;
+  }
+
+  void spoil(long position) {
+    spoiled = position;
+  }
+
+  boolean isSpoiled(long position, int length) {
+    return spoiled >= position && spoiled < position + length;
   }
 
   void sync() {

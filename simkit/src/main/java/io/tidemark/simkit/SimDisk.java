@@ -57,6 +57,11 @@ public final class SimDisk extends SimFolder {
     return hit.size();
   }
 
+  /** Makes every read of this byte fail, as on a bad sector. */
+  public void spoil(String path, long position) {
+    content(path).spoil(position);
+  }
+
   /** Deletes everything, durably. */
   public void wipe() {
     volume.wipe();

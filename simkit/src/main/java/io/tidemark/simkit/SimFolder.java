@@ -99,6 +99,9 @@ class SimFolder implements Disk {
       if (position + length > content.size()) {
         throw new EOFException("read past the end of the file");
       }
+      if (content.isSpoiled(position, length)) {
+        throw new IOException("Input/output error");
+      }
       return content.read((int) position, length);
     }
 

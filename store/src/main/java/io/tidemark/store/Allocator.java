@@ -3,12 +3,11 @@ package io.tidemark.store;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One table's memory: slabs in eight size classes to each doubling. Belongs to the writer. */
@@ -29,10 +28,13 @@ final class Allocator {
   }
 
   private final Map<Long, Slab> slabsByUnit = new HashMap<>();
-  private final NavigableMap<Integer, SizeClass> classes = new TreeMap<>();
+  private final Map<Integer, SizeClass> classes = new LinkedHashMap<>();
   private long residentBytes;
   private long usedBytes;
   private long expectedBytes;
+
+  /** Freed since a search last found nothing to drain. */
+  private long freedBytes;
 
   /** Says how large the table is about to be, so that it starts on huge pages if it should. */
   void expect(long bytes) {
@@ -103,10 +105,13 @@ final class Allocator {
     Slab slab = slabOf(block);
     slab.free(block);
     usedBytes -= slab.cellBytes;
+    freedBytes += slab.cellBytes;
     SizeClass sizeClass = slab.draining ? null : classes.get(slab.cellBytes);
     if (sizeClass != null) {
       sizeClass.freeCells++;
-      sizeClass.withRoom.add(slab);
+      if (slab.used() == slab.cells - 1) {
+        sizeClass.withRoom.add(slab);
+      }
       if (slab.used() == 0) {
         withdraw(sizeClass, slab);
       }
@@ -122,19 +127,21 @@ final class Allocator {
 
   /** Picks a slab whose blocks should move elsewhere, if that would save memory worth saving. */
   @Nullable Slab startDraining() {
-    if ((residentBytes - usedBytes) * 100 <= residentBytes * TOLERATED_WASTE_PERCENT) {
+    if (freedBytes < LARGE_BYTES
+        || (residentBytes - usedBytes) * 100 <= residentBytes * TOLERATED_WASTE_PERCENT) {
       return null;
     }
     SizeClass worst = null;
     long most = 0;
-    for (var entry : classes.entrySet()) {
-      long gain = gain(entry.getValue());
+    for (SizeClass sizeClass : classes.values()) {
+      long gain = gain(sizeClass);
       if (gain > most) {
         most = gain;
-        worst = entry.getValue();
+        worst = sizeClass;
       }
     }
     if (worst == null) {
+      freedBytes = 0;
       return null;
     }
     Slab emptiest = Collections.min(worst.withRoom, Comparator.comparingInt(Slab::used));

@@ -77,7 +77,10 @@ public final class JsonStreams {
   public static String explain(RuntimeException problem) {
     return switch (problem) {
       case UnexpectedEndOfInputException _ -> "the JSON is cut off";
-      case JacksonException e -> "not valid JSON: " + e.getOriginalMessage();
+      // Jackson's advice to enable one of its features is not for our users.
+      case JacksonException e ->
+          "not valid JSON: "
+              + e.getOriginalMessage().replaceFirst("(: enable `|: maybe a \\(non-standard).*", "");
       default -> String.valueOf(problem.getMessage());
     };
   }

@@ -53,12 +53,20 @@ final class CsvPart implements Part {
   }
 
   private Header header(long line, List<String> names) {
+    for (String name : names) {
+      if (!name.isBlank() && !name.equals(name.strip())) {
+        throw new FormatException(
+            "the column's name "
+                + TableOptions.quote(name)
+                + " has spaces around it, which no reader of the tag would expect");
+      }
+    }
     int key =
         TableOptions.indexOf(
             options.keyColumn(),
             names,
             "the first line must name the columns, with commas between; --key-column picks the key");
-    return new Header(line, key, names.stream().map(name -> name.getBytes(UTF_8)).toList());
+    return new Header(line, key, names.stream().map(name -> name.strip().getBytes(UTF_8)).toList());
   }
 
   private static boolean row(Header header, long line, List<String> fields, Output out) {

@@ -167,6 +167,7 @@ class TableReaderTest {
           key,a/u1,"1"2            | line 2: text follows a closing quote
           key,a/,1                 | line 2: the key is empty
           key,a,a/u1,1,2           | two columns are named "a"
+          key, a/u1, 1             | name " a" has spaces around it
           ,key/0,u1                | no name in the header
           key;a/u1;1               | no column is named "key", only "key;a"
           key,a/u1,1/u2,café       | line 3: not UTF-8

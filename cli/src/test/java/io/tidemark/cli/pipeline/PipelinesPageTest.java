@@ -1,0 +1,88 @@
+package io.tidemark.cli.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the shell examples of docs/pipelines.md, with a counter that must come through exact. */
+class PipelinesPageTest {
+  private static final String PRELUDE =
+      """
+      set -eu
+      tidemark() { "$JAVA" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED io.tidemark.cli.Main "$@"; }
+      rebuild-tags() { mkdir "$3"; sed 's/"auto"/"cars"/' "$1" > "$3/part-0.jsonl"; touch "$3/_SUCCESS"; }
+      build-from-warehouse() {
+        mkdir "$1"
+        printf 'key,boat,seen\\nuser-17,1799000000,1003\\nuser-18,1799000000,\\n' > "$1/part-0.csv"
+        echo '{"tags-0": 930, "tags-1": 877}' > "$2"
+      }
+      """;
+  private static final String INCREMENT =
+      "{\"op\": \"increment\", \"key\": \"user-17\", \"name\": \"seen\", \"by\": %d%s}";
+
+  @TempDir Path folder;
+
+  @Test
+  void everyExampleWorksAsWritten() throws Exception {
+    String page = Files.readString(Path.of("../docs/pipelines.md"));
+    List<String> examples =
+        Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
+            .matcher(page)
+            .results()
+            .map(match -> match.group(1))
+            .toList();
+    assertThat(examples).hasSize(3);
+    try (var origin = new LocalOrigin(folder.resolve("origin"))) {
+      run(examples.get(0), origin);
+      var night = new FutureTask<>(() -> run(examples.get(1), origin));
+      Thread.startVirtualThread(night);
+      int written = 0;
+      while (!night.isDone()) {
+        origin.write(
+            "{\"writer\": \"w\", \"seq\": %d, \"changes\": [%s]}"
+                .formatted(++written, INCREMENT.formatted(1, "")));
+      }
+      assertThat(night.get()).contains("Published version 2", "Released 1");
+      assertThat(origin.rows()).contains(row("cars", 3 + written));
+
+      feed(origin, "tags-0", -1, 930, 1000);
+      feed(origin, "tags-1", -1, 878, 20_000);
+      feed(origin, "tags-0", 930, 931, 300_000);
+      assertThat(run(examples.get(2), origin)).contains("Dry run", "Published version 3");
+      assertThat(origin.rows()).contains(row("boat", 321_003 + written));
+    }
+  }
+
+  private static String row(String segment, int seen) {
+    return "{\"key\":\"user-17\",\"tags\":{\"%s\":\"1799000000\",\"seen\":\"%d\"}}"
+        .formatted(segment, seen);
+  }
+
+  private static void feed(LocalOrigin origin, String source, long after, long offset, int by) {
+    origin.write(
+        "{\"source\": \"%s\", \"after\": %d, \"through\": %d, \"changes\": [%s]}"
+            .formatted(source, after, offset, INCREMENT.formatted(by, ", \"offset\": " + offset)));
+  }
+
+  private String run(String example, LocalOrigin origin) throws IOException, InterruptedException {
+    var shell =
+        new ProcessBuilder("bash", "-c", PRELUDE + example)
+            .directory(folder.toFile())
+            .redirectErrorStream(true);
+    shell.environment().put("JAVA", ProcessHandle.current().info().command().orElseThrow());
+    shell.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    shell.environment().put("TIDEMARK_ORIGIN", origin.url);
+    Process process = shell.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}

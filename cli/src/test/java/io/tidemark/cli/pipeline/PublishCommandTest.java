@@ -1,0 +1,145 @@
+package io.tidemark.cli.pipeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.cli.pipeline.LocalOrigin.Outcome;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Reply;
+import io.tidemark.server.http.Json;
+import io.tidemark.server.origin.publish.PublishRequest;
+import io.tidemark.server.origin.publish.UploadBlock;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class PublishCommandTest {
+  @TempDir static Path folder;
+
+  private static LocalOrigin origin;
+
+  @BeforeAll
+  static void start() throws IOException {
+    origin = new LocalOrigin(folder.resolve("origin"));
+    assertThat(origin.run("publish", table(10, "first"), "--at", 0, "--wait").code()).isZero();
+  }
+
+  @AfterAll
+  static void stop() {
+    origin.close();
+  }
+
+  private static Path table(int rows, String value) throws IOException {
+    Stream<String> lines = IntStream.range(0, rows).mapToObj(n -> "u" + n + "," + value);
+    return Files.write(
+        Files.createTempFile(folder, "t", ".csv"),
+        Stream.concat(Stream.of("key,v"), lines).toList());
+  }
+
+  private static String versions() {
+    return origin.run("versions", "--json").json().findValuesAsString("version").toString();
+  }
+
+  private static void assertNothingIsLeft() {
+    await().untilAsserted(() -> assertThat(folder.resolve("origin/scratch")).isEmptyDirectory());
+  }
+
+  @Test
+  void theSameIdPublishesOnce() throws IOException {
+    Object[] command = {"publish", table(10, "again"), "--at", 0, "--id", "night-1", "--json"};
+    JsonNode first = origin.run(command).json();
+    String before = versions();
+    assertThat(origin.run(command).json().get("version")).isEqualTo(first.get("version"));
+    assertThat(versions()).isEqualTo(before);
+  }
+
+  @Test
+  void forcePassesOnlyTheCheckThatItNamesAndNeverTheFormat() throws IOException {
+    Path small = table(2, "small");
+    String before = versions();
+    assertThat(
+            origin
+                .run("publish", small, "--at", 0, "--force=seam", "--json")
+                .json()
+                .path("error")
+                .asString())
+        .isEqualTo("size_changed");
+    assertThat(origin.run("publish", small, "--at", 0, "--force=size", "--dry-run").out())
+        .contains("8 removed");
+    assertThat(origin.run("publish", "--force", small, "--at", 0, "--dry-run").code()).isZero();
+    assertThat(origin.run("publish", small, "--at", 0, "--force", "--expect-rows", 3).err())
+        .contains("has 2 rows, not the 3");
+    assertThat(origin.run("publish", small, table(1, "twice"), "--at", 0, "--force").err())
+        .contains("duplicate key \"u0\"", small + " line 2");
+    Outcome malformed = origin.run("publish", table(1, "\"open"), "--at", 0, "--force");
+    assertThat(malformed.code()).isOne();
+    assertThat(malformed.err()).contains("line 2: a quote is not closed");
+    assertThat(versions()).isEqualTo(before);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void wrongUsageExitsWithTwo() throws IOException {
+    assertThat(origin.run("publish", table(10, "v")).code()).isEqualTo(2);
+    assertThat(origin.run("publish", table(10, "v"), "--at", 0, "--force=format").code())
+        .isEqualTo(2);
+    assertThat(origin.run("log", "--after", 2, "--through", 1).code()).isEqualTo(2);
+  }
+
+  @Test
+  void aPublisherThatHangsUpLeavesNothingBehind() throws IOException {
+    String before = versions();
+    var request =
+        new PublishRequest(
+            "gone", 0, null, List.of("t line"), null, true, true, false, false, false);
+    try (Reply reply = origin.http.open(Call.post("/v1/publish").json(Json.bytes(request)))) {
+      String first = new BufferedReader(new InputStreamReader(reply.body(), UTF_8)).readLine();
+      var block = new UploadBlock();
+      block.add(0, 1, new byte[] {1, 'k'}, 2);
+      String upload = Json.mapper().readTree(first).path("upload").asString();
+      origin.http.call(
+          Call.post("/v1/publish/" + upload + "/rows").body(Call.BINARY, block.pack()));
+      assertThat(folder.resolve("origin/scratch")).isNotEmptyDirectory();
+    }
+    assertNothingIsLeft();
+    assertThat(versions()).isEqualTo(before);
+  }
+
+  @Test
+  void aCutKeepsItsRowsThroughLaterVersionsAndARollbackKeepsLaterChanges() throws IOException {
+    origin.run("publish", table(10, "old"), "--at", 0, "--wait");
+    origin.write(
+        "{\"writer\": \"w\", \"seq\": 1, \"changes\": [{\"op\": \"set_tags\", \"key\": \"u1\", \"tags\": {\"v\": \"cut\"}}]}");
+    JsonNode cut = origin.run("cut", "--json").json();
+    List<String> atCut = origin.rows();
+    origin.write(
+        "{\"writer\": \"w\", \"seq\": 2, \"changes\": [{\"op\": \"delete\", \"key\": \"u2\"}]}");
+    origin.run("publish", table(10, "new"), "--at", cut.get("position"), "--wait");
+
+    assertThat(origin.run("export", "--at", cut.get("position")).out().lines())
+        .containsExactlyInAnyOrderElementsOf(atCut)
+        .contains(
+            "{\"key\":\"u1\",\"tags\":{\"v\":\"cut\"}}",
+            "{\"key\":\"u2\",\"tags\":{\"v\":\"old\"}}");
+    assertThat(origin.run("log", "--after", 1, "--positions").out())
+        .isEqualTo("{\"op\":\"delete\",\"key\":\"u2\",\"position\":2}\n");
+    assertThat(origin.run("rollback", "--wait").code()).isZero();
+    assertThat(origin.rows())
+        .containsExactlyInAnyOrderElementsOf(
+            atCut.stream().filter(row -> !row.contains("u2")).toList());
+
+    assertThat(origin.run("cut", "release", cut.get("position")).code()).isZero();
+    assertThat(origin.run("export", "--at", cut.get("position")).err()).contains("take a new cut");
+  }
+}

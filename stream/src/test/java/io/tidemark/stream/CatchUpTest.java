@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.log.Batches;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +35,64 @@ class CatchUpTest {
 
     sleeper.host.resume();
     tree.awaitLive();
+  }
+
+  @Test
+  void aBurstPastTheRelaysLinksIsDrainedWithLittleWaste() {
+    var tree =
+        new Tree(
+            Long.getLong("seed", System.nanoTime()),
+            2,
+            20,
+            Tree.SMALL.withSizes(4 << 20, 256 << 10, 1 << 30));
+    tree.hosts("relay").forEach(host -> host.linkRate(20_000_000));
+    int first = tree.origins.log.size();
+    long before = tree.hosts("sub").stream().mapToLong(SimHost::bytesReceived).sum();
+    var onOrigins = new AtomicInteger();
+    tree.sim.afterEachEvent(() ->
+        tree.origins
+            .feeds
+            .values()
+            .forEach(feed -> onOrigins.accumulateAndGet(feed.children() - 2, Math::max)));
+    tree.origins.changesPerStep = 400;
+    tree.sim.runFor(seconds(5));
+    tree.origins.changesPerStep = 1;
+    assertThat(tree.worstLag()).isGreaterThan(seconds(1));
+
+    tree.awaitLive();
+
+    long needed = 20 * Batches.weight(tree.origins.log.subList(first, tree.origins.log.size()));
+    long received = tree.hosts("sub").stream().mapToLong(SimHost::bytesReceived).sum() - before;
+    assertThat(received).isLessThan(needed * 3 / 2);
+    assertThat(onOrigins).as("subscribers that went to an origin").hasValue(0);
+  }
+
+  @Test
+  void aZoneCutOffForTenMinutesCatchesUpUnaidedWhileTheRestStayFresh() {
+    var tree = new Tree(3, 6);
+    tree.origins.changesPerStep = 0;
+    Map<Boolean, List<SimHost>> sides =
+        tree.sim.hosts().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    host -> tree.node(host.name(), Role.RELAY).zone().equals("z0")));
+    OriginFeed cutOff = tree.origins.feeds.remove("origin-0");
+    int missedFrom = tree.origins.log.size();
+    tree.sim.network().partition(sides.get(true), sides.get(false));
+    for (int second = 0; second < 600; second++) {
+      tree.origins.save(200, 8);
+      tree.sim.runFor(seconds(1));
+    }
+
+    tree.sim.network().heal();
+    tree.origins.log.subList(missedFrom, tree.origins.log.size()).forEach(cutOff::append);
+    tree.origins.feeds.put("origin-0", cutOff);
+    long healed = tree.sim.nanos();
+    tree.awaitLive();
+    assertThat(Duration.ofNanos(tree.sim.nanos() - healed)).isLessThan(seconds(3));
+    assertThat(tree.running())
+        .filteredOn(reader -> sides.get(false).contains(reader.host))
+        .allMatch(reader -> reader.worstLagNanos < 300_000_000);
   }
 
   @Test

@@ -80,6 +80,29 @@ class FailoverTest {
   }
 
   @Test
+  void halfTheRelaysLosePowerAtOnce() {
+    var tree = new Tree(12, 60);
+    tree.hosts("relay").subList(0, 6).forEach(SimHost::powerLoss);
+    tree.sim.runFor(seconds(4));
+    assertThat(tree.worstLag()).isLessThan(seconds(1));
+  }
+
+  @Test
+  void childrenDoNotGoBackToARelayThatIsStillBehind() {
+    var tree = new Tree(3, 9);
+    SimHost slow = tree.sim.host("relay-0");
+    tree.sim
+        .network()
+        .delay((_, to) -> Duration.ofMillis(to.equals(slow) ? 150 : 1), Duration.ZERO);
+    tree.sim.runFor(seconds(1));
+    int moves = tree.moves();
+    tree.sim.runFor(seconds(15));
+
+    assertThat(tree.childrenOf("relay-0")).isEmpty();
+    assertThat(tree.moves()).isEqualTo(moves);
+  }
+
+  @Test
   void aFrozenRelayIsLeftEvenWhileNothingIsWritten() {
     var tree = new Tree(3, 12);
     tree.origins.changesPerStep = 0;

@@ -206,6 +206,8 @@ public final class History {
               Batches.take(((Response.Log) reply.answer()).batches(), through, Batches.READ_BYTES);
           cache.put(batches);
           log.add(batches);
+          // At once, so that the disk has them before a busy cache lets them go.
+          log.flush();
           return completedFuture(batches);
         });
   }

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryServer {
   private static final long SMALL_CHANGES = 4096;
   private static final int SMALL_BYTES = 64 << 10;
+
+  /** Small enough to cross a crowded link before the child gives up and asks another parent too. */
+  private static final int ANSWER_BYTES = 192 << 10;
+
   private static final long MOST_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MOST_LARGE_AT_ONCE = 16;
   private static final int MOST_OPEN_PER_LINK = 256;
@@ -115,7 +119,7 @@ public final class HistoryServer {
     if (large > 0 && (isSpent() || largeAtOnce >= MOST_LARGE_AT_ONCE)) {
       return completedFuture(BUSY);
     }
-    int maxBytes = isSpent() ? SMALL_BYTES : Batches.READ_BYTES;
+    int maxBytes = isSpent() ? SMALL_BYTES : ANSWER_BYTES;
     largeAtOnce += large;
     // Origins ask each other, so an origin's question must go no further.
     return (peer

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * costs no memory and holds up nobody, and those at the same position share one encoded frame.
  */
 public final class Children {
-  private static final int FRAME_BYTES = 192 << 10;
+  private static final int FRAME_BYTES = 60 << 10;
 
   /**
    * A child further behind jumps to the head, and fetches the rest as history, behind live traffic.

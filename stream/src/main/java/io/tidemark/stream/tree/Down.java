@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a parent sends its child. */
 sealed interface Down {
-  int PART_BYTES = 256 << 10;
+  int PART_BYTES = 64 << 10;
 
   /** The parent will not serve this child, and closes. */
   record Refusal(String reason, int retryMillis) implements Down {}

@@ -71,6 +71,11 @@ final class Intake {
     return true;
   }
 
+  /** When the head last moved. */
+  long headNanos() {
+    return headNanos;
+  }
+
   void jump(Down.Jump jump) {
     Window window = live.window();
     long left = window.head();

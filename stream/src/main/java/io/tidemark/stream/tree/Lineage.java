@@ -131,11 +131,8 @@ final class Lineage {
       primaryLevelNanos = now;
     }
     // A live primary that stays on an older catalog shows that this node's is of a lost history.
-    if (theirs.revision() > own
-        || (primaryLevelNanos != 0 && now - primaryLevelNanos > BEHIND_FOR_NANOS)) {
+    if (theirs.revision() > own || now - primaryLevelNanos > BEHIND_FOR_NANOS) {
       adopt(theirs);
-    } else if (primaryLevelNanos == 0) {
-      primaryLevelNanos = now;
     }
   }
 
@@ -242,6 +239,7 @@ final class Lineage {
 
   private void announce(Catalog catalog) {
     live.catalog(catalog);
+    primaryLevelNanos = env.clock().nanos();
     if (hint != null && isOfThisLog(hint)) {
       hint = null;
     }

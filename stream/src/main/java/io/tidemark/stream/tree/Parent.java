@@ -36,6 +36,9 @@ final class Parent implements Link.Receiver {
   final Node node;
   final DelayMeter delay = new DelayMeter();
 
+  /** How often it was the primary and a standby took over. */
+  int timesOvertaken;
+
   private final Env env;
   private final Owner owner;
   private final Link link;

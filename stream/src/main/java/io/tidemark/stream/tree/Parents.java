@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,19 +31,16 @@ final class Parents implements Parent.Owner {
   private static final long DEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long UNANSWERED_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long PROVEN_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final Duration SETTLE = Duration.ofSeconds(4);
-  private static final Duration HURRY = Duration.ofMillis(400);
-  private static final long NOT_PLANNED = Long.MAX_VALUE;
-  private static final int MOST_DOUBLINGS = 4;
 
   private final Env env;
   private final Node self;
   private final Live live;
   private final Intake intake;
   private final Runnable onNewPrimary;
-  private final long patienceNanos;
+  private final Patience patience;
   private final Shunned shunned;
   private final Scouting scouting;
+  private final Return homing;
   private final Map<Node, Parent> connected = new LinkedHashMap<>();
   private final Map<Node, Lead> leads = new HashMap<>();
 
@@ -54,13 +50,8 @@ final class Parents implements Parent.Owner {
   private @Nullable Node wantedStandby;
   private @Nullable Node scout;
   private volatile @Nullable String upstream;
-  private long moveAtNanos = NOT_PLANNED;
+
   private long reviewedNanos;
-
-  /** Failovers in quick succession. Many mean that the fault is this node's own link or thread. */
-  private int recentFailovers;
-
-  private long failedOverNanos;
 
   Parents(
       Env env,
@@ -74,8 +65,9 @@ final class Parents implements Parent.Owner {
     this.live = live;
     this.intake = intake;
     this.onNewPrimary = onNewPrimary;
-    this.patienceNanos = settings.patience().toNanos();
+    this.patience = new Patience(live, settings.patience());
     this.shunned = new Shunned(env);
+    this.homing = new Return(env);
     this.scouting = new Scouting(env, self.role());
   }
 
@@ -152,12 +144,15 @@ final class Parents implements Parent.Owner {
     Parent current = primary;
     if (isLagging(parent)) {
       leads.remove(parent.node);
-    } else if (current == null && parent.node.equals(wantedPrimary)) {
+    } else if (parent.node.equals(wantedPrimary)
+        && (current == null || homing.isDue(parent, live.head(), now))) {
       promote(parent, "it is the first choice");
     } else if (leads.computeIfAbsent(parent.node, _ -> new Lead()).onFrame(parent, live, now)
-        >= patienceNanos(current, now)) {
-      recentFailovers = now - failedOverNanos < DEAD_NANOS ? recentFailovers + 1 : 0;
-      failedOverNanos = now;
+        >= patience.nanos(current, now)) {
+      patience.onSwitch(now);
+      if (current != null) {
+        current.timesOvertaken++;
+      }
       promote(parent, "it is ahead");
     }
   }
@@ -176,14 +171,6 @@ final class Parents implements Parent.Owner {
       promoteAny(now, "the primary was lost");
     }
     replan(now);
-  }
-
-  private long patienceNanos(@Nullable Parent current, long now) {
-    if (current != null && current.isMidFrame() && !current.isSilent(now)) {
-      return DEAD_NANOS;
-    }
-    return patienceNanos
-        << (now - failedOverNanos < DEAD_NANOS ? Math.min(recentFailovers, MOST_DOUBLINGS) : 0);
   }
 
   private void inspect(Parent parent, long now) {
@@ -223,16 +210,17 @@ final class Parents implements Parent.Owner {
     dial(first);
     dial(second);
     scout(now, rooted, inNeed);
-    if (first != null && isSound(connected.get(first), now)) {
-      moveInTime(Objects.requireNonNull(connected.get(first)), now);
-      if (second == null || isSound(connected.get(second), now)) {
-        closeSpares(now);
-      }
+    planReturn(connected.get(first), now);
+    if (isSound(connected.get(first), now)
+        && (second == null || isSound(connected.get(second), now))) {
+      closeSpares(now);
     }
   }
 
   private void scout(long now, boolean rooted, boolean inNeed) {
-    if (primary == null || !scouting.isCalledFor(now - live.newestTickNanos(), rooted)) {
+    if (primary == null
+        || !scouting.isCalledFor(
+            now - Math.max(live.newestTickNanos(), intake.headNanos()), rooted)) {
       scout = null;
       return;
     }
@@ -247,27 +235,18 @@ final class Parents implements Parent.Owner {
     }
   }
 
-  /**
-   * Moves to the first choice at a random time, so that a new relay's share does not come at once.
-   */
-  private void moveInTime(Parent first, long now) {
+  private void planReturn(@Nullable Parent first, long now) {
     Parent current = primary;
-    if (current == null || current.equals(first)) {
-      moveAtNanos = NOT_PLANNED;
+    if (current == null || first == null || current.equals(first) || !isSound(first, now)) {
+      homing.cancel();
       return;
     }
     boolean hurry =
         current.isDraining() || current.isSilent(now) || !candidates.usual().contains(current.node);
-    if (!hurry && now - first.tickNanos() > Parent.SILENT_NANOS) {
-      moveAtNanos = NOT_PLANNED;
-    } else if (moveAtNanos == NOT_PLANNED || (hurry && moveAtNanos > now + 2 * HURRY.toNanos())) {
-      moveAtNanos = now + env.jitter(hurry ? HURRY : SETTLE).toNanos();
-    } else if (now >= moveAtNanos
-        && (current.tickNanos() - first.tickNanos() < Parent.SILENT_NANOS
-            || current.isDraining())) {
-      promote(
-          first,
-          hurry ? "the primary is leaving or not meant for this node" : "it is the first choice");
+    if (hurry || now - Math.min(first.tickNanos(), live.newestTickNanos()) < Parent.SILENT_NANOS) {
+      homing.plan(first, hurry, now);
+    } else {
+      homing.cancel();
     }
   }
 
@@ -327,7 +306,7 @@ final class Parents implements Parent.Owner {
         reason);
     primary = parent;
     upstream = parent.node.name();
-    moveAtNanos = NOT_PLANNED;
+    homing.cancel();
     leads.clear();
     onNewPrimary.run();
   }

@@ -29,7 +29,9 @@ final class Scouting {
     this.rootedWaitNanos = Duration.ofMillis(role == Role.RELAY ? 500 : 3000).toNanos();
   }
 
-  /** Whether a node whose newest tick is this old should look for other parents. */
+  /**
+   * Whether a node that has had no new batch or tick for this long should look for other parents.
+   */
   boolean isCalledFor(long staleNanos, boolean rooted) {
     boolean stalled = staleNanos > (rooted ? rootedWaitNanos : Parent.SILENT_NANOS);
     if (!stalled) {

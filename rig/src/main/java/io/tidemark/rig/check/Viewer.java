@@ -1,5 +1,6 @@
 package io.tidemark.rig.check;
 
+import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Ready;
 import io.tidemark.rig.history.Event.Visible;
 import io.tidemark.rig.history.History;
@@ -15,7 +16,7 @@ final class Viewer {
 
   private final List<Visible> steps;
   private final long readyMicros;
-  private final long neverMicros;
+  private final long endMicros;
   private final List<Outage> outages = new ArrayList<>();
   private long slowestRecoveryMicros;
   private int step;
@@ -24,17 +25,12 @@ final class Viewer {
     steps = trace.all(Visible.class);
     readyMicros =
         trace.all(Ready.class).stream().mapToLong(Ready::micros).min().orElse(Long.MAX_VALUE);
-    boolean ended =
-        history.subscribers().stream()
-            .anyMatch(other ->
-                other.name().equals(trace.name())
-                    && other.started().micros() > trace.started().micros());
     for (Outage outage : history.outages(trace.name())) {
       if (outage.untilMicros() >= trace.started().micros()) {
         outages.add(untilCaughtUp(outage, dueMicros));
       }
     }
-    neverMicros = ended ? NOT_LIVE : history.endMicros();
+    endMicros = trace.events().stream().mapToLong(Event::micros).max().orElseThrow();
   }
 
   List<Visible> steps() {
@@ -46,20 +42,20 @@ final class Viewer {
   }
 
   /**
-   * The time, or {@link #NOT_LIVE} if it was not yet ready or was itself under a fault. A change
-   * that it never showed counts until the end of the run.
+   * The time, or {@link #NOT_LIVE} if it was not yet ready, had ended, or was itself under a fault.
+   * A change that it never showed counts until its end.
    */
   long showed(long position, long dueMicros) {
     while (step < steps.size() && steps.get(step).position() < position) {
       step++;
     }
-    long micros = step < steps.size() ? steps.get(step).micros() : neverMicros;
+    long micros = step < steps.size() ? steps.get(step).micros() : endMicros;
     for (Outage outage : outages) {
       if (dueMicros <= outage.untilMicros() && micros >= outage.fromMicros()) {
         return NOT_LIVE;
       }
     }
-    return dueMicros < readyMicros ? NOT_LIVE : micros;
+    return dueMicros < readyMicros || dueMicros > endMicros ? NOT_LIVE : micros;
   }
 
   private Outage untilCaughtUp(Outage outage, long[] dueMicros) {

@@ -100,7 +100,7 @@ final class Campaign {
                 List.of("--read-every=10ms", "--scan-every=1s")),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)));
     var settings =
-        new Driver.Settings(workload, RATE, 4, 0, work.resolve("build"), plan.patience());
+        new Driver.Settings(workload, RATE, 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();
     try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
         var cluster = new Cluster(layout, network, recorder);

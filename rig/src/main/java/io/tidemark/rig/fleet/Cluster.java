@@ -4,6 +4,7 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.Rig;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
+import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.fleet.Member.Life;
@@ -30,12 +31,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts a layout's processes, each on a host of its own, watches them, and ends them all. */
 public final class Cluster implements AutoCloseable {
@@ -199,7 +202,9 @@ public final class Cluster implements AutoCloseable {
       arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
       command = Commands.tidemark(jvm, arguments);
     }
-    var builder = new ProcessBuilder(place.host().command(command)).redirectErrorStream(true);
+    var builder =
+        new ProcessBuilder(place.host().command(withOwnClock(place, command)))
+            .redirectErrorStream(true);
     Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
     process.getOutputStream().close();
     return process;
@@ -227,6 +232,16 @@ public final class Cluster implements AutoCloseable {
       }
       return null;
     });
+  }
+
+  /**
+   * Processes of one machine share a clock, which would hide any comparison of one node's time with
+   * another's. The rig's own clock is a different one, and stays shared.
+   */
+  private static List<String> withOwnClock(Place place, List<String> command) {
+    int seconds = new SplittableRandom(place.name().hashCode()).nextInt(24 * 3600);
+    var shifted = Stream.of("unshare", "--time", "--boottime", Integer.toString(seconds));
+    return Isolation.inside() ? Stream.concat(shifted, command.stream()).toList() : command;
   }
 
   private List<String> peers() {

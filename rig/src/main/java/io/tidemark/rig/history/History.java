@@ -58,10 +58,6 @@ public final class History {
     return runs.getFirst();
   }
 
-  public long endMicros() {
-    return traces.stream().mapToLong(trace -> trace.events().getLast().micros()).max().orElse(0);
-  }
-
   public List<Outage> outages() {
     return outages;
   }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -25,6 +26,7 @@ public final class Driver implements AutoCloseable {
   /**
    * What a run is made of.
    *
+   * @param mayLose how many subscribers the script may go on without
    * @param work the folder for built tables
    * @param patience how long any one thing may take before the run is given up
    * @param subscriberMbit the cap on a subscriber's link, or 0
@@ -33,9 +35,13 @@ public final class Driver implements AutoCloseable {
       Workload workload,
       int rate,
       int subscribers,
+      int mayLose,
       int subscriberMbit,
       Path work,
       Duration patience) {}
+
+  /** How long to wait for the last subscribers, when they may have been lost. */
+  private static final long STRAGGLER_MICROS = 30_000_000;
 
   private final Settings settings;
   private final Recorder recorder;
@@ -122,6 +128,7 @@ public final class Driver implements AutoCloseable {
   }
 
   private void awaitFleet(String goal, Predicate<JsonNode> done) {
+    var tooFewMicros = new AtomicLong(Event.now());
     var obstacle = new AtomicReference<String>();
     BooleanSupplier reached =
         () -> {
@@ -137,7 +144,11 @@ public final class Driver implements AutoCloseable {
                     + all.valueStream().filter(done.negate()).limit(3).toList());
             // A list of a thousand subscribers is dear enough to disturb what we measure.
             Waits.sleep(Duration.ofMillis(all.size()));
-            return count >= settings.subscribers();
+            if (count < settings.subscribers() - settings.mayLose()) {
+              tooFewMicros.set(Event.now());
+            }
+            return count >= settings.subscribers()
+                || Event.now() - tooFewMicros.get() > STRAGGLER_MICROS;
           } catch (UnavailableException e) {
             obstacle.set(String.valueOf(e.getMessage()));
             return false;

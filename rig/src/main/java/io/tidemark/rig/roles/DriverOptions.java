@@ -13,6 +13,12 @@ public final class DriverOptions {
   @Option(names = "--subscribers", description = "How many subscribers take part.")
   private int subscribers = 20;
 
+  @Option(
+      names = "--may-lose",
+      description =
+          "Go on after 30 s without up to this many of them. The report still names them.")
+  private int mayLose;
+
   @Option(names = "--rate", description = "Changes a second.")
   private int rate = 2000;
 
@@ -21,6 +27,6 @@ public final class DriverOptions {
 
   public Driver.Settings settings(int subscriberMbit, Path work) {
     return new Driver.Settings(
-        workload.workload(), rate, subscribers, subscriberMbit, work, patience);
+        workload.workload(), rate, subscribers, mayLose, subscriberMbit, work, patience);
   }
 }

@@ -12,20 +12,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of long work: its progress, and the flag that stops it. Threads are never interrupted,
  * as that would close the file channels that they share with the log.
  */
 final class Job {
-  /** How long to wait for a part of this origin that should answer at once. */
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  /** The longest that any one step may take, such as copying the largest table to a peer. */
+  private static final Duration PATIENCE = Duration.ofMinutes(30);
 
   /** What the job is doing, and how much of that is done, from 0 to 1. */
   record Progress(String step, double share) {}
 
   private volatile Progress progress = new Progress("starting", 0);
-  private volatile boolean cancelled;
+  private volatile @Nullable String cancelledFor;
   private final Map<String, Long> stepNanos = new LinkedHashMap<>();
   private long reportedNanos = System.nanoTime();
 
@@ -50,12 +51,16 @@ final class Job {
   }
 
   void cancel() {
-    cancelled = true;
+    cancel("the work was cancelled");
+  }
+
+  void cancel(String reason) {
+    cancelledFor = reason;
   }
 
   void check() {
-    if (cancelled) {
-      throw new CancellationException("the work was cancelled");
+    if (cancelledFor != null) {
+      throw new CancellationException(cancelledFor);
     }
   }
 

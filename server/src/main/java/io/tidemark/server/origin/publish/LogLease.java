@@ -23,7 +23,7 @@ final class LogLease implements AutoCloseable {
   LogLease(Site site, Job job) {
     versions = site.versions();
     after = take(site, job);
-    Thread.startVirtualThread(this::keep);
+    Thread.startVirtualThread(() -> keep(job));
   }
 
   private long take(Site site, Job job) {
@@ -43,11 +43,16 @@ final class LogLease implements AutoCloseable {
     return versions.hold(name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, LIFETIME);
   }
 
-  /** Should the hold lapse all the same, {@link Log#range} notices what is missing. */
-  private void keep() {
+  /**
+   * A renewal also shows that a majority is in reach; without one the work should move to another
+   * origin. Should the hold lapse unseen, {@link Log#range} notices what is missing.
+   */
+  private void keep(Job job) {
     try {
       while (!closed.await(RENEWAL.toMillis(), TimeUnit.MILLISECONDS)) {
-        hold(after).handle((_, _) -> true).join();
+        if (hold(after).handle((_, failure) -> failure != null).join()) {
+          job.cancel("this origin has lost touch with the others");
+        }
       }
       versions.release(name);
     } catch (InterruptedException e) {

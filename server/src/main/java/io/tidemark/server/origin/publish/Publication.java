@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One publish, from its stamp through its upload and checks to its commit. */
@@ -70,21 +71,32 @@ final class Publication implements Closeable {
     var rows = new UploadedRows(spill, request.files());
     long head = job.await(site.versions().sync());
     Seam seam = Seam.locate(request.stamp(), site.log(), lease.after(), head, sources, job);
-    String audit = request.forceSeam() ? "forced" : audit(rows, seam, head);
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return build(rows, sentRows, seam, audit);
-      } catch (RefusedException e) {
-        if (!e.code().equals("version_moved") || attempt == ATTEMPTS) {
-          throw e;
+    // The audit is mostly one thread's work, so it runs beside the build, which waits for its
+    // verdict.
+    var auditJob = new Job();
+    CompletableFuture<String> audit =
+        CompletableFuture.supplyAsync(
+            () -> request.forceSeam() ? "forced" : audit(rows, seam, head, auditJob),
+            task -> Thread.ofPlatform().name("seam-audit").daemon().start(task));
+    try {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          return build(rows, sentRows, seam, audit);
+        } catch (RefusedException e) {
+          if (!e.code().equals("version_moved") || attempt == ATTEMPTS) {
+            throw e;
+          }
         }
       }
+    } finally {
+      auditJob.cancel();
+      audit.handle((_, _) -> true).join();
     }
   }
 
-  private String audit(UploadedRows rows, Seam seam, long head) {
+  private String audit(UploadedRows rows, Seam seam, long head, Job own) {
     Verdict verdict =
-        new SeamAudit(site.log(), site.live(), rows, site.workers(), job)
+        new SeamAudit(site.log(), site.live(), rows, site.workers(), own)
             .run(seam, lease.after(), head);
     if (verdict.wrong()) {
       throw new WrongStampException(verdict, seam.stamp());
@@ -92,7 +104,8 @@ final class Publication implements Closeable {
     return verdict.confirmed() ? "confirmed" : "could_not_tell";
   }
 
-  private PublishResult build(UploadedRows rows, long sentRows, Seam seam, String audit)
+  private PublishResult build(
+      UploadedRows rows, long sentRows, Seam seam, CompletableFuture<String> audit)
       throws IOException {
     job.await(site.versions().sync());
     History history = site.versions().history();
@@ -102,13 +115,15 @@ final class Publication implements Closeable {
       if (draft.givenRows() != sentRows) {
         throw new IOException(sentRows + " rows were sent, but " + draft.givenRows() + " arrived");
       }
+      job.report("auditing the seam", 0);
+      String verdict = job.await(audit);
       if (base != 0 && !request.forceSize()) {
         checkSize("rows", draft.totals().rows(), draft.totalsOf(base).rows(), base);
         checkSize("bytes", draft.totals().bytes(), draft.totalsOf(base).bytes(), base);
       }
       var terms = new Terms(request.id(), 0, request.hold(), request.oneWave());
       Long version = request.dryRun() ? null : draft.commit(terms).number();
-      return PublishResult.of(version, draft, base, audit);
+      return PublishResult.of(version, draft, base, verdict);
     }
   }
 

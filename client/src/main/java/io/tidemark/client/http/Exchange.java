@@ -15,20 +15,31 @@ import io.tidemark.net.http.BodyOutput;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.function.Consumer;
 
-/** One attempt at a call, on one connection. */
-record Exchange(HttpCaller caller, URI server, Call call, HttpConnection connection) {
+/**
+ * One attempt at a call, on one connection.
+ *
+ * @param hasChoice whether another server could be asked
+ */
+record Exchange(
+    HttpCaller caller, URI server, Call call, boolean hasChoice, HttpConnection connection) {
+  private static final Duration QUIET = Duration.ofSeconds(1);
+  private static final Call PROBE = Call.get("/healthz").patience(Duration.ofSeconds(2));
+
   /** Larger bodies go in pieces, so that the deadline is on progress rather than on the whole. */
   private static final int WHOLE_BYTES = 256 << 10;
 
-  static Reply send(HttpCaller caller, URI server, Call call) throws IOException {
+  static Reply send(HttpCaller caller, URI server, Call call, boolean hasChoice)
+      throws IOException {
     HttpConnection connection = caller.connect(server, call.patience());
     try {
-      return new Exchange(caller, server, call, connection).send();
+      return new Exchange(caller, server, call, hasChoice, connection).send();
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
@@ -102,8 +113,23 @@ record Exchange(HttpCaller caller, URI server, Call call, HttpConnection connect
     }
   }
 
+  /** A frozen server looks like one that is still at work, until it is asked something easy. */
   private HttpResponse readHead() throws IOException {
-    return (HttpResponse) connection.readHead(call.patience());
+    long start = System.nanoTime();
+    Duration left = call.patience();
+    while (hasChoice
+        && left.compareTo(QUIET.plus(PROBE.patience())) > 0
+        && !connection.awaitInput(QUIET)) {
+      try (Reply alive = send(caller, server, PROBE, false)) {
+        alive.body().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        if (!connection.hasInput()) {
+          throw e;
+        }
+      }
+      left = call.patience().minusNanos(System.nanoTime() - start);
+    }
+    return (HttpResponse) connection.readHead(left);
   }
 
   private Reply reply(HttpResponse head, boolean reusable) {

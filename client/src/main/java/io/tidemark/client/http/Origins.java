@@ -119,7 +119,7 @@ public final class Origins implements AutoCloseable {
           throw new UnavailableException("stopped before an answer came", last);
         }
         try {
-          Reply reply = follow(server, call);
+          Reply reply = follow(server, call, only == null && urls.size() > 1);
           if (reply.status() < 300) {
             preferred = only == null ? reply.server() : preferred;
             return reader.read(reply);
@@ -152,10 +152,10 @@ public final class Origins implements AutoCloseable {
     return order;
   }
 
-  private Reply follow(URI first, Call call) throws IOException {
+  private Reply follow(URI first, Call call, boolean hasChoice) throws IOException {
     URI server = first;
     for (int hops = 0; hops <= MAX_REDIRECTS; hops++) {
-      Reply reply = Exchange.send(caller, server, call);
+      Reply reply = Exchange.send(caller, server, call, hasChoice);
       String location = reply.header("Location");
       if (reply.status() != 307 || location == null) {
         return reply;

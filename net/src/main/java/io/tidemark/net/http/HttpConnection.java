@@ -32,6 +32,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private final Channel channel;
   private final BlockingQueue<Object> arrived = new LinkedBlockingQueue<>();
   private final AtomicInteger heldBytes = new AtomicInteger();
+  private @Nullable Object next;
   private @Nullable IOException ended;
   private @Nullable ChannelFuture lastWrite;
 
@@ -85,16 +86,25 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     return (Piece) take(patience);
   }
 
+  /** Waits for something to read, and says whether it came. Giving up does no harm. */
+  public boolean awaitInput(Duration patience) throws IOException {
+    try {
+      if (next == null) {
+        next = arrived.poll(TimeUnit.NANOSECONDS.convert(patience), TimeUnit.NANOSECONDS);
+      }
+      return next != null;
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
   private Object take(Duration patience) throws IOException {
     if (ended != null) {
       throw ended;
     }
-    Object item;
-    try {
-      item = arrived.poll(TimeUnit.NANOSECONDS.convert(patience), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      throw interrupted();
-    }
+    awaitInput(patience);
+    Object item = next;
+    next = null;
     if (item == null || item instanceof IOException) {
       ended = item instanceof IOException failure ? failure : timedOut(patience);
       throw ended;
@@ -128,7 +138,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   /** Whether something has come that has not been read, such as an early answer. */
   public boolean hasInput() {
-    return !arrived.isEmpty();
+    return next != null || !arrived.isEmpty();
   }
 
   public Channel channel() {

@@ -56,7 +56,7 @@ record Conversation(HttpConnection connection, HttpLimits limits, Semaphore memo
     try {
       Response response = handler.handle(new Request(head, body, connection.channel()::isActive));
       reusable = responder.send(response, HttpUtil.isKeepAlive(head) && body.canDiscardRest());
-    } catch (Exception e) {
+    } catch (Exception | StackOverflowError e) {
       if (responder.begun()) {
         LOG.info("an answer was cut short: {}", e.toString());
         return false;

@@ -16,6 +16,8 @@ import io.tidemark.net.http.Body;
 import io.tidemark.server.Metrics;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -263,6 +265,25 @@ class HttpServerTest {
             .streaming(out -> out.write(produced.incrementAndGet()));
     assertThat(caller(down, starting, frozen, follower).call(call)).containsExactly(1);
     thaw.complete(Response.json(Map.of()));
+  }
+
+  @Test
+  void aPatientCallLeavesAFrozenOriginButWaitsForOneThatIsAtWork() throws IOException {
+    var probed = new CompletableFuture<Response>();
+    server.get(
+        "/healthz",
+        READ,
+        _ -> {
+          probed.complete(Response.of(Response.BINARY, new byte[] {7}));
+          return probed.get();
+        });
+    server.get("/slow", READ, _ -> probed.get());
+    // The kernel accepts connections for a process that has stopped.
+    try (var frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        var both = new Origins(List.of("127.0.0.1:" + frozen.getLocalPort(), server.url()), null)) {
+      var answer = both.callAsync(Call.get("/slow").patience(Duration.ofHours(1)));
+      assertThat(answer.orTimeout(30, TimeUnit.SECONDS).join()).containsExactly(7);
+    }
   }
 
   @Test

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.bulk.Fleet.Load;
 import io.tidemark.bulk.Fleet.Member;
 import io.tidemark.bulk.Fleet.Table;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Who fetches from whom when nothing fails. Times are simulated, so they repeat exactly. */
@@ -149,6 +152,47 @@ class SwarmTest {
     origin.with(BulkSettings.defaults().withBudget(1_000_000));
     assertThat(fleet.finish(fleet.subscriber().load(table)))
         .isBetween(0.95 * seconds, 1.15 * seconds);
+  }
+
+  @Test
+  void aLateStreamShortensTheQueueOnTheLink() {
+    fleet.add(ORIGIN, 1, 1);
+    Member subscriber = fleet.subscriber();
+    subscriber.host.linkRate(20_000_000);
+    Load load = subscriber.load(fleet.publish(1000, 20_000));
+    fleet.sim.runFor(Duration.ofSeconds(1));
+    Duration usual = delayInto(subscriber);
+    for (int i = 0; i < 8; i++) {
+      subscriber.bulk.streamDelay(Duration.ofMillis(50));
+      fleet.sim.runFor(Duration.ofMillis(200));
+    }
+    assertThat(delayInto(subscriber)).isLessThan(usual.dividedBy(2));
+    fleet.finish(load);
+  }
+
+  /** How long a small frame takes to reach the member. */
+  private Duration delayInto(Member member) {
+    var arrived = new CompletableFuture<Long>();
+    var receiver =
+        new Link.Receiver() {
+          @Override
+          public void onFrame(byte[] frame) {
+            arrived.complete(fleet.sim.nanos());
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        };
+    member.host.env().network().listen(Plane.STREAM, _ -> receiver);
+    long sentAt = fleet.sim.nanos();
+    fleet
+        .sim
+        .host("parent")
+        .env()
+        .network()
+        .connect(member.node.address(), Plane.STREAM, receiver)
+        .send(new byte[100]);
+    return Duration.ofNanos(fleet.sim.await(arrived, Fleet.LIMIT) - sentAt);
   }
 
   @Test

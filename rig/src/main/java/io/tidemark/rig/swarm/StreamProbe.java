@@ -20,10 +20,15 @@ final class StreamProbe implements Link.Receiver {
   private static final Duration EVERY = Duration.ofMillis(50);
   private static final int ANSWER_BYTES = 10_000;
 
+  /** Like the real stream, it reports the least delay of each 200 ms. */
+  private static final int ANSWERS_A_PERIOD = 4;
+
   private final Env env;
   private final Consumer<Duration> onDelay;
   private final Histogram micros = new ConcurrentHistogram(2);
   private long leastNanos = Long.MAX_VALUE;
+  private long leastOfPeriodNanos = Long.MAX_VALUE;
+  private long answers;
 
   StreamProbe(Env env, Consumer<Duration> onDelay) {
     this.env = env;
@@ -57,7 +62,11 @@ final class StreamProbe implements Link.Receiver {
     long nanos = env.clock().nanos() - new Decoder(frame).i64();
     micros.recordValue(nanos / 1000);
     leastNanos = Math.min(leastNanos, nanos);
-    onDelay.accept(Duration.ofNanos(nanos - leastNanos));
+    leastOfPeriodNanos = Math.min(leastOfPeriodNanos, nanos);
+    if (++answers % ANSWERS_A_PERIOD == 0) {
+      onDelay.accept(Duration.ofNanos(leastOfPeriodNanos - leastNanos));
+      leastOfPeriodNanos = Long.MAX_VALUE;
+    }
   }
 
   @Override

@@ -8,13 +8,13 @@ import zlib
 
 import libtorrent as lt
 
-PIECE_BYTES: int = int(os.environ.get("PIECE", 256 * 1024))
+PIECE_BYTES: int = 256 * 1024
 TRACKER_ANSWER: int = 50
 
 
 def open_session(address: str) -> lt.session:
-    """A session that finds no peers by itself, on the preset that the manual gives for speed."""
-    settings = lt.high_performance_seed() if os.environ.get("PRESET", "1") == "1" else {}
+    """A session that finds no peers by itself, on libtorrent's own preset for speed."""
+    settings = lt.high_performance_seed()
     settings.update(
         listen_interfaces=address,
         enable_dht=False,
@@ -26,7 +26,6 @@ def open_session(address: str) -> lt.session:
         enable_outgoing_utp=False,
         alert_mask=lt.alert.category_t.status_notification,
     )
-    settings.update(eval(os.environ.get("EXTRA", "{}")))
     return lt.session(settings)
 
 

@@ -100,6 +100,9 @@ public final class LogLines implements SLF4JServiceProvider {
     @Override
     protected void handleNormalizedLoggingCall(
         Level level, Marker marker, String pattern, Object[] arguments, Throwable failure) {
+      if (failure != null && failure.getClass().getSimpleName().equals("ServerNotReadyException")) {
+        return; // Ratis calls it an error when a peer's message meets a member that is stopping.
+      }
       String message = String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments));
       System.err.print(format(Instant.now(), level, name, message, failure));
     }

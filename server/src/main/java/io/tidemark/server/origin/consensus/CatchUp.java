@@ -31,8 +31,12 @@ final class CatchUp {
 
   synchronized void onGap() {
     gaps++;
+    fallBehind("the leader sent a Raft snapshot");
+  }
+
+  synchronized void fallBehind(String reason) {
     if (caughtUp) {
-      LOG.info("Caught up -> catching up: the leader sent a Raft snapshot");
+      LOG.info("Caught up -> catching up: {}", reason);
       caughtUp = false;
       feed.serving(false);
     }

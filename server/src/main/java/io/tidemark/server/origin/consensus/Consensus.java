@@ -21,6 +21,7 @@ import io.tidemark.server.origin.consensus.writes.Vetting;
 import io.tidemark.server.origin.consensus.writes.WriteRoutes;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,14 +74,15 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
    * @param disk a folder on the same volume as the logs
    */
   public Consensus(
-      ConsensusOptions options,
+      ConsensusOptions given,
       Env env,
       Disk disk,
       OriginFeed feed,
       ReplicatedState control,
       TableChecks tables)
       throws IOException {
-    this.options = options;
+    this.options =
+        given.fittedTo(Files.getFileStore(Files.createDirectories(given.folder())).getTotalSpace());
     this.env = env;
     this.tables = tables;
     Map<String, String> others = options.others();
@@ -163,6 +165,9 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     links.dropSilent();
     review();
     if (started && !failed.isDone()) {
+      if (!raft.isRunning()) {
+        catchUp.fallBehind("Raft has stopped, and will be started again");
+      }
       upkeep.run(applier.logId());
       router.submit(beat(), TICK_DEADLINE);
       yieldIfTableless();

@@ -67,6 +67,17 @@ public record ConsensusOptions(
         DEFAULT_SNAPSHOT_BYTES);
   }
 
+  /** Shrinks the defaults on a volume so small that they would leave no room for writes. */
+  ConsensusOptions fittedTo(long volumeBytes) {
+    long reserve =
+        reserveBytes == DEFAULT_RESERVE_BYTES
+            ? Math.min(reserveBytes, volumeBytes / 4)
+            : reserveBytes;
+    long snapshot = Math.min(snapshotBytes, Math.max(1 << 20, volumeBytes / 16));
+    return new ConsensusOptions(
+        self, peers, listenHost, folder, credentials, startWithout, maxWriters, reserve, snapshot);
+  }
+
   /** The addresses of the other members, by name. */
   Map<String, String> others() {
     var others = new TreeMap<>(peers);

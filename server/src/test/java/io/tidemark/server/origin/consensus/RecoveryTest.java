@@ -147,6 +147,31 @@ class RecoveryTest {
   }
 
   @Test
+  void aLeaderWhoseLogFailsMakesWayAndReturns() throws Exception {
+    try (var cluster = new TestCluster(root, 3, 32 << 10).startAll()) {
+      String leader = cluster.leader();
+      String other = cluster.followers().getFirst();
+      // Folders stand wherever the next segment could be created. Ratis clears them when it starts.
+      Consensus failing = cluster.member(leader).consensus;
+      Path current = cluster.raftFiles(leader, "log_inprogress").getFirst().getParent();
+      long index = failing.raft().standing().last().index();
+      for (long next = index + 1; next < index + 200; next++) {
+        var _ = current.resolve("log_inprogress_" + next).toFile().mkdir();
+      }
+      long term = failing.raft().standing().term();
+
+      var keys = new ArrayList<String>();
+      while (keys.size() < 30) {
+        keys.add(keys.size() + "x".repeat(900));
+        cluster.write(other, "w", keys.size(), keys.getLast()).positions();
+      }
+
+      assertThat(cluster.member(other).consensus.raft().standing().term()).isGreaterThan(term);
+      cluster.awaitLog(keys);
+    }
+  }
+
+  @Test
   void aOneMemberFolderCannotBeUsedInAClusterOfThree() throws Exception {
     try (var single = TestCluster.started(root, 1)) {
       soon().until(() -> Files.exists(single.folder("a").resolve("identity")));

@@ -44,6 +44,7 @@ public final class RaftMember {
   private final AtomicLong calls = new AtomicLong();
   private volatile RaftServer.@Nullable Division running;
   private @Nullable Standing onDisk;
+  private long syncedIndex;
   private boolean opened;
   private boolean closed;
 
@@ -60,7 +61,7 @@ public final class RaftMember {
   /** From the running server, or else from the disk. */
   public synchronized Standing standing() throws IOException {
     var division = running;
-    if (division != null && division.getInfo().isAlive()) {
+    if (division != null && isRunning()) {
       var snapshot = division.getStateMachine().getLatestSnapshot();
       EntryId last = id(division.getRaftLog().getLastEntryTermIndex());
       return new Standing(
@@ -102,13 +103,17 @@ public final class RaftMember {
   }
 
   /**
-   * Starts Ratis again after it has closed itself. The floor that was agreed at the start covers no
-   * entry since, so a damaged folder is an error here and is not set aside.
+   * Starts Ratis again after it has stopped. The floor that was agreed at the start covers no entry
+   * since, so any loss is an error here.
    */
   public synchronized void reopen() throws IOException {
     if (!closed) {
       stop();
-      open(folder.inspect(false).term());
+      Standing found = folder.inspect(false);
+      if (found.last().index() < syncedIndex) {
+        throw new IOException("entries that were synced are gone; restart this origin");
+      }
+      open(found.term());
     }
   }
 
@@ -143,16 +148,18 @@ public final class RaftMember {
     return settings.members().size() > 1;
   }
 
-  /** False before the start, and once Ratis has closed itself, as it does when a disk fails. */
+  /** False before the start, and once Ratis has closed itself or its log has failed. */
   public boolean isRunning() {
     var division = running;
-    return division != null && division.getInfo().isAlive();
+    return division != null
+        && division.getInfo().isAlive()
+        && !((MachineAdapter) division.getStateMachine()).hasLogFailed();
   }
 
   /** Whether this member leads, and has applied every entry of earlier terms. */
   public boolean isLeader() {
     var division = running;
-    return division != null && division.getInfo().isAlive() && division.getInfo().isLeaderReady();
+    return division != null && isRunning() && division.getInfo().isLeaderReady();
   }
 
   /** The name of the member that is believed to lead. */
@@ -230,6 +237,7 @@ public final class RaftMember {
     running = null;
     if (division != null) {
       division.getRaftServer().close();
+      syncedIndex = division.getRaftLog().getFlushIndex();
     }
   }
 

@@ -52,7 +52,7 @@ public final class Cluster implements AutoCloseable {
   private final Map<String, NodeApi> apis = new HashMap<>();
   private final ExecutorService observers = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Future<?>> probes = ConcurrentHashMap.newKeySet();
-  private final Thread onShutdown = new Thread(this::killAll);
+  private final Thread onShutdown = new Thread(this::abandon);
 
   /** Lays the hosts out. Faults are noted with the recorder. */
   public Cluster(Layout layout, Network network, Recorder recorder) throws IOException {
@@ -274,6 +274,16 @@ public final class Cluster implements AutoCloseable {
         + place.host().address()
         + ":"
         + Member.HTTP_PORT;
+  }
+
+  /** An interrupted run leaves no process behind, and none of its gigabytes. */
+  private void abandon() {
+    killAll();
+    try {
+      Commands.run("rm", "-rf", layout.work().toString());
+    } catch (IOException e) {
+      System.err.println("could not delete all of " + layout.work() + ": " + e.getMessage());
+    }
   }
 
   private void killAll() {

@@ -134,6 +134,12 @@
         <version>3.3.0</version>
       </dependency>
       <dependency>
+        <!-- Managed here, or the older one that the tests' Kafka broker needs would be shipped. -->
+        <groupId>com.dynatrace.hash4j</groupId>
+        <artifactId>hash4j</artifactId>
+        <version>0.31.0</version>
+      </dependency>
+      <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>

@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.cli.pipeline.LocalOrigin.Outcome;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Reply;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
+import io.tidemark.server.http.Response;
 import io.tidemark.server.origin.publish.PublishRequest;
 import io.tidemark.server.origin.publish.UploadBlock;
 import java.io.BufferedReader;
@@ -16,6 +19,7 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -87,6 +91,27 @@ class PublishCommandTest {
     assertThat(malformed.err()).contains("line 2: a quote is not closed");
     assertThat(versions()).isEqualTo(before);
     assertNothingIsLeft();
+  }
+
+  @Test
+  void whenAnOriginDiesInTheMiddleTheNextOneTakesTheWholeTable() throws IOException {
+    try (var dying = new HttpServer()) {
+      dying.post("/v1/publish", Permission.PUBLISH, _ -> Response.json(Map.of("upload", "lost")));
+      dying.start();
+      Outcome outcome =
+          origin.run(
+              "publish",
+              table(10, "moved"),
+              "--at",
+              0,
+              "--origin",
+              dying.url() + "," + origin.url,
+              "--json");
+      assertThat(outcome.err()).contains("starting again");
+      assertThat(outcome.json().path("rows").asLong())
+          .isBetween(9L, 10L); // Another test deletes one.
+      assertThat(outcome.json().path("version").asLong()).isGreaterThan(1);
+    }
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** Holds all of the retained log for as long as some work lasts, and a minute past a crash. */
 final class LogLease implements AutoCloseable {
   private static final Duration LIFETIME = Duration.ofMinutes(1);
-  private static final Duration RENEWAL = Duration.ofSeconds(10);
+  private static final Duration RENEWAL = Duration.ofSeconds(5);
   private static final int ATTEMPTS = 3;
 
   private final Versions versions;
@@ -49,8 +49,10 @@ final class LogLease implements AutoCloseable {
    */
   private void keep(Job job) {
     try {
+      int failures = 0;
       while (!closed.await(RENEWAL.toMillis(), TimeUnit.MILLISECONDS)) {
-        if (hold(after).handle((_, failure) -> failure != null).join()) {
+        failures = hold(after).handle((_, failure) -> failure == null).join() ? 0 : failures + 1;
+        if (failures == ATTEMPTS) {
           job.cancel("this origin has lost touch with the others");
         }
       }

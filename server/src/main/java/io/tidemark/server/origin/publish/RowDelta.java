@@ -11,7 +11,7 @@ public final class RowDelta {
   private final Encoder set = new Encoder();
   private final Encoder removed = new Encoder();
 
-  /** Appends an edit or the whole new row, whichever is smaller. Both are encoded rows. */
+  /** Appends an edit if that saves a quarter, and otherwise the new row. Both are encoded rows. */
   public void add(Encoder entries, byte[] oldRow, byte[] newRow) {
     add(entries, Row.of(oldRow, 0, oldRow.length), Row.of(newRow, 0, newRow.length));
   }
@@ -31,7 +31,8 @@ public final class RowDelta {
       moreOld = order <= 0 ? before.next() : moreOld;
       moreNew = order >= 0 ? after.next() : moreNew;
     }
-    if (set.length() + removed.length() + 1 < row.length()) {
+    // An edit costs a subscriber up to three times as much to stage, so it must be clearly smaller.
+    if (set.length() + removed.length() + 1 < row.length() * 3 / 4) {
       RowChunk.addEdit(entries, set.toBytes(), removed.toBytes());
     } else {
       RowChunk.addRow(entries, row.array(), row.offset(), row.length());

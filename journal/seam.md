@@ -1,0 +1,60 @@
+# The seam between a nightly build and the log
+
+## The problem
+
+A build takes hours while changes keep arriving. Replaying too little of the log onto it loses changes.
+Replaying too much applies them twice, which set and remove forgive and increments do not. So the replay has
+to start exactly where the build's knowledge ends, and the build is made by a job outside this system.
+
+## How others close it
+
+| System | Seam | Why it does not carry over | Read in |
+|---|---|---|---|
+| Venice | A new batch version replays the real-time buffer from a wall-clock rewind, by default a day before the end of the push | It overlaps on purpose, which a counter cannot survive. A job that read further back than the rewind leaves a gap | linkedin/venice: `BufferReplayPolicy`, `HybridStoreConfigImpl` |
+| Debezium | Each chunk of a table is read between two marks in the log. A row that the log touches between them is dropped from the chunk | The log's row must be able to replace the chunk's, so it needs row images. An image from yesterday's table would undo tonight's corrections | debezium/debezium-design-documents: `DDD-3.md` |
+| LiteFS | The primary sends a snapshot of its own database, then transactions from that position | Exact, because the owner of the log makes the snapshot | superfly/litefs: `docs/ARCHITECTURE.md` |
+| Hollow | One producer makes every state, and validates it before announcing it | There is no second stream to join | Netflix/hollow: `docs/index.md`, `docs/validation.md` |
+
+The exact one has the log's owner make the snapshot, and the others rely on overlap being harmless.
+
+## What we do
+
+The job says what it read: a position that we gave it (`cut`), or an offset for each source. Both become one
+predicate, `Stamp.lacks(change)`. The origin applies the changes for which it holds, in log order, up to a
+recent position Q. From there on the build is an ordinary snapshot at one position.
+
+Rolling forward at the origin, once, keeps offsets out of subscribers: a warehouse's state is no prefix of the
+log, and no subscriber could serve it as one. It also spares each subscriber the hours of replay.
+
+Four things are the same step with another predicate, and share `RollForward`:
+
+| Rows | Lack |
+|---|---|
+| An upload | What its stamp says |
+| A scan of a version in service, as the base of a delta | Changes after the scan |
+| An old version's snapshot, for a rollback | Changes after the snapshot |
+| A snapshot, for an export | Changes after the snapshot, up to the cut |
+
+## Decisions along the way
+
+- **Q is the head after the scans have begun**, not the position of a scan. A rollback needs deltas from several
+  versions, whose scans stand at different positions, and a table may lag the stamp. Rolling the bases forward
+  too removes both waits.
+- **Any origin builds.** The first plan sent uploads to the leader. Nothing in a build needs the leader, so an
+  election does not interrupt one.
+- **A cut pins a snapshot**, not only the log. Otherwise the daytime snapshot that replaces it makes
+  `export --at` impossible within hours.
+- **The publish lives on one open request.** A lease would have left a killed publisher's spill on disk until it
+  expired. With the open request, the kernel reports the death.
+- **A source missing from the offsets is refused.** Reading it as "nothing in the build" would replay all of it
+  after a typing mistake.
+- **Offsets are found by reading back from the head** until each lagging source is seen at or before its offset.
+  An index would be quicker, but this costs about what the replay of the same stretch does. A known limit: a source whose
+  retained changes start more than one offset past the stamp is refused as gone, even if the offsets between held nothing.
+
+## Evidence
+
+`SeamPropertyTest` plays four nights on 30 rows, three quarters of whose changes are increments. Stamps fall anywhere,
+also inside batches, or are uneven offsets of three sources; changes arrive during the build; some nights are
+rollbacks. Each snapshot, export, and delta staged in the real store must equal a model in plain maps.
+Seeds 100 to 249 passed (`-Dseed=100 -Dseeds=150`); the suite runs 12.

@@ -1,0 +1,30 @@
+# The simulator
+
+## The problem
+
+Real-process fault rounds take seconds each and cannot be replayed. The paths that matter most (a reload
+racing a rollout, a repair on a full disk, a log replaced twice) need thousands of tries to be reached.
+
+## What was chosen
+
+Protocol code takes its clock, loop, workers, network and disk as arguments, and `simkit` supplies all
+five from one seeded event queue. `bin/rig sim` runs the production relay, follower, swarm, replica, store
+and origin log. It checks a plain-map model after every event.
+
+Raft is left out. Ratis owns its threads, clocks and sockets, so putting it under the simulator would mean
+replacing most of it. A `Council` stands in: a log that a majority always agrees on, fed to each real
+origin feed only while that origin could be in a quorum. Raft, the safe start-up, publishing and the
+rollout's decisions are therefore covered by real processes and their own tests, not by these seeds.
+
+Each seed leaves out about a third of the fault kinds, so that the rest pile up. Sizes are tiny (96 keys,
+8 KB segments, a 32 KB window in half of the seeds) so that disk reads, sealed log and checkpoints happen
+within seconds. A seed costs about 0.35 s of one core.
+
+## What it found
+
+The first 1,300 seeds found no fault in the product, which was a surprise and a reason for suspicion.
+`journal/faults-found/replica.md` lists the bugs that were then planted to see whether it would notice.
+
+Three of those seeds failed on the simulator's own check. A subscriber loaded log 2, for which `adopt` had
+been run, just after log 3 had been created; the check asked log 3 whether `adopt` had been run. It now asks
+the log that was loaded. The seeds, the workload and the limits are as they were.

@@ -178,13 +178,14 @@ final class Planner {
       }
       case Staging.Mismatched _ when step.kind() == Step.Kind.REPAIR ->
           parts.integrity().repairFellShort();
-      case Staging.Mismatched _ -> {
-        // A delta can fail through rot in the rows under it, so only a snapshot accuses the
-        // version.
-        if (step.kind() == Step.Kind.SNAPSHOT && step.version() > table.version()) {
-          rejected = step.version();
-        }
-        shun(step, RETRY_MISMATCH, "its digest does not match the origins'");
+      case Staging.Mismatched _ ->
+          shun(
+              step,
+              step.whole() ? RETRY : RETRY_MISMATCH,
+              "its digest does not match the origins'");
+      case Staging.Unsound _ -> {
+        rejected = step.version() > table.version() ? step.version() : rejected;
+        shun(step, RETRY_MISMATCH, "its rows do not match its digest");
       }
       case Staging.Failed failed -> shun(step, RETRY, failed.reason());
     }

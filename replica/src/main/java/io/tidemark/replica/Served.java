@@ -153,6 +153,11 @@ final class Served {
     return reader.failing() && table.position() < catalog.logAfter();
   }
 
+  /** Whether nothing keeps it from following the log. */
+  boolean moving() {
+    return onOfferedLog() && block == Block.NONE && !reader.failing();
+  }
+
   Block block() {
     return block;
   }

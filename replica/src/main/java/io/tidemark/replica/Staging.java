@@ -32,7 +32,10 @@ final class Staging {
   record Switched(Manifest.Table loaded, long verifiedPosition, boolean sameHistory)
       implements End {}
 
-  /** The staged rows do not add up to the digest that they should. */
+  /** The snapshot's rows do not add up to its own digest. */
+  record Unsound() implements End {}
+
+  /** The staged state is not the agreed one. Rot in rows that it shares may be the cause. */
   record Mismatched() implements End {}
 
   record Vetoed(String reason) implements End {}
@@ -175,7 +178,7 @@ final class Staging {
       if (staged.digest().equals(to.digest())) {
         verifiedPosition = to.position();
       } else {
-        end(new Mismatched());
+        end(new Unsound());
       }
     }
     return loaded;
@@ -198,10 +201,14 @@ final class Staging {
 
   /** Whether the stage may be served. It waits for a digest, and ends on a wrong one. */
   private boolean verified(Manifest.Table to, Stage staged) {
-    if (step.whole()) {
+    Integrity integrity = parts.integrity();
+    // With nothing replayed it has been checked. And a table that is stuck meets no agreed digest.
+    if (step.whole()
+        && (staged.position() == to.position()
+            || integrity.diverged()
+            || !parts.served().moving())) {
       return true;
     }
-    Integrity integrity = parts.integrity();
     if (step.kind() == Step.Kind.REPAIR
         && integrity.digestsHold()
         && staged.digest().equals(table.digest())) {

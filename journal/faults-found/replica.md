@@ -1,0 +1,23 @@
+# Faults found in the replica
+
+| Found by | Fault | Cause | Now |
+|---|---|---|---|
+| `rig fleet`, final tables | 1 subscriber in 20 had "wrong contents", by exactly one row | The status's row count was posted after the step that reads already showed | The count is part of the state that a view pins |
+| `rig faults`, `rot` during a rollout | One flipped byte in one subscriber withdrew a good build from the whole fleet | Merging a tag edit baked the rot into the staged row while the kept digest was still right, so the delta's mismatch was blamed on the version | Only a snapshot that fails its own digest accuses a version; `rotUnderADeltaDoesNotAccuseTheNewVersion` |
+| A bug planted in the replay | A snapshot's replay was served before any digest covered it | Snapshots were checked at their own position only | Beside a table that follows the log, a replayed snapshot waits for an agreed digest, as a delta does |
+| Writing the simulator's reader | For one turn of the loop after an adoption, health gave the old log id with the new position | Facts were posted in the step after the switch | They are posted in the same task |
+| `SubscriberStoriesTest` | "The log cannot be written" stayed for ever on an idle log after the disk healed | The write was retried only with the next batch | It is retried on a timer |
+
+## Bugs planted to test the simulator
+
+Each was compiled over the product and run against seeds 1 to 40.
+
+| Planted | Seeds that failed | By |
+|---|---|---|
+| A tick counts from its arrival | 40 | `HONEST_STALENESS` (39), `NEVER_BACK` (1) |
+| The replay drops each batch's first change | 16 | `RIGHT_ROWS` |
+| Another log is loaded without `adopt` | 3 | `ONE_LOG` |
+| The scrub does nothing | 1 | `RIGHT_ROWS` |
+
+The last is caught rarely because a hot row is soon changed again, which gives the rot away without the
+scrub. A story test holds the scrub on an idle log.

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 /** One small cluster under load, through a series of rounds. It must be level again after each. */
 final class Campaign {
   private static final int ROWS = 3000;
-  private static final int RATE = 300;
   private static final int HTTP_WRITERS = 2;
   private static final int ROUNDS_PER_BACKUP = 5;
   private static final Duration QUIET = Duration.ofMillis(500);
@@ -52,7 +51,7 @@ final class Campaign {
           "-Xmx1g");
 
   /** What a campaign is made of. */
-  record Plan(long seed, int rounds, List<FaultKind> kinds, Duration patience) {}
+  record Plan(long seed, int rounds, int rate, List<FaultKind> kinds, Duration patience) {}
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -100,7 +99,7 @@ final class Campaign {
                 List.of("--read-every=10ms", "--scan-every=1s")),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)));
     var settings =
-        new Driver.Settings(workload, RATE, 4, 0, 0, work.resolve("build"), plan.patience());
+        new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();
     try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
         var cluster = new Cluster(layout, network, recorder);

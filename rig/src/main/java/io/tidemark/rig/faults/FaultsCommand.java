@@ -54,6 +54,9 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "namespaces or reference, which need root; or loopback, with no partitions.")
   private Network.Kind network = Network.Kind.NAMESPACES;
 
+  @Option(names = "--rate", description = "Changes a second from each cluster's Java writer.")
+  private int rate = 300;
+
   @Option(names = "--kinds", split = ",", description = "The faults to draw from.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
 
@@ -79,6 +82,7 @@ public final class FaultsCommand implements Callable<Integer> {
             new Campaign.Plan(
                 seed + done / roundsPerCluster,
                 Math.min(roundsPerCluster, rounds - done),
+                rate,
                 possible,
                 patience);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));

@@ -128,6 +128,9 @@ public final class FleetCommand implements Callable<Integer> {
 
   private void run(Driver.Settings settings, Path out, Path work) throws IOException {
     originFlags.add("--wave-interval=" + waveInterval);
+    if (scenario == Scenario.DROPPED_OFFSETS || scenario == Scenario.SOAK) {
+      originFlags.add("--log-retention=10s");
+    }
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, origins, Kind.RELAY, relays, Kind.EMBEDDED, settings.subscribers()),

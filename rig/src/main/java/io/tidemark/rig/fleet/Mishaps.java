@@ -96,6 +96,9 @@ final class Mishaps {
     for (int wave = 0; wave < DEPLOY_WAVES; wave++) {
       List<Member> members =
           all.subList(all.size() * wave / DEPLOY_WAVES, all.size() * (wave + 1) / DEPLOY_WAVES);
+      if (members.isEmpty()) {
+        continue;
+      }
       members.parallelStream().forEach(Member::stop);
       for (Member member : members) {
         if (emptyDisks) {

@@ -81,7 +81,9 @@ final class Chart {
       String label = outage.kind() + " " + outage.node().replaceAll("-\\d+$", "");
       if (second <= lastSecond && labelled.add(label)) {
         draw("<path d='M%.1f %dv%d' stroke='#666' stroke-dasharray='3'/>", x(second), TOP, HEIGHT);
-        text(x(second) + 4, TOP + 14.0 * labelled.size(), "fill='#444'", label);
+        boolean late = second > lastSecond * 0.8;
+        String style = "fill='#444' text-anchor='" + (late ? "end" : "start") + "'";
+        text(x(second) + (late ? -4 : 4), TOP + 14.0 * labelled.size(), style, label);
       }
     }
   }

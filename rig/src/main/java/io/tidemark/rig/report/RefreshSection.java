@@ -30,7 +30,7 @@ final class RefreshSection {
                       build.churnPerMillion() / 1e4, build.whole() == 1 ? "rewritten" : "edited");
       double publishSeconds = (build.micros() - build.startedMicros()) / 1e6;
       out.printf(
-          "%nVersion %d, %s: snapshot %.1f MB, delta %.1f MB, publish %.1f s%n",
+          "%nVersion %d, %s: snapshot %.2f MB, delta %.2f MB, publish %.1f s%n",
           build.version(),
           kind,
           build.snapshotBytes() / 1e6,

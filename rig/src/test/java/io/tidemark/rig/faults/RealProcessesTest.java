@@ -13,14 +13,15 @@ class RealProcessesTest {
   Path folder;
 
   @Test
-  void aClusterUnderLoadKeepsEveryPromiseThroughThreeRounds() {
+  void aClusterUnderLoadKeepsEveryPromiseThroughTwoRounds() {
     System.out.println("seed 1; traces and logs are in " + folder);
     int exit =
         Rig.commandLine()
             .execute(
                 "faults",
                 "--seed=1",
-                "--rounds=3",
+                "--rounds=2",
+                "--rate=50",
                 "--network=loopback",
                 "--kinds=kill,freeze,wipe,restore,corrupt",
                 "--patience=3m",

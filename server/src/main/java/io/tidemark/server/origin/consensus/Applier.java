@@ -187,6 +187,12 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
         .toList();
   }
 
+  /** The latest tick of a member that was applied here, or null. */
+  Proposal.@Nullable Beat lastBeat(String name) {
+    Heard heard = members.get(name);
+    return heard == null ? null : heard.beat;
+  }
+
   /** Whether the member is ticking, with a table that is level with the log. */
   boolean hasTable(String name) {
     Heard heard = members.get(name);

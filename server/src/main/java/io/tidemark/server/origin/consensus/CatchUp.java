@@ -22,6 +22,7 @@ final class CatchUp {
   private long gapsFilled;
   private boolean filling;
   private boolean caughtUp;
+  private String setback = "";
   private @Nullable String problem;
 
   CatchUp(OriginFeed feed, List<Node> peers) {
@@ -36,7 +37,8 @@ final class CatchUp {
 
   synchronized void fallBehind(String reason) {
     if (caughtUp) {
-      LOG.info("Caught up -> catching up: {}", reason);
+      LOG.warn("Caught up -> catching up: {}", reason);
+      setback = " (" + reason + ")";
       caughtUp = false;
       feed.serving(false);
     }
@@ -91,6 +93,6 @@ final class CatchUp {
     }
     return filling || problem != null
         ? "a copy of the log from its peers" + (problem == null ? "" : " (" + problem + ")")
-        : "a leader, and its entries";
+        : "a leader, and its entries" + setback;
   }
 }

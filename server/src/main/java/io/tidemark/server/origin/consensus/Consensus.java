@@ -58,6 +58,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   private final SafeStart safeStart;
   private final RaftMember raft;
   private final Upkeep upkeep;
+  private final Redial redial;
   private final Vetting vetting;
   private final Proposer proposer;
   private final Router router;
@@ -106,6 +107,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     safeStart = new SafeStart(env, links, awaited.toList(), this::offer);
     raft = new RaftMember(options.raft(), applier, env.workers(), safeStart::floor);
     upkeep = new Upkeep(env, disk, raft, identity, options.reserveBytes());
+    redial = new Redial(env, others.keySet(), applier::lastBeat, raft::reconnect);
     vetting = new Vetting(tables, applier::shortOfDisk);
     proposer = new Proposer(raft, applier, vetting, env.clock(), options.maxWriters());
     router = new Router(env, options.self().name(), links, raft::leader, proposer::submit);
@@ -166,10 +168,11 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     review();
     if (started && !failed.isDone()) {
       if (!raft.isRunning()) {
-        catchUp.fallBehind("Raft has stopped, and will be started again");
+        catchUp.fallBehind(Objects.requireNonNullElse(raft.logFailure(), "Raft has stopped"));
       }
       upkeep.run(applier.logId());
       router.submit(beat(), TICK_DEADLINE);
+      redial.review();
       yieldIfTableless();
     }
   }

@@ -4,6 +4,7 @@ import static io.tidemark.server.origin.consensus.TestCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.client.Saved;
 import io.tidemark.core.Change;
@@ -25,11 +26,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 class RecoveryTest {
   @TempDir Path root;
 
   @Test
+  @Execution(CONCURRENT)
   void aWriterLosesAndDoublesNothingWhileLeadersComeAndGo() throws Exception {
     try (var cluster = TestCluster.started(root, 3);
         var writer = cluster.writer()) {
@@ -64,6 +67,7 @@ class RecoveryTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void writersSourcesAndCommandsSurvivePurgingAWipedDiskAndARestartOfAll() throws Exception {
     try (var cluster = new TestCluster(root, 3, 32 << 10).startAll()) {
       UUID logId = cluster.member("a").consensus.logId();
@@ -109,6 +113,7 @@ class RecoveryTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aTornEntryAndADamagedTermFileCostOnlyTime() throws Exception {
     try (var cluster = TestCluster.started(root, 3)) {
       cluster.write("a", "w", 1, "k").positions();
@@ -132,6 +137,7 @@ class RecoveryTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aMemberWhoseRatisClosedItselfComesBackAndAppliesNothingTwice() throws Exception {
     try (var cluster = TestCluster.started(root, 1)) {
       TestMember only = cluster.member("a");
@@ -147,6 +153,7 @@ class RecoveryTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aLeaderWhoseLogFailsMakesWayAndReturns() throws Exception {
     try (var cluster = new TestCluster(root, 3, 32 << 10).startAll()) {
       String leader = cluster.leader();
@@ -172,6 +179,7 @@ class RecoveryTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aOneMemberFolderCannotBeUsedInAClusterOfThree() throws Exception {
     try (var single = TestCluster.started(root, 1)) {
       soon().until(() -> Files.exists(single.folder("a").resolve("identity")));

@@ -2,6 +2,7 @@ package io.tidemark.server.origin.consensus;
 
 import static io.tidemark.server.origin.consensus.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.net.Address;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +44,7 @@ class SafeStartTest {
   }
 
   @ParameterizedTest
+  @Execution(CONCURRENT)
   @ValueSource(booleans = {true, false})
   void aMemberThatForgotAWriteElectsNobodyWhoLacksIt(boolean emptyDisk) throws Exception {
     try (var cluster = onlyAHoldsTheSecondWrite(emptyDisk)) {
@@ -71,6 +74,7 @@ class SafeStartTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void theOverrideGoesOnWithoutThePeerAndLosesWhatOnlyItHeld() throws Exception {
     try (var cluster = onlyAHoldsTheSecondWrite(true)) {
       cluster.start("b", "a");
@@ -81,6 +85,7 @@ class SafeStartTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aFloorWhoseOnlyCopyIsGoneDoesNotStopTheClusterForEver() throws Exception {
     try (var cluster = onlyAHoldsTheSecondWrite(true)) {
       Consensus b = cluster.start("b").consensus;
@@ -98,6 +103,7 @@ class SafeStartTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aFolderFromAnotherClusterIsNeverJoined(@TempDir Path elsewhere) throws Exception {
     try (var other = TestCluster.started(elsewhere, 3)) {
       soon().until(() -> Files.exists(other.folder("c").resolve("identity")));

@@ -3,6 +3,7 @@ package io.tidemark.server.origin.consensus;
 import static io.tidemark.server.origin.consensus.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
@@ -21,11 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 class WriterTest {
   @TempDir Path root;
 
   @Test
+  @Execution(CONCURRENT)
   void oneCallersRefusedWriteFailsNobodyElses() throws Exception {
     try (var cluster = TestCluster.started(root, 1);
         var writer = cluster.writer()) {
@@ -55,6 +58,7 @@ class WriterTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void theLargestWriteIsSavedAndALargerOneThrows() throws Exception {
     Change row = Change.put("k", Map.of("t", "v".repeat(Limits.ROW_BYTES - 20)));
     try (var cluster = TestCluster.started(root, 3);
@@ -67,6 +71,7 @@ class WriterTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void aSilentOriginIsLeftAndClosingWaitsForEveryAnswer() throws Exception {
     try (var cluster = TestCluster.started(root, 1);
         var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
@@ -83,6 +88,7 @@ class WriterTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void everyFutureCompletesWhileTheOriginsAreDownAndWritingThenResumes() throws Exception {
     try (var cluster = TestCluster.started(root, 1);
         var writer =
@@ -112,6 +118,7 @@ class WriterTest {
   }
 
   @Test
+  @Execution(CONCURRENT)
   void anIdThatTheOriginsNoLongerKnowIsReplacedAndTheOrderKept() throws Exception {
     try (var cluster = TestCluster.started(root, 1);
         var writer = cluster.writer()) {

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * worker waits for the machine's sync and writes the file, and then Ratis is asked to "take" it.
  */
 final class MachineAdapter extends BaseStateMachine {
-  private static final Logger FAILURES = LoggerFactory.getLogger(MachineAdapter.class);
+  private static final Logger SNAPSHOTS = LoggerFactory.getLogger(MachineAdapter.class);
 
   /** What an entry costs beyond its bytes, in Ratis's index and in the time to replay it. */
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
@@ -47,7 +47,7 @@ final class MachineAdapter extends BaseStateMachine {
   private long bytesUntilSnapshot;
   private long purgeThrough = -1;
   private boolean closed;
-  private volatile boolean logFailed;
+  private volatile @Nullable String logFailure;
 
   MachineAdapter(Machine machine, Executor workers, long snapshotBytes) {
     this.machine = machine;
@@ -114,7 +114,7 @@ final class MachineAdapter extends BaseStateMachine {
                     SnapshotManagementRequest.newCreate(
                         ClientId.randomId(), getId(), getGroupId(), 0, 10_000, 1)))
             .exceptionally(failure -> {
-              FAILURES.warn("No Raft snapshot at {}: {}", at, failure.toString());
+              SNAPSHOTS.warn("No Raft snapshot at {}: {}", at, failure.toString());
               return null;
             });
   }
@@ -163,14 +163,11 @@ final class MachineAdapter extends BaseStateMachine {
   /** Ratis would stay up, and even go on leading, while it refuses every entry for good. */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-    if (!logFailed) {
-      logFailed = true;
-      FAILURES.warn("The Raft log cannot be written: {}", Failures.describe(cause));
-    }
+    logFailure = Failures.describe(cause);
   }
 
-  boolean hasLogFailed() {
-    return logFailed;
+  @Nullable String logFailure() {
+    return logFailure;
   }
 
   @Override

@@ -151,9 +151,13 @@ public final class RaftMember {
   /** False before the start, and once Ratis has closed itself or its log has failed. */
   public boolean isRunning() {
     var division = running;
-    return division != null
-        && division.getInfo().isAlive()
-        && !((MachineAdapter) division.getStateMachine()).hasLogFailed();
+    return division != null && division.getInfo().isAlive() && logFailure() == null;
+  }
+
+  /** Why the running server's log cannot be written; null if it can. */
+  public @Nullable String logFailure() {
+    var division = running;
+    return division == null ? null : ((MachineAdapter) division.getStateMachine()).logFailure();
   }
 
   /** Whether this member leads, and has applied every entry of earlier terms. */
@@ -228,6 +232,17 @@ public final class RaftMember {
                   HAND_OVER_MILLIS));
     } catch (IOException e) {
       LOG.info("{} did not take over, so an election will follow: {}", heir, e.getMessage());
+    }
+  }
+
+  /** Drops this member's connections to a peer, so that the next message makes new ones. Blocks. */
+  public void reconnect(String peer) {
+    var division = running;
+    if (division != null) {
+      division
+          .getRaftServer()
+          .getServerRpc()
+          .handleException(RaftPeerId.valueOf(peer), new IOException("silent"), true);
     }
   }
 

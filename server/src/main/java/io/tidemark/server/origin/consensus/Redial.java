@@ -1,0 +1,66 @@
+package io.tidemark.server.origin.consensus;
+
+import io.tidemark.core.io.Env;
+import io.tidemark.server.origin.consensus.ledger.Proposal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renews Raft's connections to a peer whose ticks have stopped. Ratis keeps a connection through a
+ * partition, and TCP's back-off then leaves it silent for up to two minutes after the network is
+ * back. Used from the loop.
+ */
+final class Redial {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final Env env;
+  private final Function<String, Proposal.@Nullable Beat> lastBeat;
+  private final Consumer<String> reconnect;
+  private final List<Peer> peers;
+
+  Redial(
+      Env env,
+      Set<String> names,
+      Function<String, Proposal.@Nullable Beat> lastBeat,
+      Consumer<String> reconnect) {
+    this.env = env;
+    this.lastBeat = lastBeat;
+    this.reconnect = reconnect;
+    this.peers = names.stream().map(Peer::new).toList();
+  }
+
+  /** To be called several times a second. */
+  void review() {
+    long now = env.clock().nanos();
+    for (Peer peer : peers) {
+      Proposal.Beat beat = lastBeat.apply(peer.name);
+      if (peer.dueNanos == 0 || !Objects.equals(beat, peer.beat) || !peer.closing.isDone()) {
+        peer.beat = beat;
+        peer.dueNanos = now + SILENCE.toNanos();
+      } else if (now > peer.dueNanos) {
+        peer.dueNanos = now + SILENCE.toNanos();
+        // Closing a dead connection takes seconds, for which no shared worker should be held.
+        peer.closing =
+            CompletableFuture.runAsync(
+                () -> reconnect.accept(peer.name), Thread::startVirtualThread);
+      }
+    }
+  }
+
+  private static final class Peer {
+    final String name;
+    Proposal.@Nullable Beat beat;
+    long dueNanos;
+    CompletableFuture<?> closing = CompletableFuture.completedFuture(null);
+
+    Peer(String name) {
+      this.name = name;
+    }
+  }
+}

@@ -49,6 +49,11 @@ public final class Peer {
     return System.currentTimeMillis() > expiresAtMillis ? Set.of() : grants;
   }
 
+  /** Whether it passed the handshake with a certificate that no longer counts. */
+  public boolean lapsed() {
+    return chain.length > 0 && grants().isEmpty();
+  }
+
   public boolean holdsAny(Set<Grant> roles) {
     return !Collections.disjoint(grants(), roles);
   }

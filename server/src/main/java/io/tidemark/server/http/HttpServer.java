@@ -120,6 +120,11 @@ public final class HttpServer implements AutoCloseable {
         if (peer == null) {
           peer = new Peer(credentials, tls.engine().getSession());
         }
+        if (peer.lapsed()) {
+          // No refusal: the caller may well hold a renewed certificate by now.
+          throw ApiException.unavailable("this connection's certificate has lapsed: connect again")
+              .header("Connection", "close");
+        }
         authorize(peer.grants(), route.permission().holders());
       }
       return route.handler().handle(request);

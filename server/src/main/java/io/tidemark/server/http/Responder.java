@@ -35,7 +35,8 @@ final class Responder {
   }
 
   /** Returns whether the connection may carry another request. */
-  boolean send(Response response, boolean keepAlive) throws Exception {
+  boolean send(Response response, boolean mayKeepAlive) throws Exception {
+    boolean keepAlive = mayKeepAlive && !"close".equals(response.headers().get("Connection"));
     var status = HttpResponseStatus.valueOf(response.status());
     Body stream = response.stream();
     if (stream == null && response.bytes().length <= WHOLE_BYTES) {

@@ -242,14 +242,19 @@ class TlsTest {
     Files.writeString(
         own.folder().resolve("tls.key"), Files.readString(renewed.folder().resolve("tls.key")));
     Credentials admin = as(Grant.ADMIN);
+    var longLived = new Origins(List.of(server.url()), admin);
+    opened.push(longLived);
+    longLived.call(Call.get("/WRITE"));
     await("a half-replaced set is passed over")
         .during(Duration.ofMillis(1200))
         .until(() -> permissions(admin, server).contains("ADMIN"));
 
     issue("new-ca", own.folder().getFileName().toString(), Grant.ORIGIN, DAY);
+    issue("new-ca", admin.folder().getFileName().toString(), Grant.ADMIN, DAY);
     Transport newcomer = node(renewed);
     await().until(() -> dial(newcomer, origin, Plane.STREAM).served());
     assertThat(permissions(renewed, server)).contains("READ");
+    assertThat(longLived.call(Call.get("/WRITE"))).as("on a connection from before").isNotEmpty();
     assertThat(old.closed().get(20, TimeUnit.SECONDS)).isNotEmpty();
   }
 }

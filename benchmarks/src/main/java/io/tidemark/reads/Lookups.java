@@ -26,9 +26,13 @@ public class Lookups {
 
   static volatile @Nullable Subject subject;
 
-  /** What the readers alone allocated in the latest iteration, which JMH's profiler cannot tell. */
+  /**
+   * What the readers alone allocated and spent in the latest iteration, which JMH's profiler cannot
+   * tell.
+   */
   static final LongAdder ALLOCATED_BYTES = new LongAdder();
 
+  static final LongAdder CPU_NANOS = new LongAdder();
   static final LongAdder LOOKUPS = new LongAdder();
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -43,6 +47,7 @@ public class Lookups {
   private long count;
   private long countBefore;
   private long bytesBefore;
+  private long cpuNanosBefore;
 
   @Setup(Level.Trial)
   public void connect(ThreadParams thread) throws IOException {
@@ -59,6 +64,8 @@ public class Lookups {
   public void startCounting() {
     ALLOCATED_BYTES.reset();
     LOOKUPS.reset();
+    CPU_NANOS.reset();
+    cpuNanosBefore = THREADS.getCurrentThreadCpuTime();
     countBefore = count;
     bytesBefore = THREADS.getCurrentThreadAllocatedBytes();
   }
@@ -66,6 +73,7 @@ public class Lookups {
   @TearDown(Level.Iteration)
   public void stopCounting() {
     ALLOCATED_BYTES.add(THREADS.getCurrentThreadAllocatedBytes() - bytesBefore);
+    CPU_NANOS.add(THREADS.getCurrentThreadCpuTime() - cpuNanosBefore);
     LOOKUPS.add(count - countBefore);
   }
 

@@ -122,10 +122,11 @@ final class LookupsCommand extends Measurement {
     var rates = new Runner(options).runSingle().getPrimaryResult().getStatistics();
     return String.format(
         Locale.ROOT,
-        "%7.2f M/s (%.2f to %.2f)  %6.1f B allocated",
+        "%7.2f M/s (%.2f to %.2f)  %6.1f B allocated  %5.0f ns of CPU",
         rates.getPercentile(50) / 1e6,
         rates.getMin() / 1e6,
         rates.getMax() / 1e6,
-        Lookups.ALLOCATED_BYTES.doubleValue() / Lookups.LOOKUPS.doubleValue());
+        Lookups.ALLOCATED_BYTES.doubleValue() / Lookups.LOOKUPS.doubleValue(),
+        Lookups.CPU_NANOS.doubleValue() / Lookups.LOOKUPS.doubleValue());
   }
 }

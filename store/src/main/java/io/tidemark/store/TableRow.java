@@ -24,11 +24,18 @@ public final class TableRow {
   /** A view keeps no larger buffer than this between visits. */
   private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCHED_BYTES = 2048;
+
   private @Nullable TableView view;
   private long opening;
   private long body;
   private int length;
   private int tagsOffset;
+
+  /** Java has no prefetch instruction, and drops loads whose result goes nowhere. */
+  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+  private int prefetched;
 
   /** A row that points nowhere, for {@link TableView#get(byte[], int, int, TableRow)} to fill. */
   public TableRow() {}
@@ -146,6 +153,7 @@ public final class TableRow {
   /** The value's offset in the row above its length, or {@link #ABSENT}. Callers then validate. */
   private long findValue(byte[] name) {
     validView();
+    prefetch();
     long end = body + length;
     for (long at = body + tagsOffset; at < end; ) {
       int nameLength = lengthAt(at, end);
@@ -161,6 +169,15 @@ public final class TableRow {
       }
     }
     return ABSENT;
+  }
+
+  /** Starts the row's cache misses all at once. The search alone would take them one by one. */
+  private void prefetch() {
+    int sum = 0;
+    for (int i = CACHE_LINE_BYTES; i < Math.min(length, PREFETCHED_BYTES); i += CACHE_LINE_BYTES) {
+      sum += MEMORY.get(JAVA_BYTE, body + i);
+    }
+    prefetched = sum;
   }
 
   private int lengthAt(long at, long end) {

@@ -85,7 +85,7 @@ public final class TableView implements AutoCloseable {
   }
 
   /**
-   * The key's row, valid until the view closes, or null if there is none. The row is a 40-byte
+   * The key's row, valid until the view closes, or null if there is none. The row is a small
    * handle; {@link #get(byte[], int, int, TableRow)} allocates nothing.
    *
    * @throws DivergedException if the key's shard cannot be vouched for

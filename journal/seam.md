@@ -58,3 +58,12 @@ Four things are the same step with another predicate, and share `RollForward`:
 also inside batches, or are uneven offsets of three sources; changes arrive during the build; some nights are
 rollbacks. Each snapshot, export, and delta staged in the real store must equal a model in plain maps.
 Seeds 100 to 249 passed (`-Dseed=100 -Dseeds=150`); the suite runs 12.
+
+On real processes, a build whose cut was 5.1 million changes old was published with counters still flowing. Both
+subscribers' final tables, and 6,137 sampled reads, equalled the rig's model. The audit confirmed the stamp. The publish took
+32 s with all processes confined to three cores of a busy machine: 10 s to spill the log and 14 s to build. One run.
+
+```sh
+bin/rig fleet --subscribers 2 --relays 1 --rows 100000 --full-jvms \
+  --script build,publish,steady:3s,build:10,burst:20000:255s,level,publish,steady:5s
+```

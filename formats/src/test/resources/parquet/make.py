@@ -49,3 +49,11 @@ for codec in ("snappy", "gzip", "zstd", "lz4"):
         row_group_size=40,
         write_page_checksum=True,
     )
+WIDE = [[(str(name), str(n)) for name in range(10)] for n in range(100)]
+write(
+    "pages",
+    {"key": range(100), "tags": pa.array(WIDE, pa.map_(pa.string(), pa.string()))},
+    row_group_size=50,
+    data_page_size=1,
+    write_batch_size=50,
+)

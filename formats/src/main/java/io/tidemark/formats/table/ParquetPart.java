@@ -2,16 +2,20 @@ package io.tidemark.formats.table;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import io.tidemark.formats.FormatException;
-import io.tidemark.formats.RowBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, whose pieces are runs of row groups. */
@@ -19,13 +23,25 @@ final class ParquetPart implements Part {
   /** Each piece reads the footer again, so a file of many small groups is not cut at every one. */
   private static final int MOST_PIECES = 64;
 
+  /** Hardwood may decode a whole group at once, so large ones take turns at half of the heap. */
+  private static final int HEAP_MEGABYTES = (int) (Runtime.getRuntime().maxMemory() >> 21);
+
+  private static final Semaphore HEAP = new Semaphore(HEAP_MEGABYTES, true);
+  private static final int DECODED_BYTES_A_VALUE = 100;
+
+  /**
+   * Some row groups, picked by where they lie in the file. A limit on rows would be simpler, but
+   * with one Hardwood 1.0.1 ends a nested column of several pages too early.
+   */
+  private record Run(long firstRow, long endRow, RowGroupPredicate groups, int megabytes) {}
+
   private final Path path;
   private final HardwoodContext context;
   private final LongConsumer progress;
   private final long bytes;
   private final ParquetLayout layout;
   private final ColumnProjection projection;
-  private final Iterator<RowGroup> groups;
+  private final Deque<RowGroup> groups = new ArrayDeque<>();
   private final long rows;
   private long nextRow;
 
@@ -42,12 +58,17 @@ final class ParquetPart implements Part {
         tags == null ? ColumnProjection.all() : ColumnProjection.columns(options.keyColumn(), tags);
     try (ParquetFileReader file = open()) {
       layout = new ParquetLayout(file.getFileSchema().getRootNode().children(), options);
-      groups = file.getFileMetaData().rowGroups().iterator();
+      file.getFileMetaData().rowGroups().stream()
+          .filter(group -> group.numRows() > 0)
+          .forEach(groups::add);
       rows = file.getFileMetaData().numRows();
+    }
+    if (groups.stream().mapToLong(RowGroup::numRows).sum() != rows) {
+      throw new FormatException("its row groups do not add up to its %d rows".formatted(rows));
     }
   }
 
-  private ParquetFileReader open() throws IOException {
+  private ParquetFileReader open() {
     try {
       return ParquetFileReader.open(InputFile.of(path), context);
     } catch (IOException | RuntimeException e) {
@@ -57,54 +78,70 @@ final class ParquetPart implements Part {
 
   @Override
   public @Nullable Piece next() {
+    if (groups.isEmpty()) {
+      return null;
+    }
     long first = nextRow;
-    while (groups.hasNext() && nextRow - first <= rows / MOST_PIECES) {
-      nextRow += groups.next().numRows();
+    long from = start(groups.getFirst());
+    long decoded = 0;
+    while (!groups.isEmpty() && nextRow - first <= rows / MOST_PIECES) {
+      RowGroup group = groups.removeFirst();
+      nextRow += group.numRows();
+      for (ColumnChunk column : group.columns()) {
+        decoded +=
+            column.metaData().numValues() * DECODED_BYTES_A_VALUE
+                + 3 * column.metaData().totalUncompressedSize();
+      }
     }
-    long end = nextRow;
-    if (first == end && end != rows) {
-      throw new FormatException("its row groups do not add up to its %d rows".formatted(rows));
-    }
-    return first == end ? null : out -> read(first, end, out);
+    long to = groups.isEmpty() ? Long.MAX_VALUE : start(groups.getFirst());
+    var run =
+        new Run(
+            first,
+            nextRow,
+            RowGroupPredicate.byteRange(from, to),
+            Math.clamp(decoded >> 20, 1, HEAP_MEGABYTES));
+    return out -> read(run, out);
   }
 
-  private void read(long first, long end, Output out) throws IOException {
-    long done = first;
+  private static long start(RowGroup group) {
+    return group.columns().getFirst().chunkStartOffset();
+  }
+
+  private void read(Run run, Output out) throws IOException {
+    long done = run.firstRow();
+    HEAP.acquireUninterruptibly(run.megabytes());
     try (ParquetFileReader file = open();
-        RowReader reader = rows(file, first, end)) {
-      for (; done < end; done++) {
-        out.row(done + 1, next(reader, out.tags()));
+        RowReader reader =
+            decoding(
+                () -> file.buildRowReader().projection(projection).filter(run.groups()).build())) {
+      for (; decoding(reader::hasNext); done++) {
+        byte[] key =
+            decoding(() -> {
+              reader.next();
+              return layout.read(reader, out.tags());
+            });
+        out.row(done + 1, key);
+      }
+      if (done != run.endRow()) {
+        throw new FormatException("its row groups do not hold the rows that its footer counts");
       }
     } catch (IllegalArgumentException e) {
       throw FormatException.at("row " + (done + 1), e);
+    } finally {
+      HEAP.release(run.megabytes());
     }
-    progress.accept((long) ((double) bytes * (end - first) / rows));
+    progress.accept((long) ((double) bytes * (done - run.firstRow()) / rows));
   }
 
-  private RowReader rows(ParquetFileReader file, long first, long end) {
+  /** Tells the decoder's failures, which are the file's fault, from the sink's. */
+  private static <T> T decoding(Supplier<T> step) {
     try {
-      return file.buildRowReader().projection(projection).skip(first).head(end - first).build();
-    } catch (RuntimeException e) {
-      throw damaged(e);
-    }
-  }
-
-  private byte[] next(RowReader reader, RowBuilder tags) {
-    try {
-      if (!reader.hasNext()) {
-        throw new FormatException("the file ends before the rows that its footer counts");
-      }
-      reader.next();
-      return layout.read(reader, tags);
+      return step.get();
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw damaged(e);
+      throw new FormatException("the data cannot be decoded (" + e.getMessage() + ")", e);
     }
-  }
-
-  private static FormatException damaged(RuntimeException cause) {
-    return new FormatException("the data cannot be decoded (" + cause.getMessage() + ")", cause);
   }
 
   @Override

@@ -217,6 +217,14 @@ class TableReaderTest {
   }
 
   @Test
+  void nestedTagsMaySpanManyPagesOfARowGroup() throws IOException {
+    var rows = read(PARQUET.resolve("pages.parquet"), new TableOptions("key", "tags"));
+    assertThat(rows)
+        .hasSize(100)
+        .allSatisfy((key, tags) -> assertThat(tags.values()).hasSize(10).containsOnly(key));
+  }
+
+  @Test
   void aParquetFileMayItselfBeCompressed() throws IOException {
     Path plain = PARQUET.resolve("types.parquet");
     assertThat(

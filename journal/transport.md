@@ -83,3 +83,7 @@ classes are not taken into the cache, and are the largest part of what is still 
 
 Our first trial showed no gain at all. `-XX:MaxRAMPercentage=25` on a 128 GB machine had turned off
 compressed pointers, and the JVM silently passed over a cache made with them. They are now forced.
+
+On two cores the demo's nine JVMs took 80 s and 154 s of CPU, too near its two minutes. Without the
+optimising compiler they took 54 s and 100 s of CPU (one run each), so the demo, and only the demo,
+runs them that way.

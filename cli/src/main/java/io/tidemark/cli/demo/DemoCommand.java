@@ -67,7 +67,7 @@ public final class DemoCommand extends Action {
       Runtime.getRuntime().addShutdownHook(onInterrupt);
       try {
         tell("Starting 3 origins, 2 relays and 4 subscribers in %s", folder);
-        cluster.up(new Layout(3, 2, 4, 1, null, secure), portBase);
+        cluster.up(new Layout(3, 2, 4, 1, null, secure, /* brief= */ true), portBase);
         run(cluster, folder);
       } finally {
         if (!keep) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The shape of a local cluster, and from it each node's name, ports and command line. Of a node's
  * ten ports, the first is for nodes, the next for Raft, the third for HTTP and the fourth for
  * Redis.
+ *
+ * @param brief whether its JVMs should favour a quick start over speed in the long run
  */
 public record Layout(
     int origins,
@@ -26,7 +28,8 @@ public record Layout(
     int subscribers,
     int zones,
     @Nullable Duration logRetention,
-    boolean secure) {
+    boolean secure,
+    boolean brief) {
   private static final int PORTS_A_NODE = 10;
   private static final int PORTS_IN_USE = 4;
   private static final int FIRST_BASE = 7400;
@@ -118,6 +121,9 @@ public record Layout(
     if (role == Role.SUBSCRIBER
         && subscribers > Math.max(16, 2 * Runtime.getRuntime().availableProcessors())) {
       jvm.add("crowded");
+    }
+    if (brief) {
+      jvm.add("brief");
     }
     String log = dir.resolve("logs").resolve(name + ".log").toString();
     return new LocalNode(name, role.word(), zone, 0, data, url(port + 2), resp, log, "", jvm, args);

@@ -83,7 +83,8 @@ public final class LocalCommand extends Action {
       if (zones < 1 || Math.min(relays, subscribers) < 0 || (long) relays + subscribers > 2000) {
         throw usage("a local cluster has at least one zone, and 0 to 2,000 relays and subscribers");
       }
-      var layout = new Layout(origins, relays, subscribers, zones, logRetention, secure);
+      var layout =
+          new Layout(origins, relays, subscribers, zones, logRetention, secure, /* brief= */ false);
       if (portBase != null && (portBase < 1 || portBase > 0x10000 - layout.ports())) {
         throw usage("--port-base must leave room for " + layout.ports() + " ports");
       }

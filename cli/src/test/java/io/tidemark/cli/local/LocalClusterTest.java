@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
-  private static final Layout SMALL = new Layout(1, 1, 0, 1, null, true);
+  private static final Layout SMALL = new Layout(1, 1, 0, 1, null, true, true);
 
   @TempDir Path dir;
 

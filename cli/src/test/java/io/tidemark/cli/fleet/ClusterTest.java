@@ -1,4 +1,5 @@
 package io.tidemark.cli.fleet;
+import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,13 +130,25 @@ class ClusterTest {
   }
 
   @Test
-  void checkIsUnknownWhenNoOriginAnswers() throws IOException {
+  void aRecreatedClusterGetsItsSubscribersOnlyByAdoption() throws IOException {
     try (var cluster = new Cluster(dir, 1, Duration.ofHours(1))) {
       cluster.awaitCheck(1);
+      Subscriber subscriber = cluster.subscribe("a", _ -> Optional.empty());
+      succeeds(cluster.publish("old", "--wait"));
       cluster.stop("origin-1");
       Cluster.Result check = cluster.run("check");
       assertThat(check.code()).isEqualTo(3);
       assertThat(check.out()).startsWith("UNKNOWN");
+
+Files.move(dir.resolve("origin-1"), dir.resolve("lost"));
+cluster.start("origin-1");
+cluster.awaitCheck(1);
+succeeds(cluster.publish("new"));
+await().atMost(Cluster.PATIENCE).until(() -> cluster.run("status").out().contains("tidemark adopt"));
+assertThat(tag(subscriber, "user-0", "night")).isEqualTo("old");
+assertThat(cluster.json("adopt").path("subscribers").asInt()).isEqualTo(1);
+cluster.awaitCheck(0);
+assertThat(tag(subscriber, "user-0", "night")).isEqualTo("new");
     }
   }
 }

@@ -1,4 +1,6 @@
 package io.tidemark.server.origin;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
@@ -62,6 +64,7 @@ public final class OriginNode implements RunningNode {
   private static final Duration OFTEN = Duration.ofMillis(100);
   private static final Duration SELDOM = Duration.ofSeconds(1);
   private static final long CLOSE_SECONDS = 3;
+private static final long RAFT_CLOSE_SECONDS = 10;
 
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
@@ -117,7 +120,7 @@ public final class OriginNode implements RunningNode {
             feed,
             state,
             tables);
-    opened.push(consensus);
+    opened.push(this::closeConsensus);
     opened.push(chores);
 
     member = new Member(controlEnv, consensus, state, feed, bulk, tables);
@@ -261,8 +264,15 @@ public final class OriginNode implements RunningNode {
     return host.self();
   }
 
-  @Override
-  public synchronized void close() {
+  /** Ratis can deadlock as it closes its log, which must not keep the process from ending. */
+private void closeConsensus() throws InterruptedException, ExecutionException, TimeoutException {
+  var closing = new FutureTask<>(() -> { consensus.close(); return true; });
+  Thread.ofPlatform().daemon().name("tidemark-close").start(closing);
+  closing.get(RAFT_CLOSE_SECONDS, TimeUnit.SECONDS);
+}
+
+@Override
+public synchronized void close() {
     Failures.closeAll(opened);
   }
 }

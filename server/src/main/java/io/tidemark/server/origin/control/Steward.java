@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** Runs the leader's deciders, and proposes what they decide. For one thread, which it blocks. */
 public final class Steward {
-  /** A round takes about 2 microseconds a node, so this keeps it under a tenth of a core. */
+  /** A round takes 2 to 3 microseconds a node, so this keeps it to a tenth of a core. */
   private static final long PAUSE_NANOS_PER_NODE = 25_000;
 
   private final ControlState state;

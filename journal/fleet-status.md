@@ -1,0 +1,47 @@
+# The fleet's status: honest, and from any origin
+
+## Staleness seen from an origin
+
+A subscriber's own staleness is an upper bound when it is measured. The origin shows it later, and must still
+not be below the truth.
+
+| Option | A report that waited 30 s in a frozen relay (`FleetStatusTest`) |
+|---|---|
+| The reported figure plus the time since the report arrived | 20 ms |
+| The larger of that, and the time since this origin's last tick at or below the reported position | 30,000 ms |
+
+The second needs no clock but the origin's own, and holds however the report travelled. The origin keeps 4,096
+ticks and thins the older half, so old answers err towards staler. A position older than all of them is
+unknown. Converting each report's time hop by hop, as ticks are on the way down, was not built: it would put
+clock logic into the report path for the same bound.
+
+The cost is that a healthy subscriber shows 0.5 to 1.1 s while it measures 100 to 300 ms (a local cluster on a
+busy machine), since reports come once a second. Charts therefore use the reported figure, and both are given.
+
+One gap remains. A subscriber that restarts from an old checkpoint is staler than its last report until its next
+one arrives. If that never comes it shows as silent, with a bound for the state that it last reported.
+
+## Where reports live
+
+Reports are soft state. Each origin passes those that reach it to the other two, and Raft holds only who counts.
+At 20,000 subscribers the reports are 1.2 MB/s, which through Raft would be synced three times over in front of
+the writes. The roster is 522 kB, and 20,000 joins take ten entries and no new catalog.
+
+Sending everything to the leader alone would halve the traffic between origins, but status would then fail
+without a majority, when it is wanted most, and a new leader would start blind.
+
+## Silence means something only while listening
+
+Three bugs had one cause: an origin took its own deafness for a node's silence (see
+[faults-found/control.md](faults-found/control.md)). Each origin now measures how long its own ticks have been
+committing without a break, and no silence is counted from before then.
+
+A silent relay leaves the tree after 30 seconds but stays in the count. None leaves while no relay at all is
+heard: a catalog with no relays sends every subscriber to the origins.
+
+## Cost
+
+The figures are in [docs/monitoring.md](../docs/monitoring.md#cost). The guess was a few milliseconds for the
+leader's round at 20,000 subscribers. It measured 39 to 57 ms, which ten times a second is a third of a core, so
+the pause now grows with the roster. Every status is still a full pass and sort; totals kept up as reports arrive
+would remove that, at the price of a second copy of the rules for each state.

@@ -1,5 +1,4 @@
 package io.tidemark.cli.fleet;
-import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.tidemark.client.View;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -140,15 +140,17 @@ class ClusterTest {
       assertThat(check.code()).isEqualTo(3);
       assertThat(check.out()).startsWith("UNKNOWN");
 
-Files.move(dir.resolve("origin-1"), dir.resolve("lost"));
-cluster.start("origin-1");
-cluster.awaitCheck(1);
-succeeds(cluster.publish("new"));
-await().atMost(Cluster.PATIENCE).until(() -> cluster.run("status").out().contains("tidemark adopt"));
-assertThat(tag(subscriber, "user-0", "night")).isEqualTo("old");
-assertThat(cluster.json("adopt").path("subscribers").asInt()).isEqualTo(1);
-cluster.awaitCheck(0);
-assertThat(tag(subscriber, "user-0", "night")).isEqualTo("new");
+      Files.move(dir.resolve("origin-1"), dir.resolve("lost"));
+      cluster.start("origin-1");
+      cluster.awaitCheck(1);
+      succeeds(cluster.publish("new"));
+      await()
+          .atMost(Cluster.PATIENCE)
+          .until(() -> cluster.run("status").out().contains("tidemark adopt"));
+      assertThat(tag(subscriber, "user-0", "night")).isEqualTo("old");
+      assertThat(cluster.json("adopt").path("subscribers").asInt()).isEqualTo(1);
+      cluster.awaitCheck(0);
+      assertThat(tag(subscriber, "user-0", "night")).isEqualTo("new");
     }
   }
 }

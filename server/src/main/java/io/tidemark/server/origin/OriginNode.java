@@ -1,6 +1,4 @@
 package io.tidemark.server.origin;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
@@ -56,7 +54,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
 /** One origin process: the parts, wired together. */
@@ -64,7 +64,7 @@ public final class OriginNode implements RunningNode {
   private static final Duration OFTEN = Duration.ofMillis(100);
   private static final Duration SELDOM = Duration.ofSeconds(1);
   private static final long CLOSE_SECONDS = 3;
-private static final long RAFT_CLOSE_SECONDS = 10;
+  private static final long RAFT_CLOSE_SECONDS = 10;
 
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
@@ -265,14 +265,18 @@ private static final long RAFT_CLOSE_SECONDS = 10;
   }
 
   /** Ratis can deadlock as it closes its log, which must not keep the process from ending. */
-private void closeConsensus() throws InterruptedException, ExecutionException, TimeoutException {
-  var closing = new FutureTask<>(() -> { consensus.close(); return true; });
-  Thread.ofPlatform().daemon().name("tidemark-close").start(closing);
-  closing.get(RAFT_CLOSE_SECONDS, TimeUnit.SECONDS);
-}
+  private void closeConsensus() throws InterruptedException, ExecutionException, TimeoutException {
+    var closing =
+        new FutureTask<>(() -> {
+          consensus.close();
+          return true;
+        });
+    Thread.ofPlatform().daemon().name("tidemark-close").start(closing);
+    closing.get(RAFT_CLOSE_SECONDS, TimeUnit.SECONDS);
+  }
 
-@Override
-public synchronized void close() {
+  @Override
+  public synchronized void close() {
     Failures.closeAll(opened);
   }
 }

@@ -44,7 +44,10 @@ final class Housekeeper implements Decider {
             .filter(position -> position >= control.logAfter())
             .collect(Collectors.toCollection(TreeSet::new));
     for (Hold hold : control.holds().all()) {
-      Optional<Command> due = hold.kind() == Hold.Kind.DOWNLOAD ? tend(hold, loading.contains(hold.position()), now) : Optional.empty();
+      Optional<Command> due =
+          hold.kind() == Hold.Kind.DOWNLOAD
+              ? tend(hold, loading.contains(hold.position()), now)
+              : Optional.empty();
       if (due.isPresent()) {
         return due;
       }
@@ -56,22 +59,29 @@ final class Housekeeper implements Decider {
         : Optional.of(sweep);
   }
 
-  /** Renews a download's hold while it is used, and ends an unused one that outlasts the retention. */
+  /**
+   * Renews a download's hold while it is used, and ends an unused one that outlasts the retention.
+   */
   private Optional<Command> tend(Hold hold, boolean used, long now) {
     long age = now - hold.takenMillis();
     long lifetime = Holds.DOWNLOAD_LIFETIME.toMillis();
-if (!used) {
-// One that has been renewed rides out a gap in its user's reports.
-boolean renewed = hold.expiresMillis() > hold.takenMillis() + lifetime;
-return !renewed && age > Math.max(Sighting.SILENCE.toMillis(), settings.logRetention().toMillis())
-          ? Optional.of(new Command.Release(hold.name())) : Optional.empty();
+    if (!used) {
+      // One that has been renewed rides out a gap in its user's reports.
+      boolean renewed = hold.expiresMillis() > hold.takenMillis() + lifetime;
+      return !renewed
+              && age > Math.max(Sighting.SILENCE.toMillis(), settings.logRetention().toMillis())
+          ? Optional.of(new Command.Release(hold.name()))
+          : Optional.empty();
     }
-return hold.expiresMillis() - now < lifetime / 2 && age < MAX_LOAD.toMillis()
-        ? Optional.of(new Command.TakeHold(hold.name(), hold.kind(), hold.position(), Hold.NO_VERSION, List.of(), lifetime))
+    return hold.expiresMillis() - now < lifetime / 2 && age < MAX_LOAD.toMillis()
+        ? Optional.of(
+            new Command.TakeHold(
+                hold.name(), hold.kind(), hold.position(), Hold.NO_VERSION, List.of(), lifetime))
         : Optional.empty();
   }
 
-  /** Moves in steps, since each one sends a new catalog to the whole fleet. 0 leaves the log alone.
+  /**
+   * Moves in steps, since each one sends a new catalog to the whole fleet. 0 leaves the log alone.
    */
   private long oldThrough(long now, long retention, NavigableSet<Long> loading) {
     if (now < nextDropMillis) {

@@ -1,0 +1,138 @@
+# The store: off-heap rows, or mapped files under an overlay
+
+A subscriber holds 10 GB that takes 17 changes a row each day and a refresh each night. Reads must
+show one whole state, take no lock and make no garbage, in 1.25 times the rows' bytes. We built both
+candidate designs. The off-heap store is the product; the other is `experiments/mapped-store`.
+
+All figures are from one 32-core virtual machine (AMD EPYC, JDK 25) that **other work shared**, at
+load averages of 7 to 200. A dependent cache miss cost 145 ns there over 4 MB and 218 ns over 1 GB, so
+the third-level cache was of no use. Rows are the rig's, about 1.1 KB with 45 tags.
+
+## The two designs
+
+| | Off-heap | Mapped |
+|---|---|---|
+| A change | Writes a new image of the row | Writes it to an overlay on the heap |
+| Memory comes back by | Freeing the old image; moving rows out of the emptiest slab | Rewriting the one of 256 files with the largest overlay, once overlays pass 15% of the table |
+| Built | Everything | Changes, digest, whole-state reads and compaction. No staging, scans or scrub, and a view may lag only one change to a row |
+
+`bin/rig reads day --rows 1000000 --store tidemark,mapped`: 17 million changes, one run each. The
+mapped files were on tmpfs, which spares that design the disk. `--drift 1000` makes every other change
+pad a uniformly chosen row, by up to 1 KB at noon.
+
+| | Off-heap | Mapped | Off-heap, drift | Mapped, drift |
+|---|---|---|---|---|
+| Worst hourly memory over encoded rows | 1.13 | 1.18 | 1.12 | 1.20 |
+| Over raw keys, names and values, at hour 24 | 1.23 | 1.28 | 1.21 | |
+| Writer's CPU a change | 2.7 us | 4.8 us | 3.0 us | 9.6 us |
+| Written to files a change | 0 | 1,356 B | 0 | 4,189 B |
+
+The kernel's count of resident memory beyond the heap ran 160 to 170 MB above the off-heap store's own
+at the day's end, the JVM's code and tables included.
+
+`bin/rig reads switch --rows 1000000 --store tidemark,mapped --rate 20000 --readers 1 --read-rate
+100000 --quiet 30s --jvm=-Xmx4g`, four quiet phases each:
+
+| | Off-heap | Mapped |
+|---|---|---|
+| Median read | 0.9 to 1.0 us | 1.3 to 1.5 us |
+| p99.9 | 45, 48, 53 and 2,039 us | 86 us, 9 ms, 122 ms and 683 ms |
+| Collections | 0 | 5 |
+
+We expected the overlay to lose badly, and it did not. Hot keys absorb most changes, so on the rig's
+traffic it rewrites only about one row for each change, and its lookups are nearly as fast. It lost
+on three counts: 1.8 to 3.2 times the writer's CPU; 230 to 720 GB written a day at 2,000 changes/s,
+where the off-heap store needs no working disk at all; and its tail. The two worst tails came in
+phases with collections, so they count against an overlay *on the heap*. Moving it off the heap needs
+the allocator and the reclamation that make up most of the other design.
+
+## Where we left the plan
+
+**Twin indexes instead of an overlay for a staged version.** The plan was to read through an overlay
+after the switch and fold it in. That adds a cache miss to reads just when they must not slow. A
+staged shard instead gets a copy of its index, about 14 bytes a row, and shares equal rows. Folding is
+then only freeing. At 10 million rows, a 1,110 MB delta raised memory by 1,340 MB. We did not build the
+overlay form.
+
+**No directory of tags in a row.** The prototype found a tag 2.4 times faster with one, at 4 bytes a
+tag. On these rows that is 16% more memory, which would take 1.13 past the limit of 1.25.
+
+**One reservation of addresses for the process, never unmapped.** An expired reader or a rotted slot
+then reads wrong bytes, which a check catches, instead of faulting. The allocator's books are on the
+heap for the same reason. [What rot tests found](faults-found/store.md) all the same.
+
+## Lookups: the target of twice the peers is missed against the map and Sparkey
+
+`bin/rig reads lookups --rows 1000000 --store tidemark,map,hollow,sparkey,rocksdb,mapped --threads
+1,1,1 --iteration 200ms`, with the serial collector. Nanoseconds of the reader's CPU, median of three,
+because rates by the wall clock varied 2.6-fold with the load (50 to 120). Each of our lookups opens
+its own view. 2,000 changes/s flow into all but Hollow and Sparkey, which are at rest.
+
+| | Find, uniform | Copy the row, uniform | Find, Zipf | Copy the row, Zipf | Allocated for a copy |
+|---|---|---|---|---|---|
+| Off-heap | 698 | 1,088 | 438 | 603 | 0 B |
+| Mapped | 734 | 996 | 445 | 624 | 0 B |
+| `ConcurrentHashMap`, from key bytes | 1,185 | 1,194 | 918 | 981 | 56 B |
+| The same, from a hashed `String` | 363 | 779 | 271 | 713 | 0 B |
+| Sparkey 3.2.5 | 856 | 1,279 | 498 | 800 | 0 B |
+| RocksDB 11.8.1, plain table | 2,231 | 2,459 | 2,612 | 2,295 | 0 B |
+| Hollow 7.14.23 | 889 | 3,152 | 598 | 2,478 | 1,170 B |
+
+Copying a row is 2.3 to 4.1 times as fast as RocksDB and Hollow, and 1.1 to 1.6 times the map and
+Sparkey. The map did better in other runs. Three runs at a load near 150 had it level with us by the
+wall clock on uniform keys. A throwaway harness that alternated the stores in one thread every 50,000
+lookups gave 598 and 864 ns against the map's 737 and 925. Take the lead over the map as 1.1 to 1.3
+times on uniform keys. With 200 threads on 32 cores, one run: 33.1 million rows/s, against the map's
+29.1 (36.9 from strings).
+
+At 10 million rows (load up to 200) we took 883 ns to find and 1,073 to copy; Sparkey, in another run,
+846 and 1,197. The other peers have no figure at that size: loading several at once exhausted the
+machine's memory, and the map alone did not finish in the time allowed.
+
+The cause is plain. On a table that fits the cache, a lookup with its view takes 60 ns. The rest is
+two dependent misses, slot then row, which any hash index over rows of varying size pays. The map
+pays more of them, but the processor can overlap its consecutive lookups. The prototype's 325 ns
+leaves room for only one miss here; we guess that its index stayed in the third-level cache.
+
+| Tried | Result | |
+|---|---|---|
+| A flat array of the shards' indexes, in place of 4,096 objects that fell out of the cache | Find: 1.50 to 1.72 million/s, in separate runs | Kept |
+| Loading all of a row's cache lines before searching its tags | One tag: 1,216 to 1,044 ns | Kept |
+| Copying the row to the heap and searching there | 1,074 ns, but a 4 MiB row would be copied for one tag | Dropped |
+| Loading a row's first 1 KB along with its header | One tag 12% faster, find 22% slower, copy 6% slower | Dropped |
+| One view for 64 lookups, to spare two atomic writes each | Within the noise | Dropped |
+| Collapsing full slabs to huge pages at once | No gain that we could measure | Kept, so that it does not wait on `khugepaged` |
+| Trusting escape analysis to remove the row's handle | Worked on a tiny idle table; left 40 B a lookup on a real one | Callers can pass their own handle |
+
+We did not pool handles in the view: one kept past its view would show another key's row, not throw.
+
+## Reads across a switch
+
+`bin/rig reads switch --rows 10000000 --runs 3 --quiet 8s --jvm=-Xmx6g`: 11 GB, a 10% delta, 2,000
+changes/s, 200,000 reads/s on two threads, timed from when each was due. The refresh covers staging,
+replay, the switch and folding, on half of the writer's time. It drives the store alone, without the
+network or decompression. The run had raised priority, and no collection fell in any phase.
+
+| Run | p99.9 before, during, after (us) | Worst before, during, after (us) | Refresh | Slowest batch in it |
+|---|---|---|---|---|
+| 1 | 53, **45**, 67 | 978, **216**, 522 | 6.7 s | 21 ms |
+| 2 | 43, **42**, 40 | 200, **165**, 115 | 9.2 s | 16 ms |
+| 3 | 45, **42**, 47 | 247, **305**, 2,396 | 5.8 s | 10 ms |
+
+Both targets are met. In one of two runs at 1 million rows and 20,000 changes/s, a collection fell in
+the refresh and reads stalled for 32 ms: the writer's short-lived garbage brings the host's next
+collection nearer.
+
+## Loading
+
+`bin/rig reads load --rows 1000000`, one thread, three runs at a load of 140: hashing a chunk 3.6 to
+5.3 GB/s, which workers do; copying it in 0.25, 2.3 and 0.48 GB/s; scrubbing 2.0 to 2.2; scanning 1.5
+to 2.0. We suspect the virtual machine's first touch of fresh pages for the slow loads, and have not
+confirmed it. A table of 30 million 20-byte rows loads, scrubs and reads back right, at 40 bytes of
+overhead a row; we have not tried that many 1 KB rows.
+
+## Races
+
+`bin/rig reads races --cpus 2` saw no forbidden outcome in 10.7 million races against changes, 76,000
+against the switch and 9.3 million against expiry, of which 1.6 million views expired. With the check
+for expiry removed, `ConcurrentReadsTest` fails within half a second.

@@ -53,6 +53,7 @@ public final class Cluster implements AutoCloseable {
   private final ExecutorService observers = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Future<?>> probes = ConcurrentHashMap.newKeySet();
   private final Thread onShutdown = new Thread(this::abandon);
+  private volatile boolean abandoned;
 
   /** Lays the hosts out. Faults are noted with the recorder. */
   public Cluster(Layout layout, Network network, Recorder recorder) throws IOException {
@@ -176,6 +177,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   Process launch(Place place) throws IOException {
+    if (abandoned) {
+      throw new IOException("the run was interrupted");
+    }
     var arguments =
         new ArrayList<>(
             List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
@@ -278,6 +282,7 @@ public final class Cluster implements AutoCloseable {
 
   /** An interrupted run leaves no process behind, and none of its gigabytes. */
   private void abandon() {
+    abandoned = true;
     killAll();
     try {
       Commands.run("rm", "-rf", layout.work().toString());

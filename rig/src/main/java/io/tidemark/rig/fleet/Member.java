@@ -125,7 +125,8 @@ public final class Member {
     Objects.requireNonNull(life).ending().set(true);
   }
 
-  void start() throws IOException {
+  /** Excludes {@link #end}, so that an interrupted run cannot miss a process that is starting. */
+  synchronized void start() throws IOException {
     var started = new Life(cluster.launch(place), new AtomicBoolean());
     life = started;
     started
@@ -139,7 +140,7 @@ public final class Member {
     cluster.observe(place, started);
   }
 
-  void end(Consumer<Process> how) {
+  synchronized void end(Consumer<Process> how) {
     Life now = life;
     if (now == null) {
       return;

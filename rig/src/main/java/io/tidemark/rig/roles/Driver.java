@@ -135,7 +135,11 @@ public final class Driver implements AutoCloseable {
           try {
             JsonNode all =
                 Json.mapper()
-                    .readTree(origins.call(Call.get("/v1/fleet").patience(Duration.ofSeconds(1))))
+                    .readTree(
+                        origins.call(
+                            Call.get("/v1/fleet")
+                                .query("current", true)
+                                .patience(Duration.ofSeconds(1))))
                     .path("subscribers");
             long count = all.valueStream().filter(done).count();
             obstacle.set(

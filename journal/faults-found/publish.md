@@ -3,7 +3,7 @@
 | Fault | Found by | Cause | Fix |
 |---|---|---|---|
 | An empty compressed payload threw an index error, not a refusal | Flipping bytes in an upload | zstd-jni indexes the array before it checks the frame | `Compression.unpack` refuses it first |
-| Stamps a minute off passed when every tag but the counters was rewritten | The audit's error-rate test | Counters and set values shared one tally | They are judged apart; see [the audit](seam-audit.md) |
+| Stamps a minute off passed when every tag but the counters was rewritten | The audit's error-rate test | Counters and set values shared one tally | They are judged apart; see [the audit](../seam-audit.md) |
 | A sound Parquet file with a map column was refused at row 1,713 | Timing a 66 MB file; the small fixtures had one page a group | With a row limit, Hardwood 1.0.1 ends a nested column of several pages early | Row groups are picked by byte range; `pages.parquet` holds the case |
 | Reading six Parquet files of 150,000 rows in one process peaked at 31 GB | The same run | Each reader decoded far past its own row groups, with no bound on how many did so at once | Byte ranges, and turns at half of the heap. Such files now read in a 1 GB heap |
 | `key, auto` in a CSV header published the tag `" auto"` | Reading samples rewritten as people type them | RFC 4180 keeps spaces | Such a header is refused |

@@ -54,14 +54,20 @@ HTTP, at a median of 3.5 ms.
 
 ## Throughput
 
-| Through | Changes/s, three runs | Load |
-|---|---|---|
-| `Writer`, one change a write, 4 threads | 198,000, 201,000, 222,000 | 69 to 78 |
-| JSON, 16 writers of 500 changes a write | 164,000, 166,000, 171,000 | 59 to 70 |
+| Entries; a writer's requests in flight | `Writer`, one change a write, 4 threads | JSON, 16 writers of 500 changes a write | Load |
+|---|---|---|---|
+| 1 MiB; three of 512 KiB | 198,000, 201,000, 222,000 | 164,000, 166,000, 171,000 | 59 to 78 |
+| **256 KiB; six of 256 KiB** | 130,000, 381,000, 353,000 | 319,000, 339,000, 313,000 | 23 to 31 |
 
-Ratis is not the limit: its threads took under 40% of a core. In a JSON run the leader's table took 53% of
-a core and its check 46%. They add up to one because they took turns: the check waits until the table
-shows what was acknowledged, and with entries of up to 1 MiB all the waiting writes travelled as one.
+The figures are changes/s, in the order of the runs. Each row's first run was on origins that had just
+started; we did not find why the 130,000 was so slow. The second row had a quieter machine, so the change
+does not account for all of the gain.
+
+We expected Ratis to be the limit, but its threads took under 40% of a core. In a JSON run of the first
+row, the leader's table took 53% of a core and its check 46%. They add up to one because they took turns:
+the check waits until the table shows what was acknowledged, and with large entries all the waiting
+writes travelled as one. With smaller entries the two overlap. Under 24 JSON writers the table's thread
+is now at 100% and the check at 72%, so applying changes to the origin's own table is the limit.
 
 The wait cannot be dropped. Without it, a caller could set a tag to a word, get its answer, and then
 increment that tag unrefused.

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** The writes that wait to be sent, in order, with a bound on all that are not yet answered. */
 final class Outbox {
-  private static final int REQUEST_BYTES = 512 << 10;
+  private static final int REQUEST_BYTES = 256 << 10;
 
   private final long capacityBytes;
   private final ReentrantLock lock = new ReentrantLock();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * there is room in flight, and otherwise with all that arrived meanwhile.
  */
 public final class Pipeline {
-  private static final int IN_FLIGHT = 3;
+  private static final int IN_FLIGHT = 6;
 
   /** The least time between requests while one is in flight. Each costs the origin the same. */
   private static final long GAP_NANOS = Duration.ofMillis(3).toNanos();

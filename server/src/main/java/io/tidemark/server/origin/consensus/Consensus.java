@@ -121,6 +121,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
             LOG.warn(
                 "Starting without {}: saved writes that only it still holds will be lost", name));
     proposer.start();
+    raft.stuck().whenComplete((_, failure) -> fail(failure));
     applier.broken().whenComplete((_, failure) -> fail(failure));
     env.offload(raft::standing)
         .thenCompose(_ -> {

@@ -1,11 +1,16 @@
 package io.tidemark.server.origin.consensus.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +40,9 @@ public final class RaftMember {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long HAND_OVER_MILLIS = 300;
 
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
+
+  private final CompletableFuture<Void> stuck = new CompletableFuture<>();
   private final RaftSettings settings;
   private final Machine machine;
   private final Executor workers;
@@ -251,9 +259,34 @@ public final class RaftMember {
     var division = running;
     running = null;
     if (division != null) {
-      division.getRaftServer().close();
+      closeInTime(division.getRaftServer());
       syncedIndex = division.getRaftLog().getFlushIndex();
     }
+  }
+
+  /** Ratis can deadlock as it closes. It then keeps its folder locked, so only an exit helps. */
+  private void closeInTime(RaftServer server) throws IOException {
+    var closing =
+        new FutureTask<>(() -> {
+          server.close();
+          return true;
+        });
+    Thread.ofPlatform().name("raft-close").daemon().start(closing);
+    try {
+      closing.get(CLOSE_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while Raft was closing", e);
+    } catch (ExecutionException | TimeoutException e) {
+      var failure = new IOException("Raft did not close", e);
+      stuck.completeExceptionally(failure);
+      throw failure;
+    }
+  }
+
+  /** Fails if Ratis could not be closed; never completes otherwise. */
+  public CompletableFuture<Void> stuck() {
+    return stuck;
   }
 
   public synchronized void close() throws IOException {

@@ -62,7 +62,11 @@ final class RatisProperties {
     long segmentBytes = snapshotBytes / 4;
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, 1 << 20)));
-    Log.setSegmentCacheNumMax(properties, 2);
+    // Bounded by bytes alone. Each term starts a segment, so a small count would start an eviction
+    // at
+    // every handing over, and Ratis can deadlock if it is closed during one.
+    Log.setSegmentCacheNumMax(properties, 10_000);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
     // A dead member must not fill the disks of the living.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);

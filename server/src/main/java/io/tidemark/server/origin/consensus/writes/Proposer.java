@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
 public final class Proposer {
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
   private static final int ENTRIES_IN_FLIGHT = 2;
-  private static final int ENTRY_BYTES = 1 << 20;
+
+  /** Small enough that the table applies one entry while the next is being checked. */
+  private static final int ENTRY_BYTES = 256 << 10;
+
   private static final long QUEUE_BYTES = 64L << 20;
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
 
@@ -136,8 +139,9 @@ public final class Proposer {
       }
       queuedBytes.addAndGet(-bytes);
     }
-    // A lone caller that waits for each answer would gain nothing from the gap.
-    boolean busy = batch.stream().mapToInt(Proposer::callers).sum() > 1;
+    // A lone caller that waits for each answer would gain nothing from the gap, nor would a
+    // full entry.
+    boolean busy = queue.isEmpty() && batch.stream().mapToInt(Proposer::callers).sum() > 1;
     notBeforeNanos = System.nanoTime() + (busy ? BUSY_GAP.toNanos() : 0);
     return batch;
   }

@@ -4,5 +4,5 @@
 |---|---|---|---|
 | `rig faults`, `rot` during a rollout | One changed byte in one subscriber made the fleet drop a good build. The checker saw reads from a version that nobody had published | The subscriber's delta failed its digest because its own base was wrong, and it blamed the version. 120 ms later it served that version from the snapshot, but the origins withdrew it and rolled back | Only a snapshot that mismatches, or a veto, counts against a version |
 | `rig fleet`, the final tables | A table's row count was off by one from the rows that reads found | The count in the status was posted just after each step, so it could trail a view | The count belongs to the state that a view pins |
-| `rig fleet`, `cut-zone` for 15 s | Subscribers were back 0.4 s after the heal, but the zone's origin only after 11.6 s | Raft kept its dead connection, and waited out TCP's doubling retransmission timer | Connections to a silent peer are renewed |
+| `rig fleet`, `cut-zone` for 15 s | Subscribers were back 0.4 s after the heal, but the zone's origin only after 11.6 s | Raft kept its dead connection, and waited out TCP's doubling retransmission timer | Connections to a silent peer are renewed; the origin was back in 1.3 s |
 | The same run | A wait on `/v1/fleet` saw a stale fleet for those 12 s | The origin that was cut off went on answering from what it last knew | `status` and `check` ask with `?current=true`, which such an origin refuses |

@@ -2,8 +2,10 @@ package io.tidemark.rig.cluster;
 
 import io.tidemark.rig.Rig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
 
 /**
  * Moves a command into network and mount namespaces of its own. There its bridge can reach nothing
@@ -19,11 +21,8 @@ public final class Isolation {
   }
 
   /** Runs this JVM's rig command again, isolated, and returns its exit code. Needs root. */
-  public static int rerun(picocli.CommandLine.Model.CommandSpec spec)
-      throws IOException, InterruptedException {
-    var flags =
-        new ArrayList<>(
-            java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments());
+  public static int rerun(CommandSpec spec) throws IOException, InterruptedException {
+    var flags = new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
     flags.add("-D" + INSIDE + "=true");
     var command = new ArrayList<>(List.of("unshare", "--net", "--mount"));
     List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();

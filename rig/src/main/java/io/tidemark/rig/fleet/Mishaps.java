@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class Mishaps {
   private final Cluster cluster;
   private final Driver driver;
   private final List<Network.Cut> cuts = new ArrayList<>();
-  private final Set<Member> struck = new java.util.LinkedHashSet<>();
+  private final Set<Member> struck = new LinkedHashSet<>();
 
   Mishaps(Cluster cluster, Driver driver) {
     this.cluster = cluster;
@@ -35,10 +36,8 @@ final class Mishaps {
         "freeze-relay", _ -> strike(busiestRelay()).freeze(),
         "kill-leader", _ -> strike(leader()).kill(),
         "freeze-leader", _ -> strike(leader()).freeze(),
-        "kill-half-relays",
-            _ -> kill(cluster.members(Kind.RELAY), cluster.members(Kind.RELAY).size() / 2),
-        "kill-subscribers",
-            count -> kill(cluster.subscribers(), Integer.parseInt(count.getFirst())),
+        "kill-half-relays", _ -> killHalfTheRelays(),
+        "freeze-subscribers", count -> freezeSubscribers(Integer.parseInt(count.getFirst())),
         "restart-relays", _ -> restartRelays(),
         "cut-zone", _ -> cutZone(),
         "deploy", disks -> deploy(disks.contains("empty")),
@@ -63,8 +62,16 @@ final class Mishaps {
     return cluster.leader().orElseThrow(() -> driver.ledger().stall("no origin leads"));
   }
 
-  private void kill(List<Member> members, int count) {
-    List<Member> victims = members.subList(0, count);
+  /** Unlike killed ones, they return with a state that they must serve while they catch up. */
+  private void freezeSubscribers(int count) throws IOException {
+    for (Member subscriber : cluster.subscribers().subList(0, count)) {
+      strike(subscriber).freeze();
+    }
+  }
+
+  private void killHalfTheRelays() {
+    List<Member> relays = cluster.members(Kind.RELAY);
+    List<Member> victims = relays.subList(0, relays.size() / 2);
     struck.addAll(victims);
     victims.parallelStream().forEach(Member::kill);
   }

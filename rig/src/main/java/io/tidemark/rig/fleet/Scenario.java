@@ -8,7 +8,7 @@ enum Scenario {
   HALF_RELAYS("kill-half-relays+wait:10s,heal+wait:5s"),
   RELAY_RESTARTS("restart-relays"),
   ZONE_CUT("cut-zone+wait:60s,heal+level"),
-  DROPPED_OFFSETS("build:10,kill-subscribers:THIRD+publish+wait:60s+heal"),
+  DROPPED_OFFSETS("build:10,freeze-subscribers:THIRD+publish+wait:60s+heal"),
   DEPLOY("deploy"),
   DEPLOY_EMPTY("deploy:empty"),
   BURST("burst:100000:10s,wait:10s"),

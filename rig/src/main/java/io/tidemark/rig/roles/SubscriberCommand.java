@@ -14,6 +14,7 @@ import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -153,7 +154,7 @@ public final class SubscriberCommand implements Callable<Integer> {
         recorder.add(new Refused(Event.now(), String.valueOf(e.getMessage())));
         over = false;
       } catch (InterruptedException e) {
-        throw new java.io.InterruptedIOException();
+        throw new InterruptedIOException();
       }
       if (!over && Event.now() >= usageDue) {
         usageDue = Event.now() + trace.usageEvery.toNanos() / 1000;

@@ -1,6 +1,7 @@
 package io.tidemark.rig.roles;
 
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /** Waiting, for threads that end by interruption. */
@@ -19,13 +20,13 @@ public final class Waits {
     return true;
   }
 
-  /** Throws {@link java.util.concurrent.CancellationException} if interrupted. */
+  /** Throws {@link CancellationException} if interrupted. */
   public static void sleep(Duration time) {
     try {
       Thread.sleep(time);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw new java.util.concurrent.CancellationException("interrupted");
+      throw new CancellationException("interrupted");
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.net.Address;
 import io.tidemark.rig.history.Event.ClockSample;
 import java.io.IOException;
 import java.util.Optional;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class ClockTest {
@@ -14,7 +15,7 @@ class ClockTest {
     try (var server = new ClockServer(Address.ANY_LOOPBACK_PORT)) {
       Address address = Address.ANY_LOOPBACK_PORT.withPort(server.port());
       ClockSample sample =
-          org.awaitility.Awaitility.await()
+          Awaitility.await()
               .until(() -> ClockClient.sample(address), Optional::isPresent)
               .orElseThrow();
       assertThat(Math.abs(sample.offsetMicros()))

@@ -33,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -141,6 +142,11 @@ public final class Main {
       command.getErr().println("tidemark: " + Text.printable(String.valueOf(problem.getMessage())));
       CommandLine.UnmatchedArgumentException.printSuggestions(problem, command.getErr());
       command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    // Parsing may have stopped before it reached the flag.
+    if (List.of(args).contains("--json")) {
+      byte[] error = Json.bytes(Json.object("error", "usage", "message", problem.getMessage()));
+      command.getOut().println(new String(error, UTF_8).strip());
     }
     return CommandLine.ExitCode.USAGE;
   }

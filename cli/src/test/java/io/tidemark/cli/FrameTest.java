@@ -79,6 +79,13 @@ class FrameTest {
   }
 
   @Test
+  void wrongUsageIsJsonWhenAskedEvenIfTheMistakeComesFirst() {
+    Outcome outcome = run("cut", "--for", "5", "--json");
+    assertThat(outcome.code()).isEqualTo(2);
+    assertThat(outcome.out()).startsWith("{\"error\":\"usage\"").hasLineCount(1);
+  }
+
+  @Test
   void flagsComeFromTheEnvironmentUnlessGiven() {
     var environment = Map.of("TIDEMARK_DIR", "/nowhere/a");
     assertThat(run(environment, "local", "down").err()).contains("/nowhere/a");

@@ -68,8 +68,8 @@ final class RequestBody extends BodyInput {
       holding = false;
       limitBytes = Long.MAX_VALUE;
       long deadline = System.nanoTime() + limits.progress().toNanos();
-      long end = readBytes + DISCARD_BYTES;
-      while (read() >= 0 && readBytes < end && System.nanoTime() < deadline) {
+      long end = Math.max(declaredBytes, readBytes + DISCARD_BYTES);
+      while (read() >= 0 && readBytes <= end && System.nanoTime() < deadline) {
         skipNBytes(available());
       }
     }

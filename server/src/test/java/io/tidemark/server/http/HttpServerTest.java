@@ -173,6 +173,21 @@ class HttpServerTest {
   }
 
   @Test
+  void aCallerThatSendsAllOfAHugeBodyBeforeItReadsStillGetsTheRefusal() throws IOException {
+    int mebibytes = 100;
+    String head = "POST /echo HTTP/1.1\nContent-Length: " + (mebibytes << 20) + "\n\n";
+    try (var socket = connect(server, head)) {
+      byte[] piece = new byte[1 << 20];
+      for (int i = 0; i < mebibytes; i++) {
+        socket.getOutputStream().write(piece);
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 413")
+          .contains("too_large");
+    }
+  }
+
+  @Test
   void bodiesInMemoryShareOneBudget() throws IOException {
     var small =
         server(

@@ -80,10 +80,12 @@ class RetentionTest {
 
   @Test
   void aPublishInsideABatchNeverMakesTheLogBeginThere() {
-    story.run(Duration.ofSeconds(10));
-    hold("publish", Hold.Kind.PUBLISH, 55, Hold.NO_VERSION, AGED.plus(AGED));
-    story.run(AGED.plusMinutes(2));
-    assertThat(story.catalog().logAfter()).isIn(0L, 10L, 20L, 30L, 40L, 50L);
+    story.run(Duration.ofSeconds(100));
+    hold("publish", Hold.Kind.PUBLISH, 955, Hold.NO_VERSION, AGED.plus(AGED));
+    story.run(AGED.plusMinutes(3));
+    // A batch is 10 changes, and the log is dropped in steps of a minute, or 600.
+    assertThat(story.catalog().logAfter()).isBetween(350L, 950L);
+    assertThat(story.catalog().logAfter() % 10).isZero();
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +26,7 @@ final class Fleet {
   private final List<SimOrigin> origins = new ArrayList<>();
   private final List<SimRelay> relays = new ArrayList<>();
   private final List<SimSubscriber> subscribers = new ArrayList<>();
-  private final Map<UUID, Council> logs = new HashMap<>();
+  private final Map<UUID, Council> logs = new LinkedHashMap<>();
   private final List<Member> isolated = new ArrayList<>();
   private Council council;
   private boolean writing = true;
@@ -178,6 +178,11 @@ final class Fleet {
 
   List<SimSubscriber> subscribers() {
     return subscribers;
+  }
+
+  /** How many logs were made before this one. */
+  int generationOf(UUID logId) {
+    return List.copyOf(logs.keySet()).indexOf(logId);
   }
 
   Council councilOf(UUID logId) {

@@ -82,6 +82,9 @@ final class Reader {
         sameLog || logId == null || fleet.councilOf(served).catalog().adoptShare() > 0,
         "ONE_LOG: it changed logs without an adopt");
     require(
+        sameLog || logId == null || fleet.generationOf(served) > fleet.generationOf(logId),
+        "ONE_LOG: it went back to a former log");
+    require(
         !sameLog || (view.version() >= version && view.position() >= position),
         "NEVER_BACK: it was at " + version + "/" + position);
     require(truth.isBatchEnd(view.position()), "WHOLE_WRITES: it shows part of a batch");

@@ -106,6 +106,23 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void restartedOnASlowLinkAfterASwitchItIsNotReadyUntilItHasCaughtUp() {
+    canary.host.kill();
+    refresh();
+    sim.runFor(ofSeconds(60));
+    canary.host.linkRate(250_000);
+    canary.start();
+    sim.runUntil(() -> canary.health().position() != Health.NONE, ofSeconds(60));
+    assertThat(canary.health().version()).isOne();
+    assertThat(replica().ready()).isFalse();
+
+    sim.runUntil(() -> replica().ready(), ofSeconds(100));
+    assertThat(canary.health().version()).isEqualTo(2);
+    assertThat(fleet.council().truth().stalenessNanos(canary.health().position(), sim.nanos()))
+        .isLessThan(ofSeconds(5).toNanos());
+  }
+
+  @Test
   void restartedWithNoSourceItServesAfterThirtySecondsWithUnknownStaleness() {
     sim.runFor(ofSeconds(2));
     fleet.isolate(List.of(canary));

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Views and rows are small handles that the optimising compiler usually does not allocate. To be
  * sure of no garbage, keep one of each a thread, and use {@link #reopen} and {@link #get(byte[],
- * int, int, TableRow)}.
+ * int, int, Row)}.
  */
 public final class View implements AutoCloseable {
   private final TableView view;
@@ -30,17 +30,17 @@ public final class View implements AutoCloseable {
   }
 
   /** The key's row, valid until the view closes, or null if there is none. */
-  public @Nullable TableRow get(byte[] key) {
+  public @Nullable Row get(byte[] key) {
     return view.get(key);
   }
 
   /** As {@link #get(byte[])}, for the key's UTF-8 bytes. */
-  public @Nullable TableRow get(String key) {
+  public @Nullable Row get(String key) {
     return view.get(key.getBytes(UTF_8));
   }
 
   /** Points the caller's own row at the key's, and says whether there is one. */
-  public boolean get(byte[] key, int offset, int length, TableRow into) {
+  public boolean get(byte[] key, int offset, int length, Row into) {
     return view.get(key, offset, length, into);
   }
 

@@ -7,7 +7,7 @@ import io.tidemark.formats.RowJson;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class ReadJson {
       long position,
       @Nullable Long stalenessMillis,
       List<byte[]> keys,
-      Function<byte[], @Nullable TableRow> rows) {
+      Function<byte[], @Nullable Row> rows) {
     var bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = JsonStreams.generator(bytes)) {
       out.writeStartObject();
@@ -72,7 +72,7 @@ public final class ReadJson {
       out.writeName("staleness_ms").writeRawValue(String.valueOf(stalenessMillis));
       out.writeArrayPropertyStart("rows");
       for (byte[] key : keys) {
-        TableRow row = rows.apply(key);
+        Row row = rows.apply(key);
         if (row == null) {
           out.writeNull();
         } else {

@@ -80,26 +80,26 @@ public final class TableView implements AutoCloseable {
     return state().freshAsOfNanos();
   }
 
-  public @Nullable TableRow get(byte[] key) {
+  public @Nullable Row get(byte[] key) {
     return get(key, 0, key.length);
   }
 
   /**
    * The key's row, valid until the view closes, or null if there is none. The row is a small
-   * handle; {@link #get(byte[], int, int, TableRow)} allocates nothing.
+   * handle; {@link #get(byte[], int, int, Row)} allocates nothing.
    *
    * @throws DivergedException if the key's shard cannot be vouched for
    * @throws ViewExpiredException if the view is closed or has expired
    */
-  public @Nullable TableRow get(byte[] key, int offset, int length) {
+  public @Nullable Row get(byte[] key, int offset, int length) {
     long found = find(key, offset, length);
-    return found == 0 ? null : new TableRow().point(this, opening, found, length);
+    return found == 0 ? null : new Row().point(this, opening, found, length);
   }
 
   /**
    * As {@link #get}, but points the caller's own row at the result, and says whether there is one.
    */
-  public boolean get(byte[] key, int offset, int length, TableRow into) {
+  public boolean get(byte[] key, int offset, int length, Row into) {
     into.clear();
     long found = find(key, offset, length);
     if (found != 0) {

@@ -120,7 +120,7 @@ class ConcurrentReadsTest {
         position = open.position();
         long sum = 0;
         for (String key : ACCOUNTS) {
-          TableRow row = open.get(bytes(key));
+          Row row = open.get(bytes(key));
           if (!key.equals(row.tag("owner"))
               || Long.parseLong(row.tag("version")) != open.version()) {
             throw new AssertionError("a view shows another row or version");

@@ -119,7 +119,7 @@ final class Model {
   }
 
   static @Nullable Map<String, String> read(TableView view, String key) {
-    TableRow row = view.get(bytes(key));
+    Row row = view.get(bytes(key));
     return row == null ? null : row.tags().toMap();
   }
 }

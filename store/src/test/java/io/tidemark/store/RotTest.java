@@ -128,7 +128,7 @@ class RotTest {
     try (TableView view = table.newView().open()) {
       for (String key : KEYS) {
         try {
-          TableRow row = view.get(bytes(key));
+          Row row = view.get(bytes(key));
           if (row != null) {
             row.tag("name");
             row.forEach(TagCursor::value);

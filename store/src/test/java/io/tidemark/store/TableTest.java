@@ -52,13 +52,13 @@ class TableTest {
     var tags = Map.of("", "blank", "a", "", "long-name-of-a-tag", "v".repeat(300), "z", "26");
     apply(table, Change.put("k", tags));
     try (TableView view = table.newView().open()) {
-      TableRow row = view.get(bytes("(k)"), 1, 1);
+      Row row = view.get(bytes("(k)"), 1, 1);
       tags.forEach((name, value) -> assertThat(row.tag(name)).isEqualTo(value));
       assertThat(row.tag("b")).isNull();
       assertThat(row.has(bytes("a"))).isTrue();
       var buffer = new byte[2];
       assertThat(row.tag(bytes("long-name-of-a-tag"), buffer)).isEqualTo(300);
-      assertThat(row.tag(bytes("b"), buffer)).isEqualTo(TableRow.ABSENT);
+      assertThat(row.tag(bytes("b"), buffer)).isEqualTo(Row.ABSENT);
       assertThat(row.tag(bytes("z"), buffer)).isEqualTo(2);
       assertThat(buffer).isEqualTo(bytes("26"));
       var visited = new HashMap<String, String>();
@@ -73,7 +73,7 @@ class TableTest {
   void readsMakeNoGarbageEvenBeforeTheyAreCompiled() {
     apply(table, Change.put("k", Map.of("a", "1", "b", "2")));
     TableView view = table.newView();
-    var row = new TableRow();
+    var row = new Row();
     byte[] key = bytes("k");
     byte[] name = bytes("b");
     var value = new byte[64];
@@ -113,7 +113,7 @@ class TableTest {
   void aRowDoesNotOutliveItsViewEvenIfTheViewOpensAgain() {
     apply(table, put("k", 10));
     TableView view = table.newView().open();
-    TableRow row = view.get(bytes("k"));
+    Row row = view.get(bytes("k"));
     view.close();
     assertThatThrownBy(row::tags).isInstanceOf(ViewExpiredException.class);
     assertThatThrownBy(() -> view.get(bytes("k"))).isInstanceOf(ViewExpiredException.class);
@@ -125,7 +125,7 @@ class TableTest {
   void aViewExpiresOnlyOnceItHasHeldReplacedRowsForItsLifetime() {
     apply(table, put("k", 1));
     TableView view = table.newView().open();
-    TableRow row = view.get(bytes("k"));
+    Row row = view.get(bytes("k"));
     clock.advance(Duration.ofHours(1));
     apply(table, put("k", 2));
     clock.advance(Duration.ofSeconds(9));
@@ -173,7 +173,7 @@ class TableTest {
   void closingTheTableExpiresItsViewsAndScans() {
     apply(table, put("k", 10));
     TableView view = table.newView().open();
-    TableRow row = view.get(bytes("k"));
+    Row row = view.get(bytes("k"));
     Scan scan = table.scan();
     table.close();
     assertThatThrownBy(row::tags).isInstanceOf(ViewExpiredException.class);

@@ -8,9 +8,9 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.Row;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
-import io.tidemark.store.TableRow;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
@@ -78,7 +78,7 @@ final class SmallTable implements Clock {
   int read() {
     try (TableView view = table.newView().open()) {
       for (String key : KEYS) {
-        TableRow row = view.get(key.getBytes(UTF_8));
+        Row row = view.get(key.getBytes(UTF_8));
         if (row == null
             || !is(row.tag(COUNT), view.position())
             || !is(row.tag(VERSION), view.version())) {

@@ -3,9 +3,9 @@ package io.tidemark.reads.stores;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
 import io.tidemark.net.SystemClock;
+import io.tidemark.store.Row;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
-import io.tidemark.store.TableRow;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import java.util.Iterator;
@@ -54,7 +54,7 @@ public final class TidemarkStore implements Contender {
   /** Also tells which version it last read from. */
   public static final class ViewReader extends Reader {
     private final TableView view;
-    private final TableRow row = new TableRow();
+    private final Row row = new Row();
     private long version;
 
     ViewReader(TableView view) {

@@ -3,7 +3,7 @@ package com.example.bidder;
 import java.time.Duration;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 
 /** Prices an impression from the user's tags. Safe on any number of threads. */
 record Bidder(Subscriber table) {
@@ -13,7 +13,7 @@ record Bidder(Subscriber table) {
   /** The bid in cents; 0 to pass. */
   int bid(String user) {
     try (View view = table.view()) {
-      TableRow row = view.get(user);
+      Row row = view.get(user);
       if (row == null) {
         return 0;
       }

@@ -14,7 +14,7 @@ import io.tidemark.rig.history.Event.Switched;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.workload.Workload;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -128,7 +128,7 @@ final class Probe implements Listener {
 
   private long hash(View view, int number) {
     byte[] key = workload.key(number).getBytes(UTF_8);
-    TableRow row = view.get(key);
+    Row row = view.get(key);
     if (row == null) {
       return 0;
     }

@@ -7,8 +7,8 @@ import io.tidemark.replica.Replica;
 import io.tidemark.replica.Staleness;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.store.DivergedException;
+import io.tidemark.store.Row;
 import io.tidemark.store.Table;
-import io.tidemark.store.TableRow;
 import io.tidemark.store.TableView;
 import java.time.Duration;
 import java.util.Map;
@@ -111,7 +111,7 @@ final class Reader {
 
   private void requireRow(Truth truth, String key, boolean strict) {
     try {
-      TableRow row = view.get(key.getBytes(UTF_8));
+      Row row = view.get(key.getBytes(UTF_8));
       var shown = Optional.ofNullable(row).map(it -> it.tags().toMap());
       var right = truth.row(view.version(), key, view.position());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;

@@ -4,7 +4,7 @@ import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.TagCursor;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ final class Answers {
 
   private final Subscriber subscriber;
   private final Replies out;
-  private final TableRow row = new TableRow();
+  private final Row row = new Row();
   private final TagCursor tags = new TagCursor();
   private final byte[] scratch = new byte[4096];
   private @Nullable View view;
@@ -83,8 +83,8 @@ final class Answers {
   }
 
   private void value(boolean found, byte[] name) {
-    int length = found ? row.tag(name, scratch) : TableRow.ABSENT;
-    if (length == TableRow.ABSENT) {
+    int length = found ? row.tag(name, scratch) : Row.ABSENT;
+    if (length == Row.ABSENT) {
       out.nil();
     } else if (length <= scratch.length) {
       out.bulk(scratch, 0, length);

@@ -3,7 +3,6 @@ package io.tidemark.server.origin.publish;
 import io.tidemark.core.Tags;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
-import io.tidemark.store.TableRow;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
@@ -39,7 +38,7 @@ record ViewedRows(Supplier<@Nullable TableView> views) implements LiveRows {
   private static State read(TableView view, Set<Row> keys) {
     var rows = new HashMap<Row, Tags>();
     for (Row key : keys) {
-      TableRow row = view.get(key.key());
+      var row = view.get(key.key());
       if (row != null) {
         rows.put(key, row.tags());
       }

@@ -5,7 +5,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
-import io.tidemark.store.TableRow;
+import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -48,7 +48,7 @@ final class RowCheck {
   }
 
   private int liveBytes(Change change) {
-    TableRow row = view == null ? null : view.get(change.key());
+    Row row = view == null ? null : view.get(change.key());
     return row == null ? 0 : row.tagsLength();
   }
 
@@ -74,7 +74,7 @@ final class RowCheck {
       return RowEditor.Outcome.APPLIED;
     }
     byte[] copy = edited.getOrDefault(key, accepted.get(key));
-    TableRow live = copy != null || view == null ? null : view.get(change.key());
+    Row live = copy != null || view == null ? null : view.get(change.key());
     if (live != null) {
       live.copyTo(editor);
     } else if (copy != null && copy.length > 0) {

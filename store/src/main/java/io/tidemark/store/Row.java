@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It belongs to its view's thread. Once the view is closed or expired, every method throws
  * {@link ViewExpiredException}; on damaged memory, {@link DivergedException}.
  */
-public final class TableRow {
+public final class Row {
   /** The length of a tag that the row does not have. */
   public static final int ABSENT = -1;
 
@@ -37,10 +37,10 @@ public final class TableRow {
   @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
   private int prefetched;
 
-  /** A row that points nowhere, for {@link TableView#get(byte[], int, int, TableRow)} to fill. */
-  public TableRow() {}
+  /** A row that points nowhere, for {@link TableView#get(byte[], int, int, Row)} to fill. */
+  public Row() {}
 
-  TableRow point(TableView owner, long ownerOpening, long block, int keyLength) {
+  Row point(TableView owner, long ownerOpening, long block, int keyLength) {
     view = owner;
     opening = ownerOpening;
     body = Block.body(block);

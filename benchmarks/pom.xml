@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidemark-benchmarks</artifactId>
-  <description>Read benchmarks and jcstress races, apart so that their libraries stay out of the product.</description>
+  <description>Read benchmarks, jcstress races and runs of Kafka and Valkey, apart so that their libraries stay out of the product.</description>
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
@@ -43,6 +43,27 @@
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
       <classifier>linux64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>com.github.luben</groupId>
+          <artifactId>zstd-jni</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>8.0.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
   <build>

@@ -8,9 +8,6 @@
   </parent>
   <artifactId>tidemark-cli</artifactId>
   <description>The tidemark command.</description>
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

@@ -1,8 +1,10 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Failures;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.Feed;
+import io.tidemark.stream.InsideBatchException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,6 +21,7 @@ final class LogReader {
   private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
   private boolean busy;
   private boolean failing;
+  private long insideBatch = -1;
 
   /** Runs {@code wake} whenever asking again may give more. */
   LogReader(Env env, Feed feed, Runnable wake) {
@@ -34,6 +37,7 @@ final class LogReader {
     }
     if (feed.head() <= after) {
       failing = false;
+      insideBatch = -1;
     } else if (fetched.isEmpty() && !busy) {
       fetch(after);
     }
@@ -45,6 +49,8 @@ final class LogReader {
     boolean immediate = read.isDone();
     busy = true;
     read.whenComplete((batches, error) -> {
+      boolean inside = error != null && Failures.cause(error) instanceof InsideBatchException;
+      insideBatch = inside ? after : -1;
       if (error != null || batches.isEmpty() || batches.getFirst().after() != after) {
         backOff();
         return;
@@ -70,6 +76,11 @@ final class LogReader {
               busy = false;
               wake.run();
             });
+  }
+
+  /** Whether the last attempt to read found that no batch ends at this position. */
+  boolean foundInsideBatch(long position) {
+    return insideBatch == position;
   }
 
   /** Whether the last attempt to read gave nothing usable. */

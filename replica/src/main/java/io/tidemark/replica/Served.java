@@ -75,6 +75,9 @@ final class Served {
       }
       afterEach.run();
     }
+    if (reader.foundInsideBatch(table.position())) {
+      block = Block.FORKED;
+    }
     acceptTick();
     return applied;
   }

@@ -30,7 +30,8 @@ public interface Feed {
    * from disk or from upstream, and have passed their checksums.
    *
    * <p>The list is empty if {@code after} is not below the head. The future fails, within a bounded
-   * time, if no source could give them; the reader may ask again.
+   * time, if no source could give them; the reader may ask again. It fails with {@link
+   * InsideBatchException} if no batch of this log ends at {@code after}.
    */
   CompletableFuture<List<Batch>> read(long after);
 

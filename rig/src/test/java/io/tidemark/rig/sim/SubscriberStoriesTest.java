@@ -222,6 +222,25 @@ class SubscriberStoriesTest {
     outlivesNewHistory(fleet.council().truth().logId());
   }
 
+  @Test
+  void frozenWhileTheOriginsReusePositionsItFindsItselfInsideABatchAndAwaitsAdoption() {
+    checking = false;
+    sim.runFor(ofSeconds(8));
+    canary.host.pause();
+    long position = canary.health().position();
+    UUID logId = fleet.council().truth().logId();
+    do {
+      fleet.recreateLog(logId);
+      sim.runUntil(() -> fleet.council().truth().head() > 2 * position, ofSeconds(100));
+    } while (fleet.council().truth().isBatchEnd(position));
+    canary.host.resume();
+    sim.runFor(ofSeconds(30));
+    assertThat(canary.health().position()).isEqualTo(position);
+    assertThat(canary.health().reason()).contains("adopt");
+    fleet.council().adopt();
+    settle();
+  }
+
   private void outlivesNewHistory(UUID logId) {
     sim.runFor(ofSeconds(8));
     fleet.recreateLog(logId);

@@ -16,6 +16,7 @@ import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.stream.Feed;
+import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
@@ -89,7 +90,7 @@ public final class History {
         .thenCompose(batches ->
             batches.getFirst().after() == after
                 ? completedFuture(batches)
-                : failedFuture(new IOException("no batch ends at position " + after)));
+                : failedFuture(new InsideBatchException(after)));
   }
 
   /**

@@ -19,7 +19,7 @@ declare -A ports=([tidemark]=$((base + 13)))
 # The sidecar has up to four threads, so Valkey is also run with four.
 for threads in 1 4; do
   port=$((base + 20 + threads))
-  ports[valkey-$threads]=$port
+  ports["valkey-$threads"]=$port
   valkey-server --bind 127.0.0.1 --port $port --save '' --dir "$work" --io-threads $threads >/dev/null &
   valkeys+=($!)
   until valkey-cli -p $port ping &>/dev/null; do sleep 0.1; done

@@ -28,8 +28,8 @@ write(
         "raw": [b"\xff\x00", None],
     },
 )
-TAGS = [[("b", 2), ("a", 1), ("none", None)], [], None]
-PAIRS = [tags and [{"value": value, "name": name} for name, value in tags] for tags in TAGS]
+TAGS: list[list[tuple[str, int | None]] | None] = [[("b", 2), ("a", 1), ("none", None)], [], None]
+PAIRS = [None if tags is None else [{"value": value, "name": name} for name, value in tags] for tags in TAGS]
 write(
     "nested",
     {

@@ -38,7 +38,11 @@ function rolloutParts(rollout) {
   return [
     make("p", "", `Version ${rollout.version} is ${rollout.state}${moving ? reach : ""}. ${rollout.note}`),
     bar,
-    make("p", "quiet", `${count(rollout.serving)} of ${count(rollout.subscribers)} serve it; ${count(rollout.downloaded)} have downloaded it.`),
+    make(
+      "p",
+      "quiet",
+      `${count(rollout.serving)} of ${count(rollout.subscribers)} serve it; ${count(rollout.downloaded)} have downloaded it.`,
+    ),
     rollout.queued.length ? make("p", "quiet", `Queued: ${rollout.queued.join(", ")}`) : "",
   ];
 }
@@ -56,7 +60,10 @@ function worstNodes(fleet) {
     node.upstream ?? "",
     node.reason,
   ]);
-  return table(["Name", "Zone", "State", "Version", "Changes behind, at most", "Time behind, at most", "Parent", "Reason"], rows);
+  return table(
+    ["Name", "Zone", "State", "Version", "Changes behind, at most", "Time behind, at most", "Parent", "Reason"],
+    rows,
+  );
 }
 
 /** @param {string} verdict @param {string[]} problems @returns {void} */
@@ -72,7 +79,10 @@ async function refresh() {
   try {
     /** @type {Fleet} */
     const fleet = await ask("/v1/fleet");
-    judge(fleet.verdict, fleet.problems.map((problem) => problem.text));
+    judge(
+      fleet.verdict,
+      fleet.problems.map((problem) => problem.text),
+    );
     part("source").textContent = `as ${fleet.origin} saw it at ${new Date().toLocaleTimeString()}`;
     drawTiles(fleet);
     drawTree(fleet);
@@ -89,10 +99,26 @@ async function refresh() {
 async function lookUp(key) {
   try {
     /** @type {Rows} */
-    const { version, position, rows: [tags] } = await ask("/v1/read", { keys: [key] });
-    const state = make("p", "quiet", `${tags ? "In" : "No such row in"} version ${version} at position ${count(position)}`);
+    const {
+      version,
+      position,
+      rows: [tags],
+    } = await ask("/v1/read", { keys: [key] });
+    const state = make(
+      "p",
+      "quiet",
+      `${tags ? "In" : "No such row in"} version ${version} at position ${count(position)}`,
+    );
     const text = (/** @type {unknown} */ value) => (typeof value === "string" ? value : JSON.stringify(value));
-    return [state, tags ? table(["Tag", "Value"], Object.entries(tags).map(([name, value]) => [name, text(value)])) : ""];
+    return [
+      state,
+      tags
+        ? table(
+            ["Tag", "Value"],
+            Object.entries(tags).map(([name, value]) => [name, text(value)]),
+          )
+        : "",
+    ];
   } catch (error) {
     return [make("p", "", String(error))];
   }

@@ -34,7 +34,9 @@ export function drawTree(fleet) {
   part("tree").className = fleet.subscribers.length < 300 ? "few" : "";
   part("tree").replaceChildren(...parents.map(group));
   part("states").replaceChildren(
-    ...Object.entries(fleet.totals.states).map(([state, n]) => make("span", state, `${count(n)} ${state.replace("_", " ")}`)),
+    ...Object.entries(fleet.totals.states).map(([state, n]) =>
+      make("span", state, `${count(n)} ${state.replace("_", " ")}`),
+    ),
     incoming > 0 ? make("span", "switched", `live on version ${incoming}`) : "",
   );
 }

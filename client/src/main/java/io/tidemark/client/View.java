@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  * replaced rows alive for longer than its lifetime, and {@link io.tidemark.store.DivergedException}
  * for a row that the subscriber cannot vouch for until it has repaired itself.
  *
- * <p>Views and rows are small handles that the optimising compiler usually does not allocate. To be
- * sure of no garbage, keep one of each a thread, and use {@link #reopen} and {@link #get(byte[],
- * int, int, Row)}.
+ * <p>{@link #get(byte[])} allocates the row's handle, about 40 bytes. For no garbage, keep one view
+ * and one row a thread, and use {@link #reopen} and {@link #get(byte[], int, int, Row)}.
  */
 public final class View implements AutoCloseable {
   private final TableView view;

@@ -99,6 +99,23 @@ class PlantedFaultsTest {
   }
 
   @Test
+  void aSubscriberThatHangsButGoesOnReportingIsLateForWhatItNeverShowed() {
+    run.shows = position -> position < 700 && position % 2 == 0;
+    run.subscriberAlsoSaw.add(new Event.Visible(ImaginedRun.due(7000), 698));
+    assertThat(run.broken()).contains(Promise.FRESH, Promise.RECOVERS);
+  }
+
+  @Test
+  void aHoleInTheLogFailsTheRunWhetherOrNotItStalled() {
+    long due = ImaginedRun.due(1004);
+    run.driverAlsoSaw.add(new Event.Saved(due + 500, 1002, 2, 1003, 1004, due, due));
+    assertThat(Promise.SAVED_ONCE.violations(run.evidence()))
+        .contains("no write was acknowledged at positions 1001 to 1002");
+    run.driverAlsoSaw.add(new Event.Stalled(due + 1000, "a write was never answered"));
+    assertThat(run.broken()).contains(Promise.RECOVERS);
+  }
+
+  @Test
   void aSubscriberThatStopsServing() {
     run.subscriberAlsoSaw.add(new Refused(ImaginedRun.due(2000), "not ready"));
     assertThat(run.broken()).containsExactly(Promise.HONEST_LAG);

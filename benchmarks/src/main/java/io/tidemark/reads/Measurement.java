@@ -1,5 +1,6 @@
 package io.tidemark.reads;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Kind;
 import io.tidemark.rig.cluster.Commands;
@@ -7,7 +8,6 @@ import io.tidemark.rig.workload.WorkloadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -76,11 +76,7 @@ abstract class Measurement implements Callable<Integer> {
       store.load(data.snapshot());
       measure(kind, store, data);
     } finally {
-      try (var files = Files.walk(folder)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      FileTrees.delete(folder);
     }
   }
 

@@ -4,13 +4,13 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Kind;
 import io.tidemark.reads.stores.TidemarkStore;
+import io.tidemark.rig.roles.Waits;
 import io.tidemark.rig.workload.Churn;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,7 +47,7 @@ final class SwitchCommand extends Measurement {
     traffic.start();
     var reads = new OpenLoop(store, requests, readers, readRate);
     Thread.sleep(WARM_UP);
-    phase(kind, "quiet", store, reads, traffic, () -> sleep(quiet));
+    phase(kind, "quiet", store, reads, traffic, () -> Waits.sleep(quiet));
     if (store instanceof TidemarkStore tidemark) {
       var refresh = new Refresh(tidemark.table(), delta, traffic);
       phase(
@@ -66,15 +66,9 @@ final class SwitchCommand extends Measurement {
           refresh.peakBytes() / 1_000_000,
           delta.stream().mapToLong(chunk -> chunk.entries().length).sum() / 1_000_000);
     }
-    phase(kind, "quiet", store, reads, traffic, () -> sleep(quiet));
+    phase(kind, "quiet", store, reads, traffic, () -> Waits.sleep(quiet));
     reads.stop();
     traffic.stopAndCheck(churn);
-  }
-
-  private static void sleep(Duration time) {
-    new CompletableFuture<Boolean>()
-        .completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
   }
 
   private static void phase(

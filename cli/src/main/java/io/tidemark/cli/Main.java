@@ -24,6 +24,7 @@ import io.tidemark.cli.pipeline.PublishCommand;
 import io.tidemark.cli.write.WriteCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.Address;
 import io.tidemark.server.http.Json;
@@ -36,8 +37,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -152,11 +151,7 @@ public final class Main {
   }
 
   private static int failed(Throwable thrown, CommandLine command) {
-    Throwable failure = thrown;
-    while ((failure instanceof CompletionException || failure instanceof ExecutionException)
-        && failure.getCause() != null) {
-      failure = failure.getCause();
-    }
+    Throwable failure = Failures.cause(thrown);
     String message =
         switch (failure) {
           case FileSystemException e when e.getReason() == null ->

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. A window of unread bytes holds a fast sender back. */
 final class SimLink implements Link {
+  /** How much a connection sends in its turn on a capped link. */
+  private static final int SEGMENT_BYTES = 32 << 10;
+
+  /** How much it may have under way or unread. */
+  private static final int WINDOW_BYTES = 256 << 10;
+
   private enum State {
     OPEN,
     CLOSING,
@@ -114,7 +120,7 @@ final class SimLink implements Link {
   }
 
   private void pump() {
-    boolean mayGo = !queue.isEmpty() && unreadBytes < sim.network().windowBytes();
+    boolean mayGo = !queue.isEmpty() && unreadBytes < WINDOW_BYTES;
     if (!waiting && peer != null && (mayGo || owesGoodbye)) {
       waiting = true;
       host().adapter().offer(this);
@@ -140,7 +146,7 @@ final class SimLink implements Link {
   private void sendSegment(SimLink to) {
     byte[] frame = queue.element();
     int frameBytes = sim.network().bytesOf(frame);
-    int bytes = Math.min(frameBytes - firstFrameSentBytes, sim.network().segmentBytes());
+    int bytes = Math.min(frameBytes - firstFrameSentBytes, SEGMENT_BYTES);
     firstFrameSentBytes += bytes;
     queuedBytes -= bytes;
     unreadBytes += bytes;

@@ -25,8 +25,6 @@ public final class SimNetwork {
   private ToLongBiFunction<SimHost, SimHost> delayNanos = (_, _) -> 200_000;
   private ToIntFunction<byte[]> weight = frame -> frame.length;
   private long jitterNanos = 50_000;
-  private int segmentBytes = 32 << 10;
-  private int windowBytes = 256 << 10;
 
   SimNetwork(Simulation sim) {
     this.sim = sim;
@@ -69,15 +67,6 @@ public final class SimNetwork {
   }
 
   /**
-   * Sets how much a connection sends in its turn on a capped link, and how much it may have under
-   * way or unread. A run with scaled-down sizes and rates scales these too.
-   */
-  public void granularity(int segmentBytes, int windowBytes) {
-    this.segmentBytes = segmentBytes;
-    this.windowBytes = windowBytes;
-  }
-
-  /**
    * Sets how many bytes a frame counts as, in queues, on links and in the counters. That can add
    * the cost of packet headers, or let a few bytes stand for many. Call it before anything is sent.
    */
@@ -87,14 +76,6 @@ public final class SimNetwork {
 
   int bytesOf(byte[] frame) {
     return weight.applyAsInt(frame);
-  }
-
-  int segmentBytes() {
-    return segmentBytes;
-  }
-
-  int windowBytes() {
-    return windowBytes;
   }
 
   long delayNanos(SimHost from, SimHost to) {

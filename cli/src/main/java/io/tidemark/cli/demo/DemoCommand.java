@@ -9,8 +9,8 @@ import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.local.LocalNode;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
+import io.tidemark.net.FileTrees;
 import io.tidemark.server.http.Json;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -88,7 +88,7 @@ public final class DemoCommand extends Action {
       }
     }
     if (dir == null) {
-      delete(folder);
+      FileTrees.delete(folder);
     }
     return result(
         figures, "Stopped. `tidemark demo --keep` leaves the cluster up, with its dashboard.");
@@ -195,14 +195,6 @@ public final class DemoCommand extends Action {
       progress(line);
     } else {
       out().println(line);
-    }
-  }
-
-  private static void delete(Path folder) throws IOException {
-    try (var paths = Files.walk(folder)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
     }
   }
 }

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -75,11 +74,6 @@ public final class Origins implements AutoCloseable {
   /** The body of a successful answer. */
   public byte[] call(Call call) {
     return retry(call, null, Origins::whole);
-  }
-
-  /** As {@link #call}, on a virtual thread. */
-  public CompletableFuture<byte[]> callAsync(Call call) {
-    return CompletableFuture.supplyAsync(() -> call(call), Thread::startVirtualThread);
   }
 
   /** As {@link #call}, but to this node alone, for a conversation that must stay with one. */

@@ -3,6 +3,7 @@ package io.tidemark.rig.faults;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.fleet.Member;
@@ -100,7 +101,7 @@ final class Disks {
   }
 
   private static void copy(Path from, Path to) throws IOException {
-    Commands.run("rm", "-rf", to.toString());
+    FileTrees.delete(to);
     Commands.run("cp", "-a", from.toString(), to.toString());
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.rig.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.check.Evidence;
-import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Folders;
@@ -100,7 +100,7 @@ public final class FaultsCommand implements Callable<Integer> {
       try {
         Campaign.run(plan, hosts, out, work, tally);
       } finally {
-        Commands.run("rm", "-rf", work.toString());
+        FileTrees.delete(work);
       }
       var evidence = Evidence.of(History.read(out));
       tally.checked(evidence);

@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.Rig;
 import io.tidemark.rig.cluster.Commands;
@@ -285,7 +286,7 @@ public final class Cluster implements AutoCloseable {
     abandoned = true;
     killAll();
     try {
-      Commands.run("rm", "-rf", layout.work().toString());
+      FileTrees.delete(layout.work());
     } catch (IOException e) {
       System.err.println("could not delete all of " + layout.work() + ": " + e.getMessage());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
@@ -121,7 +122,7 @@ public final class FleetCommand implements Callable<Integer> {
           out,
           work);
     } finally {
-      Commands.run("rm", "-rf", work.toString());
+      FileTrees.delete(work);
     }
     return Report.print(out, System.out) ? 0 : 1;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.history.Event;
@@ -106,7 +107,7 @@ public final class Member {
 
   /** Empties the folder of a member that is down. */
   public void wipe() throws IOException {
-    Commands.run("rm", "-rf", place.dir().toString());
+    FileTrees.delete(place.dir());
   }
 
   /** Ends its faults: wakes it if it is frozen, and starts it if it is down. */

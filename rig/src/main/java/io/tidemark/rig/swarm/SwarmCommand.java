@@ -3,6 +3,7 @@ package io.tidemark.rig.swarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Role;
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.cluster.Isolation;
@@ -120,7 +121,7 @@ public final class SwarmCommand implements Callable<Integer> {
   private static void cleanUp(List<Contestant> nodes, Path folder) {
     nodes.forEach(Contestant::kill);
     try {
-      Commands.run("rm", "-rf", folder.toString());
+      FileTrees.delete(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

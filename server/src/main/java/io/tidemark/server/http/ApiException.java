@@ -33,12 +33,6 @@ public final class ApiException extends RuntimeException {
     return new ApiException(503, "unavailable", message);
   }
 
-  /** Sends the caller, with its method and body, to the node at this base URL. */
-  public static ApiException redirect(String nodeUrl, Request request) {
-    return new ApiException(307, "elsewhere", "send this to " + nodeUrl)
-        .header("Location", nodeUrl + request.target());
-  }
-
   /** Adds a field to the error's JSON. */
   public ApiException with(String name, Object value) {
     fields.put(name, value);

@@ -3,11 +3,10 @@ package io.tidemark.server.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.http.HttpConnection;
 import java.net.ProtocolException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -78,15 +77,13 @@ record Conversation(HttpConnection connection, HttpLimits limits, Semaphore memo
     if (body.broken()) {
       return new ApiException(408, "body_cut_off", "the body did not arrive whole: send it again");
     }
-    boolean fromFuture =
-        failure instanceof CompletionException || failure instanceof ExecutionException;
     return switch (failure) {
       case JacksonException e -> ApiException.badRequest("bad JSON: " + e.getOriginalMessage());
       case IllegalArgumentException _, MalformedException _ ->
           ApiException.badRequest(String.valueOf(failure.getMessage()));
       default -> {
         // A future's failure may come after work was done, so it is never the caller's fault.
-        if ((fromFuture ? failure.getCause() : failure) instanceof TimeoutException) {
+        if (Failures.cause(failure) instanceof TimeoutException) {
           yield ApiException.unavailable("this took too long, and its outcome is unknown");
         }
         LOG.error("a request failed", failure);

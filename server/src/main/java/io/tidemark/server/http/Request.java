@@ -33,11 +33,6 @@ public final class Request {
     return head.method().name();
   }
 
-  /** The path and the query, as they came. */
-  public String target() {
-    return head.uri();
-  }
-
   String rawPath() {
     return target.rawPath();
   }

@@ -269,8 +269,9 @@ class HttpServerTest {
     follower.put(
         "/job",
         READ,
-        request -> {
-          throw ApiException.redirect(server.url(), request);
+        _ -> {
+          throw new ApiException(307, "elsewhere", "moved")
+              .header("Location", server.url() + "/job");
         });
     server.put("/job", READ, request -> Response.of(Response.BINARY, request.bytes(10)));
     var produced = new AtomicInteger();
@@ -296,7 +297,10 @@ class HttpServerTest {
     // The kernel accepts connections for a process that has stopped.
     try (var frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         var both = new Origins(List.of("127.0.0.1:" + frozen.getLocalPort(), server.url()), null)) {
-      var answer = both.callAsync(Call.get("/slow").patience(Duration.ofHours(1)));
+      var answer =
+          CompletableFuture.supplyAsync(
+              () -> both.call(Call.get("/slow").patience(Duration.ofHours(1))),
+              Thread::startVirtualThread);
       assertThat(answer.orTimeout(30, TimeUnit.SECONDS).join()).containsExactly(7);
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.experiments.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.net.SystemClock;
 import io.tidemark.rig.cluster.Commands;
 import java.io.BufferedInputStream;
@@ -37,7 +38,7 @@ public final class Trial implements AutoCloseable {
         var _ = new Source(trial.plan)) {
       System.out.println(String.join(" ", given) + ": " + trial.run());
     } finally {
-      Commands.run("rm", "-rf", dir.toString());
+      FileTrees.delete(dir);
     }
   }
 

@@ -22,7 +22,7 @@ within seconds. A seed costs about 0.35 s of one core.
 
 ## What it found
 
-The first 1,300 seeds found no fault in the product, which was a surprise and a reason for suspicion.
+The first 1,300 seeds found no fault in the product, which was a surprise and a reason for suspicion. The first fault came at seed 5,785.
 `journal/faults-found/replica.md` lists the bugs that were then planted to see whether it would notice.
 
 Three of those seeds failed on the simulator's own check. A subscriber loaded log 2, for which `adopt` had

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class Planner {
   private final Set<ChunkId> shunned = new HashSet<>();
 
   private @Nullable Staging staging;
+  private @Nullable UUID plannedFor;
   private double progress;
   private long progressAtNanos;
   private long vetoed = Health.NONE;
@@ -61,6 +63,11 @@ final class Planner {
   void plan(Catalog catalog, boolean serving) {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
+    }
+    // Version numbers say nothing across logs.
+    if (!catalog.logId().equals(plannedFor)) {
+      plannedFor = catalog.logId();
+      close();
     }
     var routes =
         new Routes(catalog, it -> !shunned.contains(it.manifest()), parts.served()::logBytes);
@@ -149,12 +156,12 @@ final class Planner {
 
   private boolean stalled(Staging current) {
     long now = parts.env().clock().nanos();
-    double share = current.download().progress();
-    if (share > progress || (share == 1 && !current.lacksLog())) {
-      progress = share;
+    double done = current.download().progress() + current.chunksStaged();
+    if (done > progress || !current.needsSources()) {
+      progress = done;
       progressAtNanos = now;
     }
-    return now - progressAtNanos > STALL.toNanos();
+    return done == 0 || now - progressAtNanos > STALL.toNanos();
   }
 
   private Staging start(Step step) {

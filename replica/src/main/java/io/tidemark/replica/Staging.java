@@ -62,6 +62,7 @@ final class Staging {
   private boolean merged;
   private boolean scheduled;
   private boolean closed;
+  private int chunksStaged;
   private long chain;
   private long verifiedPosition = Health.NONE;
   private long mismatchPosition = Long.MAX_VALUE;
@@ -166,6 +167,7 @@ final class Staging {
   private boolean load(Manifest.Table to, Intake chunks, Stage staged) {
     PreparedChunk chunk = chunks.poll();
     if (chunk != null) {
+      chunksStaged++;
       if (step.kind() == Step.Kind.DELTA) {
         staged.overlay(chunk);
       } else {
@@ -292,8 +294,12 @@ final class Staging {
     return download;
   }
 
-  /** Whether it waits for log that cannot be had. */
-  boolean lacksLog() {
-    return reader.failing();
+  int chunksStaged() {
+    return chunksStaged;
+  }
+
+  /** Whether it has chunks to come, or waits for log that cannot be had. */
+  boolean needsSources() {
+    return begun() ? !loaded || reader.failing() : download.progress() < 1;
   }
 }

@@ -29,7 +29,8 @@ final class AdoptionPilot implements Decider {
     boolean loading =
         survey.heard(Role.SUBSCRIBER).stream()
             .anyMatch(report ->
-                Audience.foreign(report.health(), logId) && catalog.adopts(report.node().name()));
+                Audience.awaitsAdoption(report.health(), logId)
+                    && catalog.adopts(report.node().name()));
     boolean last = step == Wave.LAST_STEP;
     Duration wait;
     if (last) {

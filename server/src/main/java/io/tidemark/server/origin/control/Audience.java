@@ -14,8 +14,15 @@ import java.util.function.Predicate;
 public record Audience(List<Report> members) {
   public static Audience of(Survey survey, UUID logId) {
     return new Audience(survey.heard(Role.SUBSCRIBER))
-        .where(report ->
-            report.health().state() != Health.State.CUT_OFF && !foreign(report.health(), logId));
+        .where(report -> !awaitsAdoption(report.health(), logId));
+  }
+
+  /**
+   * Whether a subscriber that is heard from has another history. After a restore it has this log's
+   * id, and shows only by being cut off although its reports arrive.
+   */
+  public static boolean awaitsAdoption(Health health, UUID logId) {
+    return health.state() == Health.State.CUT_OFF || foreign(health, logId);
   }
 
   public static boolean foreign(Health health, UUID logId) {

@@ -123,7 +123,7 @@ public record AdminRoutes(
     Survey survey = watch.survey();
     long foreign =
         survey.heard(Role.SUBSCRIBER).stream()
-            .filter(report -> Audience.foreign(report.health(), logId))
+            .filter(report -> Audience.awaitsAdoption(report.health(), logId))
             .count();
     return Response.json(Map.of("log_id", logId.toString(), "subscribers", foreign));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
 import io.tidemark.server.origin.control.Published.Status;
 import java.time.Duration;
 import java.util.List;
@@ -237,5 +238,18 @@ class RolloutTest {
     assertThat(story.everServed(1)).hasSizeBetween(1, 25);
     story.runUntil(() -> story.catalog().adoptShare() == 0);
     assertThat(story.everServed(1)).hasSize(100);
+  }
+
+  @Test
+  void adoptionStaysOpenForSubscribersOfAnotherHistoryWithTheSameLogId() {
+    var story = new Story(100);
+    story.refresh();
+    story.actors.values().forEach(actor -> actor.state = Health.State.CUT_OFF);
+    story.apply(new Command.Adopt(0, 1));
+    story.run(Duration.ofMinutes(40));
+    assertThat(story.catalog().adoptShare()).isPositive();
+
+    story.actors.values().forEach(actor -> actor.state = Health.State.LIVE);
+    story.runUntil(() -> story.catalog().adoptShare() == 0);
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.cli.fleet.RolloutCommand;
 import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
 import io.tidemark.cli.ingest.IngestCommand;
+import io.tidemark.cli.ingest.SourcesCommand;
 import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.OriginCommand;
@@ -67,6 +68,7 @@ public final class Main {
     // Changes and rows.
     commands.put("write", WriteCommand.class);
     commands.put("ingest", IngestCommand.class);
+    commands.put("sources", SourcesCommand.class);
 
     // The nightly table.
     commands.put("cut", CutCommand.class);

@@ -27,7 +27,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
-import org.apache.kafka.common.test.TestKitNodes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,30 +44,7 @@ class KafkaIngestTest {
 
   @BeforeAll
   static void start() throws Exception {
-    var nodes =
-        new TestKitNodes.Builder()
-            .setCombined(true)
-            .setNumBrokerNodes(1)
-            .setNumControllerNodes(1)
-            .build();
-    var builder = new KafkaClusterTestKit.Builder(nodes);
-    for (String one :
-        List.of(
-            "offsets.topic.replication.factor",
-            "offsets.topic.num.partitions",
-            "transaction.state.log.replication.factor",
-            "transaction.state.log.min.isr",
-            "transaction.state.log.num.partitions")) {
-      builder.setConfigProp(one, "1");
-    }
-    kafka =
-        builder
-            .setConfigProp("group.initial.rebalance.delay.ms", "0")
-            .setConfigProp("group.min.session.timeout.ms", "500")
-            .build();
-    kafka.format();
-    kafka.startup();
-    kafka.waitForReadyBrokers();
+    kafka = Launcher.kafka();
     admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
     origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {\"city\": \"Oslo\"}}\n");
   }
@@ -185,21 +161,7 @@ class KafkaIngestTest {
   }
 
   private static Process launch(List<String> arguments, int number) throws IOException {
-    String java = ProcessHandle.current().info().command().orElseThrow();
-    var command =
-        new ArrayList<>(
-            List.of(
-                java,
-                "-XX:TieredStopAtLevel=1",
-                "-Xmx256m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    command.addAll(arguments);
-    return new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(dir.resolve("connector-" + number).toFile())
-        .start();
+    return Launcher.launch(arguments, dir.resolve("connector-" + number));
   }
 
   @Test
@@ -275,5 +237,60 @@ class KafkaIngestTest {
     assertThat(increments(origin.log(), "s")).containsExactly(0L, 3L);
     assertThat(source("short-0").get("set_aside").asLong()).isEqualTo(2);
     assertThat(ingestToEnd("missing").err()).contains("no topic named missing");
+  }
+
+  private static void recreate(String topic, int partitions, int records) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    try (var producer =
+        await().ignoreExceptions().until(() -> producer(topic, partitions, Map.of()), _ -> true)) {
+      for (int by = 1; by <= records; by++) {
+        producer.send(new ProducerRecord<>(topic, 0, null, increment(topic, "n", by))).get();
+      }
+    }
+  }
+
+  @Test
+  void aTopicCreatedAnewIsRefusedEvenIfLongerUntilItGetsANewSource() throws Exception {
+    try (var producer = producer("anew", 1, Map.of())) {
+      producer.send(new ProducerRecord<>("anew", increment("anew", "n", 100)));
+    }
+    assertThat(ingestToEnd("anew").code()).isZero();
+    recreate("anew", 2, 3);
+
+    var refused = ingestToEnd("anew");
+
+    assertThat(refused.code()).isEqualTo(1);
+    assertThat(refused.err()).contains("created anew", "--source NEW-NAME");
+    assertThat(source("anew-1").isMissingNode()).isTrue();
+    assertThat(ingestToEnd("anew", "--source", "second").code()).isZero();
+    assertThat(increments(origin.log(), "anew")).containsExactly(100L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void aRunningConnectorStopsWhenItsTopicIsCreatedAnew() throws Exception {
+    try (var producer = producer("swapped", 1, Map.of())) {
+      producer.send(new ProducerRecord<>("swapped", increment("swapped", "n", 100)));
+    }
+    Process connector = launch(arguments("swapped"), 8);
+    try {
+      await().atMost(LIMIT).until(() -> source("swapped-0").path("offset").asLong(-1) == 0);
+      // Frozen, it never sees the topic missing or short.
+      signal("-STOP", connector);
+      recreate("swapped", 1, 3);
+      signal("-CONT", connector);
+      await().atMost(LIMIT).until(() -> !connector.isAlive());
+    } finally {
+      connector.destroyForcibly();
+    }
+    assertThat(dir.resolve("connector-8")).content().contains("created anew");
+    assertThat(increments(origin.log(), "swapped")).containsExactly(100L);
+  }
+
+  private static void signal(String signal, Process process) throws Exception {
+    assertThat(
+            new ProcessBuilder("bash", "-c", "kill " + signal + " " + process.pid())
+                .start()
+                .waitFor())
+        .isZero();
   }
 }

@@ -8,12 +8,24 @@ import java.util.List;
  *
  * @param source the feed that they came from, or empty
  * @param offsets each change's offset in its source; empty when there is no source
+ * @param gap how many offsets just before its first held no change of its source; with no source,
+ *     how many positions just before it held only changes that have one. The origins set it, and it
+ *     shows that a log whose start is gone lost nothing there
  */
-public record Write(List<Change> changes, String source, List<Long> offsets) {
+public record Write(List<Change> changes, String source, List<Long> offsets, long gap) {
   public Write {
     if (offsets.size() != (source.isEmpty() ? 0 : changes.size())) {
       throw new IllegalArgumentException("each change from a source needs an offset");
     }
+  }
+
+  public Write(List<Change> changes, String source, List<Long> offsets) {
+    this(changes, source, offsets, 0);
+  }
+
+  /** Its first change's offset, or with no source its position, if it is saved after this one. */
+  public long firstPlace(long after) {
+    return source.isEmpty() ? after + 1 : offsets.getFirst();
   }
 
   public static Write of(List<Change> changes) {
@@ -23,6 +35,7 @@ public record Write(List<Change> changes, String source, List<Long> offsets) {
   public void encode(Encoder out) {
     out.list(changes, Change::encode).string(source);
     offsets.forEach(out::varint);
+    out.varint(gap);
   }
 
   public static Write decode(Decoder in) {
@@ -32,6 +45,6 @@ public record Write(List<Change> changes, String source, List<Long> offsets) {
     while (!source.isEmpty() && offsets.size() < changes.size()) {
       offsets.add(in.varint());
     }
-    return new Write(changes, source, offsets);
+    return new Write(changes, source, offsets, in.varint());
   }
 }

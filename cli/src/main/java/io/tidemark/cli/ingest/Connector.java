@@ -1,5 +1,7 @@
 package io.tidemark.cli.ingest;
 
+import static io.tidemark.cli.ingest.Topic.KAFKA_LIMIT;
+
 import io.tidemark.cli.Failure;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -34,14 +36,12 @@ final class Connector implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration CONTACT = Duration.ofSeconds(2);
-  private static final Duration KAFKA_LIMIT = Duration.ofSeconds(10);
 
   private final Consumer<byte[], byte[]> consumer;
   private final Origins origins;
   private final Courier courier;
   private final SetAside setAside;
-  private final String topic;
-  private final String sourceName;
+  private final Topic topic;
   private final boolean skipExpired;
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final AtomicLong saved = new AtomicLong();
@@ -54,29 +54,27 @@ final class Connector implements ConsumerRebalanceListener {
       Consumer<byte[], byte[]> consumer,
       Origins origins,
       SetAside setAside,
-      String topic,
-      String sourceName,
+      Topic topic,
       boolean skipExpired) {
     this.consumer = consumer;
     this.origins = origins;
     this.courier = new Courier(origins);
     this.setAside = setAside;
     this.topic = topic;
-    this.sourceName = sourceName;
     this.skipExpired = skipExpired;
   }
 
   void run(boolean untilEnd) {
     List<TopicPartition> partitions =
-        consumer.partitionsFor(topic, KAFKA_LIMIT).stream()
-            .map(info -> new TopicPartition(topic, info.partition()))
+        consumer.partitionsFor(topic.name(), KAFKA_LIMIT).stream()
+            .map(info -> new TopicPartition(topic.name(), info.partition()))
             .toList();
     if (partitions.isEmpty()) {
-      throw new Failure("Kafka has no topic named " + topic);
+      throw new Failure("Kafka has no topic named " + topic.name());
     }
     goal = untilEnd ? consumer.endOffsets(partitions, KAFKA_LIMIT) : Map.of();
     offsetsAtOrigins(); // A wrong address fails now, while somebody is watching.
-    consumer.subscribe(List.of(topic), this);
+    consumer.subscribe(List.of(topic.name()), this);
     while (!stopped) {
       try {
         if (step()) {
@@ -98,6 +96,7 @@ final class Connector implements ConsumerRebalanceListener {
   private boolean step() {
     locate();
     ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+    topic.confirm();
     boolean contactDue = System.nanoTime() - contactNanos >= 0;
     if (contactDue) {
       // A poll is as quiet when Kafka is down as when it is idle, and only the second is life.
@@ -130,13 +129,15 @@ final class Connector implements ConsumerRebalanceListener {
       return;
     }
     Map<String, Long> offsets = offsetsAtOrigins();
+    topic.confirm();
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(paused, KAFKA_LIMIT);
     Map<TopicPartition, Long> ends = consumer.endOffsets(paused, KAFKA_LIMIT);
     for (TopicPartition id : paused) {
       Long offset = offsets.get(source(id));
       long start = starts.getOrDefault(id, 0L);
       var partition =
-          new Partition(source(id), offset == null ? -1 : offset, courier, setAside, saved);
+          new Partition(
+              source(id), topic.id(), offset == null ? -1 : offset, courier, setAside, saved);
       if (offset != null) {
         checkRange(partition, id, start, ends.getOrDefault(id, Long.MAX_VALUE));
       }
@@ -151,7 +152,7 @@ final class Connector implements ConsumerRebalanceListener {
     long next = partition.offset() + 1;
     if (next > end) {
       throw new Failure(
-          "%s stands at offset %d, but the partition ends before %d. If the topic was created anew, give it a new --source"
+          "%s stands at offset %d, but the partition ends before %d. Kafka has lost records that were saved. To read the topic from its start, give --source NEW-NAME"
               .formatted(source(id), partition.offset(), end));
     }
     if (next < start) {
@@ -201,13 +202,14 @@ final class Connector implements ConsumerRebalanceListener {
     var offsets = new HashMap<String, Long>();
     for (var source :
         Json.mapper().readTree(origins.call(Call.get("/v1/sources"))).path("sources")) {
+      topic.checkSource(source.path("name").asString(), source.path("identity").asString(""));
       offsets.put(source.path("name").asString(), source.path("offset").asLong());
     }
     return offsets;
   }
 
   private String source(TopicPartition id) {
-    return sourceName + "-" + id.partition();
+    return topic.source() + "-" + id.partition();
   }
 
   private void forget(Collection<TopicPartition> ids) {
@@ -222,7 +224,7 @@ final class Connector implements ConsumerRebalanceListener {
     LOG.info(
         "Now reading partitions {} of {}",
         consumer.assignment().stream().map(TopicPartition::partition).sorted().toList(),
-        topic);
+        topic.name());
     forget(ids);
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -88,6 +89,7 @@ public final class KafkaCommand extends Action {
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
         var setAside = new SetAside(setAsideFile);
+        var admin = Admin.create(properties());
         var consumer =
             new KafkaConsumer<>(
                 properties(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
@@ -96,8 +98,7 @@ public final class KafkaCommand extends Action {
               consumer,
               origins,
               setAside,
-              topic,
-              Objects.requireNonNullElse(source, topic),
+              Topic.find(admin, topic, Objects.requireNonNullElse(source, topic)),
               skipExpired);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(connector, finished)));
       connector.run(untilEnd);

@@ -22,6 +22,7 @@ final class Partition {
   private static final Duration RETRY_LIMIT = Duration.ofSeconds(10);
 
   private final String source;
+  private final String topicId;
   private final Courier courier;
   private final SetAside setAside;
   private final AtomicLong savedChanges;
@@ -32,8 +33,14 @@ final class Partition {
    * @param offset where the source stands
    */
   Partition(
-      String source, long offset, Courier courier, SetAside setAside, AtomicLong savedChanges) {
+      String source,
+      String topicId,
+      long offset,
+      Courier courier,
+      SetAside setAside,
+      AtomicLong savedChanges) {
     this.source = source;
+    this.topicId = topicId;
     this.offset = offset;
     this.courier = courier;
     this.setAside = setAside;
@@ -111,6 +118,7 @@ final class Partition {
     var bytes = new ByteArrayOutputStream();
     try (var out = JsonStreams.generator(bytes)) {
       out.writeStartObject().writeStringProperty("source", source);
+      out.writeStringProperty("identity", topicId);
       out.writeNumberProperty("after", offset).writeNumberProperty("through", through);
       out.writeNumberProperty("set_aside", uncounted).writeArrayPropertyStart("changes");
       for (Parsed each : parsed) {

@@ -153,7 +153,13 @@ public final class OriginNode implements RunningNode {
     HttpServer http = host.http().server();
     var publisher =
         new Publisher(
-            versions, feed, bulk, tables::liveView, this::offsets, node.dir().resolve("scratch"));
+            versions,
+            feed,
+            bulk,
+            tables::liveView,
+            this::offsets,
+            consensus::lastChanges,
+            node.dir().resolve("scratch"));
     opened.push(publisher);
     var rollbacks = new Rollbacks(state, publisher, chores.threads());
     var observer =
@@ -245,6 +251,7 @@ public final class OriginNode implements RunningNode {
   private List<FleetStatus.Source> sources() {
     long now = consensus.wallMillis();
     return consensus.sources().stream()
+        .filter(source -> !source.retired())
         .map(source ->
             new FleetStatus.Source(
                 source.name(),

@@ -168,6 +168,7 @@ class PortsTest {
         "POST /v1/rollout/resume",
         "POST /v1/rollback",
         "POST /v1/forget",
+        "POST /v1/sources/retire",
         "POST /v1/adopt");
     assertOpenTo(
         ANYONE, origin, "GET /v1/fleet", "GET /v1/catalog", "GET /v1/status", "GET /metrics");

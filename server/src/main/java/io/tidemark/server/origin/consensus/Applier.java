@@ -174,6 +174,10 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     return ledger.sources();
   }
 
+  synchronized Map<String, Long> lastChanges() {
+    return ledger.lastChanges();
+  }
+
   /** The member as its latest tick described it. */
   @Nullable Node member(String name) {
     Heard heard = members.get(name);

@@ -302,6 +302,11 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     return applier.sources();
   }
 
+  /** See {@link io.tidemark.server.origin.consensus.ledger.Ledger#lastChanges}. */
+  public Map<String, Long> lastChanges() {
+    return applier.lastChanges();
+  }
+
   RaftMember raft() {
     return raft;
   }

@@ -7,7 +7,6 @@ import io.tidemark.server.origin.control.Terms;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,7 +28,7 @@ final class Publication implements Closeable {
   private final Job job;
   private final LogLease lease;
   private final Spill spill;
-  private final Map<String, Long> sources;
+  private final Seam.Known known;
   private final AtomicLong uploadedBytes = new AtomicLong();
 
   /** Refuses a stamp that cannot be used before any rows are sent. */
@@ -41,8 +40,8 @@ final class Publication implements Closeable {
     try {
       // In this order, whatever a source sends later lies after the position that was checked.
       long head = job.await(site.versions().sync());
-      sources = site.sources().get();
-      Seam.check(request.stamp(), lease.after(), head, sources);
+      known = new Seam.Known(head, site.lastChanges().get());
+      Seam.check(request.stamp(), lease.after(), head, site.sources().get());
       spill = new Spill(site.scratch());
     } catch (IOException | RuntimeException e) {
       lease.close();
@@ -70,7 +69,7 @@ final class Publication implements Closeable {
     }
     var rows = new UploadedRows(spill, request.files());
     long head = job.await(site.versions().sync());
-    Seam seam = Seam.locate(request.stamp(), site.log(), lease.after(), head, sources, job);
+    Seam seam = Seam.locate(request.stamp(), site.log(), lease.after(), head, known, job);
     // The audit is mostly one thread's work, so it runs beside the build, which waits for its
     // verdict.
     var auditJob = new Job();

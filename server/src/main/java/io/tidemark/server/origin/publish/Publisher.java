@@ -29,6 +29,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
    *
    * @param liveView an unopened view of the live version's table; null before the first publish
    * @param sources the offset at which each source stands
+   * @param lastChanges each source's latest change's offset; under the empty name, the latest
+   *     position with no source
    * @param scratch a folder for this class alone
    */
   public Publisher(
@@ -37,6 +39,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       Chunks chunks,
       Supplier<@Nullable TableView> liveView,
       Supplier<Map<String, Long>> sources,
+      Supplier<Map<String, Long>> lastChanges,
       Path scratch)
       throws IOException {
     this(
@@ -46,6 +49,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             chunks,
             new ViewedRows(liveView),
             sources,
+            lastChanges,
             scratch,
             Workers.forThisMachine()));
   }

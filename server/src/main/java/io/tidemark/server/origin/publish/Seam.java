@@ -2,6 +2,8 @@ package io.tidemark.server.origin.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Batch;
+import io.tidemark.core.Write;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.server.origin.control.RefusedException;
 import java.util.Map;
@@ -15,6 +17,9 @@ import java.util.TreeSet;
  */
 record Seam(Stamp stamp, long first, long last) {
   private static final int STEP = 100_000;
+
+  /** The place of the latest change on each axis, as of some moment at or after a position. */
+  record Known(long position, Map<String, Long> lastChanges) {}
 
   static Seam at(long position) {
     return new Seam(Stamp.at(position), position, position);
@@ -32,7 +37,7 @@ record Seam(Stamp stamp, long first, long last) {
           "stamp_in_future",
           "position %d is in the future: the log's head is %d".formatted(stamp.at(), head));
     }
-    if (stamp.at() < logAfter) {
+    if (stamp.offsets() == null && stamp.at() < logAfter) {
       throw gone("position " + stamp.at(), logAfter);
     }
     Map<String, Long> offsets = stamp.offsets();
@@ -60,54 +65,72 @@ record Seam(Stamp stamp, long first, long last) {
   }
 
   /** Finds a stamp that has passed {@link #check}, reading back from the head as far as needed. */
-  static Seam locate(
-      Stamp stamp, Log log, long logAfter, long head, Map<String, Long> sources, Job job) {
+  static Seam locate(Stamp stamp, Log log, long logAfter, long head, Known known, Job job) {
     if (stamp.offsets() == null) {
       return at(stamp.at());
     }
-    var search = new Search(stamp, head, sources);
-    // Changes without a source may lie anywhere after `at`, so that stretch is always read.
+    var search = new Search(stamp, logAfter, head, known.lastChanges());
     for (long end = head;
-        end > logAfter && (end > stamp.at() || !search.open.isEmpty());
+        end > logAfter && (end > known.position() || !search.open.isEmpty());
         end -= STEP) {
       job.report("finding the offsets in the log", (double) (head - end) / (head - logAfter));
-      log.forEach(Math.max(logAfter, end - STEP), end, search::see);
+      log.range(Math.max(logAfter, end - STEP), end).forEachRemaining(search::see);
     }
     if (logAfter > 0 && !search.open.isEmpty()) {
-      String source = search.open.first();
+      String axis = search.open.first();
       throw gone(
-          "offset %d of the source %s".formatted(stamp.end(source), quote(source)), logAfter);
+          axis.equals(Stamp.POSITIONS)
+              ? "position %d (--at, for the changes that have no source)".formatted(stamp.at())
+              : "offset %d of the source %s".formatted(stamp.end(axis), quote(axis)),
+          logAfter);
     }
     return new Seam(stamp, search.first, Math.max(search.first, search.last));
   }
 
   private static final class Search {
     private final Stamp stamp;
+    private final long logAfter;
+    private final long head;
 
-    /** The sources of which the build may lack changes that lie further back. */
+    /** The axes on which the build may lack changes that lie further back. */
     private final TreeSet<String> open = new TreeSet<>();
 
     private long first;
     private long last;
 
-    Search(Stamp stamp, long head, Map<String, Long> sources) {
+    Search(Stamp stamp, long logAfter, long head, Map<String, Long> lastChanges) {
       this.stamp = stamp;
+      this.logAfter = logAfter;
+      this.head = head;
       first = head;
-      sources.forEach((source, stands) -> {
-        if (stands > stamp.end(source)) {
-          open.add(source);
+      lastChanges.forEach((axis, place) -> {
+        if (place > stamp.end(axis)) {
+          open.add(axis);
         }
       });
     }
 
-    void see(Logged change) {
-      if (stamp.lacks(change)) {
-        first = Math.min(first, change.position() - 1);
-      } else {
-        last = Math.max(last, change.position());
-      }
-      if (!open.isEmpty() && change.offset() - 1 <= stamp.end(change.source())) {
-        open.remove(change.source());
+    void see(Batch batch) {
+      Logged.forEach(
+          batch,
+          logAfter,
+          head,
+          change -> {
+            if (stamp.lacks(change)) {
+              first = Math.min(first, change.position() - 1);
+            } else {
+              last = Math.max(last, change.position());
+            }
+          });
+      long after = batch.after();
+      for (Write write : batch.writes()) {
+        if (after >= logAfter && !write.changes().isEmpty()) {
+          long previous = write.firstPlace(after) - 1 - write.gap();
+          if (previous <= stamp.end(write.source())) {
+            open.remove(write.source());
+          }
+        }
+        after += write.changes().size();
       }
     }
   }

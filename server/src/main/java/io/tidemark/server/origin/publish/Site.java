@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  * The parts of an origin that publishing works with.
  *
  * @param sources the offset at which each source stands
+ * @param lastChanges on each axis of a {@link Stamp} with offsets, the place of the latest change
  * @param scratch a folder for spills
  */
 record Site(
@@ -20,6 +21,7 @@ record Site(
     Chunks chunks,
     LiveRows live,
     Supplier<Map<String, Long>> sources,
+    Supplier<Map<String, Long>> lastChanges,
     Path scratch,
     Workers workers) {
 

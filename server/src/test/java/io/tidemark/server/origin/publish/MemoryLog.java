@@ -42,6 +42,12 @@ final class MemoryLog implements Log {
     return batch;
   }
 
+  Map<String, Long> lastChanges() {
+    var last = new HashMap<String, Long>();
+    changes.forEach(change -> last.put(change.source(), change.offset()));
+    return last;
+  }
+
   @Override
   public long after() {
     return after;

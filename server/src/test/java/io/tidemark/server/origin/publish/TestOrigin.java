@@ -45,7 +45,15 @@ final class TestOrigin implements Versions, AutoCloseable {
   TestOrigin(Path scratch) {
     var live = new ViewedRows(() -> tables.isEmpty() ? null : tables.getLast().newView());
     site =
-        new Site(this, log, chunks, live, () -> Map.copyOf(log.sources), scratch, new Workers(2));
+        new Site(
+            this,
+            log,
+            chunks,
+            live,
+            () -> Map.copyOf(log.sources),
+            log::lastChanges,
+            scratch,
+            new Workers(2));
   }
 
   void write(List<Write> writes) {

@@ -19,20 +19,27 @@ public sealed interface Claim {
    * Moves a source from one offset to another.
    *
    * @param setAside how many records in the range the feed could not use
+   * @param identity what the offsets count in, such as a topic's id; empty if the feed does not say
    */
-  record Offsets(String source, long after, long through, long setAside) implements Claim {}
+  record Offsets(String source, long after, long through, long setAside, String identity)
+      implements Claim {}
 
   default void encode(Encoder out) {
     switch (this) {
       case Numbered c -> out.bool(true).string(c.writer).varint(c.seq).i64(c.fingerprint);
       case Offsets c ->
-          out.bool(false).string(c.source).varint(c.after).varint(c.through).varint(c.setAside);
+          out.bool(false)
+              .string(c.source)
+              .varint(c.after)
+              .varint(c.through)
+              .varint(c.setAside)
+              .string(c.identity);
     }
   }
 
   static Claim decode(Decoder in) {
     return in.bool()
         ? new Numbered(in.string(), in.varint(), in.i64())
-        : new Offsets(in.string(), in.varint(), in.varint(), in.varint());
+        : new Offsets(in.string(), in.varint(), in.varint(), in.varint(), in.string());
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Entry(
     @Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   public void encode(Encoder out) {
     out.u8(FORMAT).optional(logId, (id, to) -> to.uuid(id)).varint(wallMillis).varint(namedWriters);

@@ -12,13 +12,14 @@ import io.tidemark.core.Write;
 import io.tidemark.server.origin.consensus.ReplicatedState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
 public final class Ledger {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final long MARK_MILLIS = 250;
   private static final int MARKS = 4;
 
@@ -84,6 +85,12 @@ public final class Ledger {
       outcomes[i] =
           switch (proposals.get(i)) {
             case Proposal.Save _, Proposal.Decline _ -> outcomes[i];
+            case Proposal.Retire retire ->
+                sources.retire(retire.source())
+                    ? new Outcome.Answered(index, new byte[0])
+                    : new Outcome.Refused(
+                        Outcome.Reason.NO_SUCH_SOURCE,
+                        "there is no source of that name: `tidemark sources` lists them");
             case Proposal.Beat beat -> beat(beat);
             case Proposal.OpenWriter _ ->
                 new Outcome.Answered(index, writers.open(id, wallMillis).getBytes(UTF_8));
@@ -108,7 +115,7 @@ public final class Ledger {
     long after = head;
     for (Write part : save.parts()) {
       if (!part.changes().isEmpty()) {
-        saved.add(part);
+        saved.add(sources.place(part, head));
         head += part.changes().size();
       }
     }
@@ -160,6 +167,11 @@ public final class Ledger {
 
   public List<Source> sources() {
     return sources.list();
+  }
+
+  /** Each source's latest change's offset. Under the empty name, the latest position with none. */
+  public Map<String, Long> lastChanges() {
+    return sources.lastChanges();
   }
 
   public byte[] snapshot() {

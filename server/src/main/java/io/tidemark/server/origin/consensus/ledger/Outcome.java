@@ -26,7 +26,9 @@ public sealed interface Outcome {
     /** The member asked is not the leader, and proposed nothing. */
     NO_LEADER(503),
     /** The proposal may yet be committed, or may have been. */
-    UNKNOWN_OUTCOME(503);
+    UNKNOWN_OUTCOME(503),
+    WRONG_IDENTITY(409),
+    NO_SUCH_SOURCE(404);
 
     private final int status;
 

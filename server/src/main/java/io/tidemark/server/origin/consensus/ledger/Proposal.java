@@ -39,6 +39,9 @@ public sealed interface Proposal {
   record Beat(Node member, long clockId, long atNanos, boolean diskLow, List<StateDigest> digests)
       implements Proposal {}
 
+  /** Stops expecting writes from a source, until its next one. */
+  record Retire(String source) implements Proposal {}
+
   /** A command for the replicated state. */
   record Command(byte[] bytes) implements Proposal {}
 
@@ -47,7 +50,7 @@ public sealed interface Proposal {
     int bytes = 64;
     if (this instanceof Save save) {
       for (Write part : save.parts) {
-        bytes += 4 + 10 * part.offsets().size();
+        bytes += 14 + 10 * part.offsets().size();
         for (Change change : part.changes()) {
           bytes += change.size();
         }
@@ -71,6 +74,7 @@ public sealed interface Proposal {
         p.member.encode(out.u8(3));
         out.i64(p.clockId).i64(p.atNanos).bool(p.diskLow).list(p.digests, StateDigest::encode);
       }
+      case Retire p -> out.u8(5).string(p.source);
       case Command p -> out.u8(4).bytes(p.bytes);
     }
   }
@@ -85,6 +89,7 @@ public sealed interface Proposal {
       case 3 ->
           new Beat(Node.decode(in), in.i64(), in.i64(), in.bool(), in.list(StateDigest::decode));
       case 4 -> new Command(in.bytes());
+      case 5 -> new Retire(in.string());
       default -> throw new MalformedException("unknown kind of proposal");
     };
   }

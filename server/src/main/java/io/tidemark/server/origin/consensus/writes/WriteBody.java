@@ -68,7 +68,7 @@ final class WriteBody {
     return new Proposal.Save(claim, parts, separate, List.of());
   }
 
-  private static String checkedName(String field, String name) {
+  static String checkedName(String field, String name) {
     if (name.isEmpty() || !UTF_8.newEncoder().canEncode(name)) {
       throw new FormatException(field + " must be text, and not empty");
     }
@@ -84,7 +84,7 @@ final class WriteBody {
         throw new FormatException("repeated field \"" + field + "\"");
       }
       switch (field) {
-        case "writer", "source" -> {
+        case "writer", "source", "identity" -> {
           JsonStreams.expect(in, JsonToken.VALUE_STRING, field + " must be a string");
           names.put(field, in.getString());
         }
@@ -95,10 +95,10 @@ final class WriteBody {
             throw new FormatException("unknown field " + BytesJson.quote(field.getBytes(UTF_8)));
       }
     }
-    fields.remove("set_aside");
-    if (fields.equals(Set.of("writer", "seq", "changes")) && !numbers.containsKey("set_aside")) {
+    if (fields.equals(Set.of("writer", "seq", "changes"))) {
       return fromWriter();
     }
+    fields.removeAll(Set.of("set_aside", "identity"));
     if (fields.equals(Set.of("source", "after", "through", "changes"))) {
       return fromSource();
     }
@@ -153,7 +153,14 @@ final class WriteBody {
       }
       checked.add(offset);
     }
-    var claim = new Claim.Offsets(source, after, through, setAside);
+    String identity = names.get("identity");
+    var claim =
+        new Claim.Offsets(
+            source,
+            after,
+            through,
+            setAside,
+            identity == null ? "" : checkedName("source's identity", identity));
     return new Proposal.Save(claim, List.of(new Write(changes, source, checked)), false, List.of());
   }
 

@@ -59,6 +59,8 @@ public final class WriteRoutes {
     server.post("/v1/changes", Permission.WRITE, this::changes);
     server.post("/v1/writers", Permission.WRITE, _ -> openWriter());
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
+    server.post(
+        "/v1/sources/retire", Permission.ADMIN, request -> retire(request.requiredQuery("name")));
   }
 
   private Response changes(Request request) throws Exception {
@@ -96,14 +98,32 @@ public final class WriteRoutes {
         Json.object("sources", sources.stream().map(source -> json(source, now)).toList()));
   }
 
+  private Response retire(String name) throws Exception {
+    if (submit(new Proposal.Retire(WriteBody.checkedName("source", name))).get()
+        instanceof Outcome.Refused refused) {
+      throw error(refused);
+    }
+    return Response.json(Json.object("retired", name));
+  }
+
   private static Map<String, @Nullable Object> json(Source source, long nowMillis) {
     return Json.object(
-        "name", source.name(),
-        "offset", source.offset(),
-        "position", source.position(),
-        "last_contact", Instant.ofEpochMilli(source.contactMillis()).toString(),
-        "silent_ms", nowMillis - source.contactMillis(),
-        "set_aside", source.setAside());
+        "name",
+        source.name(),
+        "offset",
+        source.offset(),
+        "position",
+        source.position(),
+        "last_contact",
+        Instant.ofEpochMilli(source.contactMillis()).toString(),
+        "silent_ms",
+        nowMillis - source.contactMillis(),
+        "set_aside",
+        source.setAside(),
+        "identity",
+        source.identity().isEmpty() ? null : source.identity(),
+        "retired",
+        source.retired());
   }
 
   private CompletableFuture<Outcome> submit(Proposal proposal) {
@@ -142,7 +162,14 @@ public final class WriteRoutes {
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE -> error.with("change", refused.number());
       case BUSY, TABLE_BEHIND, DISK_FULL -> error.header("Retry-After", "1");
-      case WRITER_EXPIRED, TOO_MANY_WRITERS, TOO_MANY_SOURCES, NO_LEADER, UNKNOWN_OUTCOME -> error;
+      case WRONG_IDENTITY,
+          NO_SUCH_SOURCE,
+          WRITER_EXPIRED,
+          TOO_MANY_WRITERS,
+          TOO_MANY_SOURCES,
+          NO_LEADER,
+          UNKNOWN_OUTCOME ->
+          error;
     };
   }
 }

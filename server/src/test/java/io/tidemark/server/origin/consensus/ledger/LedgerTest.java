@@ -264,7 +264,7 @@ class LedgerTest {
     var member = new Member();
     var source =
         new Proposal.Save(
-            new Claim.Offsets("s", -1, 3, 1),
+            new Claim.Offsets("s", -1, 3, 1, "id"),
             List.of(new Write(List.of(Change.delete("k")), "s", List.of(2L))),
             false,
             List.of());

@@ -1,0 +1,70 @@
+package io.tidemark.cli.ingest;
+
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Lists and retires sources. */
+@Command(
+    description = "List the sources and their offsets.",
+    subcommands = SourcesCommand.Retire.class,
+    footer = {"", "  tidemark sources"})
+public final class SourcesCommand extends Action {
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Origins origins = cluster.connect()) {
+      JsonNode answer = Json.mapper().readTree(origins.call(Call.get("/v1/sources")));
+      String text =
+          answer
+              .path("sources")
+              .valueStream()
+              .map(SourcesCommand::line)
+              .collect(Collectors.joining("\n"));
+      return result(answer, text.isEmpty() ? "There are no sources." : text);
+    }
+  }
+
+  private static String line(JsonNode source) {
+    return "%s  offset %d, %d set aside, last wrote %s%s"
+        .formatted(
+            Text.printable(source.path("name").asString()),
+            source.path("offset").asLong(),
+            source.path("set_aside").asLong(),
+            source.path("last_contact").asString(),
+            source.path("retired").asBoolean() ? ", retired" : "");
+  }
+
+  @Command(
+      name = "retire",
+      description =
+          "Stop warning that sources are silent. Each keeps its offset, and counts again if it writes.",
+      footer = {"", "  tidemark sources retire tags-{0..15}"})
+  static final class Retire extends Action {
+    @Mixin ClusterOptions cluster;
+
+    @Parameters(paramLabel = "NAME", arity = "1..*")
+    List<String> names;
+
+    @Override
+    public Integer call() throws IOException {
+      try (Origins origins = cluster.connect()) {
+        names.forEach(name -> origins.call(Call.post("/v1/sources/retire").query("name", name)));
+        return result(
+            Json.object("retired", names),
+            "Retired " + Text.printable(String.join(", ", names)) + ".");
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
+import org.apache.kafka.common.test.TestKitNodes;
+
+/** Starts what the connector's tests need. */
+final class Launcher {
+  private Launcher() {}
+
+  /** A real broker on loopback. */
+  static KafkaClusterTestKit kafka() throws Exception {
+    var nodes =
+        new TestKitNodes.Builder()
+            .setCombined(true)
+            .setNumBrokerNodes(1)
+            .setNumControllerNodes(1)
+            .build();
+    var builder = new KafkaClusterTestKit.Builder(nodes);
+    for (String one :
+        List.of(
+            "offsets.topic.replication.factor",
+            "offsets.topic.num.partitions",
+            "transaction.state.log.replication.factor",
+            "transaction.state.log.min.isr",
+            "transaction.state.log.num.partitions")) {
+      builder.setConfigProp(one, "1");
+    }
+    KafkaClusterTestKit kafka =
+        builder
+            .setConfigProp("group.initial.rebalance.delay.ms", "0")
+            .setConfigProp("group.min.session.timeout.ms", "500")
+            .build();
+    kafka.format();
+    kafka.startup();
+    kafka.waitForReadyBrokers();
+    return kafka;
+  }
+
+  /** Runs a command as a process of its own. */
+  static Process launch(List<String> arguments, Path log) throws IOException {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    var command =
+        new ArrayList<>(
+            List.of(
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
+  }
+}

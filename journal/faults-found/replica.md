@@ -5,6 +5,7 @@
 | `rig fleet`, final tables | 1 subscriber in 20 had "wrong contents", by exactly one row | The status's row count was posted after the step that reads already showed | The count is part of the state that a view pins |
 | `rig faults`, `rot` during a rollout | One flipped byte in one subscriber withdrew a good build from the whole fleet | Merging a tag edit baked the rot into the staged row while the kept digest was still right, so the delta's mismatch was blamed on the version | Only a snapshot that fails its own digest accuses a version; `rotUnderADeltaDoesNotAccuseTheNewVersion` |
 | `rig sim --seed 5785` | A restarted subscriber never loaded | It began the snapshot named by a remembered catalog, the log was then replaced, and the staging was kept because the version number was the same. One chunk was damaged and gone everywhere, while the download counted as complete and so never as stalled | A staging ends with its log, and progress counts staged chunks |
+| `rig sim --seed 6763` | A subscriber went back from position 514 to 344 | The log was replaced while it staged a snapshot of the old one. The switch then took "the origins offer another log" for an adoption, and skipped the replay | Whether a step continues the served history is fixed when it is planned, and it ends if that changes. The fix above it also hid this seed, so this one was proved on the older code |
 | `rig fleet`, dropped offsets | A thawed subscriber waited 15 s for a snapshot that was gone | It planned from an old catalog, and work under way was kept | A transfer that has brought nothing is dropped as soon as the catalog replaces it |
 | A bug planted in the replay | A snapshot's replay was served before any digest covered it | Snapshots were checked at their own position only | Beside a table that follows the log, a replayed snapshot waits for an agreed digest, as a delta does |
 | Writing the simulator's reader | For one turn of the loop after an adoption, health gave the old log id with the new position | Facts were posted in the step after the switch | They are posted in the same task |

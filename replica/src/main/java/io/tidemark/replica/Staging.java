@@ -48,6 +48,10 @@ final class Staging {
   private final Parts parts;
   private final Table table;
   private final Step step;
+
+  /** Fixed when it is planned: only a step that was meant to adopt may take the position back. */
+  private final boolean sameHistory;
+
   private final Download download;
   private final Consumer<End> onEnd;
   private final LogReader reader;
@@ -72,10 +76,15 @@ final class Staging {
     this.table = parts.table();
     this.step = step;
     this.onEnd = onEnd;
+    this.sameHistory = continuesServed();
     this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
     var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
     download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
+  }
+
+  private boolean continuesServed() {
+    return table.loaded() && !parts.served().foreign();
   }
 
   private void onManifest(Manifest manifest, @Nullable Throwable error) {
@@ -135,6 +144,10 @@ final class Staging {
 
   /** Does one slice, and tells whether another can follow at once. */
   private boolean advance(Manifest.Table to, Intake chunks) {
+    if (sameHistory != continuesServed()) {
+      end(new Failed("the origins' history changed meanwhile"));
+      return false;
+    }
     if (stage == null) {
       if (!step.whole() && table.position() < to.position()) {
         return false;
@@ -145,7 +158,6 @@ final class Staging {
     if (!loaded) {
       return load(to, chunks, staged);
     }
-    boolean sameHistory = table.loaded() && !parts.served().foreign();
     if (sameHistory && staged.position() < table.position()) {
       return replay(staged);
     }
@@ -154,7 +166,7 @@ final class Staging {
       onApplied();
       return true;
     }
-    if (verified(to, staged) && accepted(to, staged, sameHistory)) {
+    if (verified(to, staged) && accepted(to, staged)) {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
@@ -245,7 +257,7 @@ final class Staging {
   }
 
   /** Whether the host has no objection. It is asked about each new version, once. */
-  private boolean accepted(Manifest.Table to, Stage staged, boolean sameHistory) {
+  private boolean accepted(Manifest.Table to, Stage staged) {
     if (!sameHistory || to.version() == table.version()) {
       return true;
     }

@@ -56,10 +56,11 @@ final class Upkeep {
         failure = null;
       }
     } catch (IOException | RuntimeException e) {
-      if (failure == null) {
+      String now = "the Raft log's disk has failed: " + e.getMessage();
+      if (!now.equals(failure)) {
         LOG.warn("The Raft log's disk has failed; trying again: {}", e.toString());
       }
-      failure = "the Raft log's disk has failed: " + e.getMessage();
+      failure = now;
     }
   }
 

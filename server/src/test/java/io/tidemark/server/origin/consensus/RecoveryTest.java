@@ -180,6 +180,44 @@ class RecoveryTest {
 
   @Test
   @Execution(CONCURRENT)
+  void aMemberWhoseTermFileAFullDiskEmptiedRejoinsInNoEarlierTerm() throws Exception {
+    try (var cluster = TestCluster.started(root, 3)) {
+      cluster.write("a", "w", 1, "k").positions();
+      cluster.awaitLog(List.of("k"));
+      String name = cluster.followers().getFirst();
+      var raft = cluster.member(name).consensus.raft();
+      long term = raft.standing().term();
+
+      emptyTermFile(cluster, name);
+      raft.stop();
+
+      assertThat(raft.standing().term()).isGreaterThanOrEqualTo(term);
+      cluster.write(name, "w", 2, "l").positions();
+      cluster.awaitLog(List.of("k", "l"));
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void savedWritesSurviveARestartAfterFullDisksEmptiedEveryTermFile() throws Exception {
+    try (var cluster = TestCluster.started(root, 3)) {
+      cluster.write("a", "w", 1, "k").positions();
+      cluster.stop("a", "b", "c");
+      for (String name : List.of("a", "b", "c")) {
+        emptyTermFile(cluster, name);
+      }
+
+      assertThat(cluster.startAll().write("b", "w", 2, "l").positions()).containsExactly(2L, 2L);
+      cluster.awaitLog(List.of("k", "l"));
+    }
+  }
+
+  private static void emptyTermFile(TestCluster cluster, String name) throws IOException {
+    Files.write(cluster.raftFiles(name, "raft-meta").getFirst(), new byte[0]);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void aOneMemberFolderCannotBeUsedInAClusterOfThree() throws Exception {
     try (var single = TestCluster.started(root, 1)) {
       soon().until(() -> Files.exists(single.folder("a").resolve("identity")));

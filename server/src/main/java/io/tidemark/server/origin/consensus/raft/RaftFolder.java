@@ -9,12 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -29,14 +27,17 @@ final class RaftFolder {
   private static final Logger LOG = LoggerFactory.getLogger(RaftFolder.class);
 
   /** No member may have this name, so the vote of a term is spent. */
-  private static final RaftPeerId NOBODY = RaftPeerId.valueOf("(nobody)");
+  private static final String NOBODY = "(nobody)";
 
   private final Path root;
   private final Path group;
+  private final Path termFile;
+  private long knownTerm;
 
   RaftFolder(Path root) {
     this.root = root;
     this.group = root.resolve(GROUP.getUuid().toString());
+    this.termFile = group.resolve("current/raft-meta");
   }
 
   /**
@@ -45,12 +46,14 @@ final class RaftFolder {
    * @param mayDiscard whether a damaged folder is set aside, to count as an empty disk
    */
   Standing inspect(boolean mayDiscard) throws IOException {
+    mendTerm();
     try (RaftStorage storage = open()) {
       return read(storage);
     } catch (IOException | IllegalStateException e) {
       if (!mayDiscard) {
         throw new IOException("the Raft log in " + root + " cannot be read: " + e.getMessage(), e);
       }
+      requireRoom();
       Path aside = root.resolve("damaged");
       LOG.warn(
           "The Raft log is damaged ({}): moving it to {} and starting empty",
@@ -68,10 +71,37 @@ final class RaftFolder {
   void abstainIn(long term) throws IOException {
     try (RaftStorage storage = open()) {
       long own = storage.getMetadataFile().getMetadata().getTerm();
-      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(Math.max(own, term), NOBODY));
-      Snapshots.syncFolderOf(
-          storage.getStorageDir().getCurrentDir().toPath().resolve("raft-meta").toFile());
+      writeTerm(Math.max(own, term));
     }
+  }
+
+  /** Notes a term that this member has been in, as the file may not have kept it. */
+  void reached(long term) {
+    knownTerm = Math.max(knownTerm, term);
+  }
+
+  private void writeTerm(long term) throws IOException {
+    reached(term);
+    WholeFiles.write(
+        termFile, ("term=" + knownTerm + "\nvotedFor=" + NOBODY + "\n").getBytes(UTF_8));
+  }
+
+  /**
+   * Ratis empties the term file when it changes terms on a full disk. The entries are unharmed. A
+   * new process knows no term, and learns it from its peers, as with an old copy of the disk.
+   */
+  private void mendTerm() throws IOException {
+    if (Files.exists(termFile) && Files.size(termFile) == 0) {
+      writeTerm(knownTerm);
+      LOG.warn("The Raft term file was empty, as a full disk leaves it, and was written again");
+    }
+  }
+
+  /** Opening the folder writes a lock file, so a full disk would otherwise pass for damage. */
+  private void requireRoom() throws IOException {
+    Path probe = root.resolve("probe");
+    WholeFiles.write(probe, new byte[1]);
+    Files.delete(probe);
   }
 
   private RaftStorage open() throws IOException {

@@ -261,6 +261,7 @@ public final class RaftMember {
     if (division != null) {
       closeInTime(division.getRaftServer());
       syncedIndex = division.getRaftLog().getFlushIndex();
+      folder.reached(division.getInfo().getCurrentTerm());
     }
   }
 

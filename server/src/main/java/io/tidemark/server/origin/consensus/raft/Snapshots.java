@@ -2,13 +2,11 @@ package io.tidemark.server.origin.consensus.raft;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
 
 /** Raft snapshots on disk, each one file with its checksum beside it, as Ratis sends them. */
@@ -21,10 +19,7 @@ final class Snapshots {
     MD5Hash checksum = checksum(state);
     // The checksum goes first, so that a crash never leaves a snapshot without one.
     MD5FileUtil.saveMD5File(file, checksum);
-    try (var out = new AtomicFileOutputStream(file)) {
-      out.write(state);
-    }
-    syncFolderOf(file);
+    WholeFiles.write(file.toPath(), state);
     return new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), at.term(), at.index());
   }
 
@@ -34,13 +29,6 @@ final class Snapshots {
       throw new IOException(snapshot.getFile().getPath().getFileName() + " fails its checksum");
     }
     return state;
-  }
-
-  /** Makes a rename durable, which Ratis's atomic files leave undone. */
-  static void syncFolderOf(File file) throws IOException {
-    try (var folder = FileChannel.open(file.getAbsoluteFile().getParentFile().toPath())) {
-      folder.force(true);
-    }
   }
 
   private static MD5Hash checksum(byte[] state) {

@@ -2,6 +2,7 @@ package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,6 +24,9 @@ public interface Chunks {
   /** Adds chunks that this node made. Its methods block, and may be called from many workers. */
   interface Writer extends AutoCloseable {
     void add(Manifest.Chunk chunk, byte[] bytes) throws IOException;
+
+    /** Packs and adds rows, hashing them only once, and returns their line of the manifest. */
+    Manifest.Chunk add(RowChunk rows) throws IOException;
 
     /** Makes the manifest and its chunks durable and on offer, and returns the manifest's name. */
     ChunkId finish(Manifest manifest) throws IOException;

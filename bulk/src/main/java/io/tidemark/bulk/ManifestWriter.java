@@ -2,6 +2,7 @@ package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,20 @@ final class ManifestWriter implements Chunks.Writer {
     if (bytes.length != chunk.bytes() || !ChunkId.of(bytes).equals(chunk.id())) {
       throw new IllegalArgumentException("these are not the bytes of chunk " + chunk.id());
     }
+    append(chunk.id(), bytes);
+  }
+
+  @Override
+  public Manifest.Chunk add(RowChunk rows) throws IOException {
+    byte[] packed = rows.pack();
+    Manifest.Chunk chunk = rows.describe(packed);
+    append(chunk.id(), packed);
+    return chunk;
+  }
+
+  private void append(ChunkId id, byte[] bytes) throws IOException {
     try {
-      draft().add(chunk.id(), bytes);
+      draft().add(id, bytes);
     } catch (IOException e) {
       throw reported(e);
     }

@@ -18,6 +18,16 @@ public record Batch(
   /** The chain at position 0. */
   public static final long FIRST_CHAIN = 0;
 
+  private static final long MARK_MILLIS = 250;
+
+  /**
+   * The period of the log's clock that a time falls in. Origins state digests only where the log
+   * enters a new one: at the end of the last batch before it, or of the first batch in it.
+   */
+  public static long markPeriod(long savedAtMillis) {
+    return savedAtMillis / MARK_MILLIS;
+  }
+
   public static Batch of(long after, long chainBefore, long savedAtMillis, List<Write> writes) {
     var raw = new Encoder().list(writes, Write::encode);
     var packed = new Encoder();

@@ -57,6 +57,10 @@ final class Checkpoints implements Keeper {
   private boolean obsolete;
   private boolean busy = true;
   private long notBeforeNanos;
+
+  /** Every subscriber sees the same log, so without this factor all would write at once. */
+  private double stagger = 1;
+
   private String problem = "";
 
   Checkpoints(Parts parts, Disk disk, LongConsumer keepLogAfter) {
@@ -132,7 +136,7 @@ final class Checkpoints implements Keeper {
             ? 0
             : Math.max(
                 parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
-    return obsolete || logBytes > worthwhile;
+    return obsolete || logBytes > worthwhile * stagger;
   }
 
   /** Makes a manifest the checkpoint once it is durable. */
@@ -170,6 +174,7 @@ final class Checkpoints implements Keeper {
 
   private void postpone() {
     notBeforeNanos = parts.env().clock().nanos() + parts.env().jitter(SETTLE).toNanos();
+    stagger = 0.5 + parts.env().random().nextDouble();
   }
 
   private void retain() {

@@ -44,6 +44,16 @@ final class LogReader {
     return fetched.isEmpty() || fetched.getFirst().after() != after ? null : fetched.removeFirst();
   }
 
+  /** As {@link #next}, but only a batch that is at hand and in this {@link Batch#markPeriod}. */
+  @Nullable Batch nextIn(long markPeriod, long after) {
+    Batch first = fetched.peekFirst();
+    return first != null
+            && first.after() == after
+            && Batch.markPeriod(first.savedAtMillis()) == markPeriod
+        ? fetched.removeFirst()
+        : null;
+  }
+
   private void fetch(long after) {
     CompletableFuture<List<Batch>> read = feed.read(after);
     boolean immediate = read.isDone();

@@ -289,10 +289,12 @@ public final class Replica {
     return table;
   }
 
-  /** Its digest at a recent batch end; null if it has not been there. */
+  /** Its digest at a recent mark; null if it has not been there. */
   public @Nullable StateDigest digestAt(long position) {
     Trail.Point point = parts.served().trail().at(position);
-    return point == null ? null : new StateDigest(point.version(), position, point.digest());
+    return point == null || point.digest() == null
+        ? null
+        : new StateDigest(point.version(), position, point.digest());
   }
 
   /** On the loop only: its shard digests now; null unless it is loaded and believed right. */

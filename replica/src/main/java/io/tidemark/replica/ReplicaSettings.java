@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param readyWithoutSourceAfter how long a loaded table waits for a fresh source before it serves
  * @param stagingCores the share of one core that staging may use while reads are served
  * @param scrubBytesPerSecond how fast memory is re-hashed
- * @param checkpointAfterBytes the least log that makes a new checkpoint worthwhile
+ * @param checkpointAfterBytes the least log, on average, that makes a new checkpoint worthwhile
  * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
  */
 public record ReplicaSettings(
@@ -48,6 +48,6 @@ public record ReplicaSettings(
 
   public static ReplicaSettings defaults() {
     return new ReplicaSettings(
-        Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 8L << 20, 256L << 20);
+        Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 32L << 20, 256L << 20);
   }
 }

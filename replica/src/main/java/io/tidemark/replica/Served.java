@@ -3,6 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
@@ -19,6 +20,8 @@ final class Served {
   /** About a millisecond of applying, after which other work gets its turn on the loop. */
   static final int SLICE_CHANGES = 1000;
 
+  private static final long NO_PERIOD = Long.MIN_VALUE;
+
   /** Why the log cannot be followed. */
   enum Block {
     NONE,
@@ -34,6 +37,7 @@ final class Served {
   private final Trail trail = new Trail();
   private @Nullable UUID logId;
   private long chain;
+  private long markPeriod = NO_PERIOD;
   private Block block = Block.NONE;
   private long holdAt = Long.MAX_VALUE;
   private long freshAsOfNanos = Table.UNKNOWN;
@@ -51,17 +55,20 @@ final class Served {
   void switched(UUID newLogId, long newChain, boolean sameHistory) {
     logId = newLogId;
     chain = newChain;
+    markPeriod = NO_PERIOD;
     block = Block.NONE;
     holdAt = Long.MAX_VALUE;
     freshAsOfNanos = sameHistory ? freshAsOfNanos : Table.UNKNOWN;
     trail.clear();
-    record();
+    trail.add(
+        new Trail.Point(
+            table.version(), table.position(), chain, table.digest(), env.clock().nanos()));
   }
 
   /**
    * Applies one slice of the batches at hand, and returns their changes.
    *
-   * @param afterEach run once reads show a batch
+   * @param afterEach run each time that reads show more
    */
   List<Change> follow(Runnable afterEach) {
     var applied = new ArrayList<Change>();
@@ -69,11 +76,10 @@ final class Served {
       return applied;
     }
     while (applied.size() < SLICE_CHANGES && table.position() < holdAt) {
-      Batch batch = reader.next(table.position());
-      if (batch == null || !apply(batch, applied)) {
+      List<Batch> run = nextRun(SLICE_CHANGES - applied.size());
+      if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
       }
-      afterEach.run();
     }
     if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;
@@ -82,40 +88,74 @@ final class Served {
     return applied;
   }
 
-  private boolean apply(Batch batch, List<Change> applied) {
-    if (batch.chainBefore() != chain) {
-      return stop(Block.FORKED);
+  /**
+   * The next batches that can be shown as one step, so that a hot row is written once for them all.
+   * They end wherever the origins may state a digest, as the table has none inside a step.
+   */
+  private List<Batch> nextRun(int maxChanges) {
+    var run = new ArrayList<Batch>();
+    long end = Math.min(holdAt, table.position() + maxChanges);
+    Batch batch = reader.next(table.position());
+    while (batch != null) {
+      run.add(batch);
+      boolean mayBeMark = Batch.markPeriod(batch.savedAtMillis()) != markPeriod;
+      batch =
+          mayBeMark || batch.through() >= end ? null : reader.nextIn(markPeriod, batch.through());
     }
-    List<Change> changes;
+    return run;
+  }
+
+  /** Applies as much of a run as is sound and fits, and tells whether that was all of it. */
+  private boolean apply(List<Batch> run, List<Change> applied, Runnable afterEach) {
+    Block obstacle = applyWhole(run, applied);
+    if (obstacle == null) {
+      afterEach.run();
+      return true;
+    }
+    return run.size() == 1
+        ? stop(obstacle)
+        : run.stream().allMatch(batch -> apply(List.of(batch), applied, afterEach));
+  }
+
+  /** Applies all of a run and returns null, or else none of it and returns the block to report. */
+  private @Nullable Block applyWhole(List<Batch> run, List<Change> applied) {
+    var changes = new ArrayList<Change>();
+    long linked = chain;
     try {
-      changes = batch.changes();
+      for (Batch batch : run) {
+        if (batch.chainBefore() != linked) {
+          return Block.FORKED;
+        }
+        changes.addAll(batch.changes());
+        linked = batch.chain();
+      }
     } catch (MalformedException e) {
-      return stop(block);
+      return block;
     }
+    Batch last = run.getLast();
     try {
-      table.apply(changes, batch.through());
+      table.apply(changes, last.through());
     } catch (TableFullException e) {
-      return stop(Block.MEMORY_FULL);
+      return Block.MEMORY_FULL;
     }
     block = Block.NONE;
-    chain = batch.chain();
-    appliedBytes += batch.packed().length;
-    appliedChanges += batch.count();
-    record();
+    chain = linked;
+    markPeriod = Batch.markPeriod(last.savedAtMillis());
+    long now = env.clock().nanos();
+    for (Batch batch : run) {
+      appliedBytes += batch.packed().length;
+      Digest digest = batch.through() == table.position() ? table.digest() : null;
+      trail.add(new Trail.Point(table.version(), batch.through(), batch.chain(), digest, now));
+    }
+    appliedChanges += changes.size();
     applied.addAll(changes);
-    return true;
+    return null;
   }
 
   private boolean stop(Block why) {
     block = why;
     reader.backOff();
     return false;
-  }
-
-  private void record() {
-    trail.add(
-        new Trail.Point(
-            table.version(), table.position(), chain, table.digest(), env.clock().nanos()));
   }
 
   private void acceptTick() {

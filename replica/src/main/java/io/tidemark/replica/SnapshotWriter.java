@@ -56,10 +56,7 @@ public final class SnapshotWriter {
     Scan scan = state.scan();
     RowChunk rows = scan.next();
     if (rows != null) {
-      byte[] packed = rows.pack();
-      Manifest.Chunk chunk = rows.describe(packed);
-      writer.add(chunk, packed);
-      chunks.add(chunk);
+      chunks.add(writer.add(rows));
       return Optional.empty();
     }
     var table =

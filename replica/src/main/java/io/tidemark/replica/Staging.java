@@ -108,7 +108,7 @@ final class Staging {
     wake();
   }
 
-  /** The table has applied a batch, and so has the stage if it was level. */
+  /** The table has applied batches, and so has the stage if it was level. */
   void onApplied() {
     if (merged && stage != null && stage.position() == table.position()) {
       trail.add(

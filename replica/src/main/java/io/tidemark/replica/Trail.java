@@ -2,8 +2,8 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Digest;
 import io.tidemark.core.StateDigest;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The last few thousand batch ends that one state passed, to hold ticks and digests against. */
@@ -11,15 +11,27 @@ final class Trail {
   /** At the highest batch rate, several times the age of an agreed digest. */
   private static final int CAPACITY = 4096;
 
-  /** A state, and a time by which its position had been saved. */
-  record Point(long version, long position, long chain, Digest digest, long reachedAtNanos) {}
+  /** How many old points are dropped at a time. */
+  private static final int TRIM = 256;
 
-  private final TreeMap<Long, Point> points = new TreeMap<>();
+  /**
+   * A state, and a time by which its position had been saved.
+   *
+   * @param digest null if the table did not stop here
+   */
+  record Point(
+      long version, long position, long chain, @Nullable Digest digest, long reachedAtNanos) {}
+
+  /** In order of position. */
+  private final List<Point> points = new ArrayList<>();
 
   synchronized void add(Point point) {
-    points.put(point.position(), point);
-    if (points.size() > CAPACITY) {
-      points.pollFirstEntry();
+    while (!points.isEmpty() && points.getLast().position() >= point.position()) {
+      points.removeLast();
+    }
+    points.add(point);
+    if (points.size() > CAPACITY + TRIM) {
+      points.subList(0, TRIM).clear();
     }
   }
 
@@ -28,12 +40,26 @@ final class Trail {
   }
 
   synchronized @Nullable Point at(long position) {
-    return points.get(position);
+    int index = firstAfter(position) - 1;
+    return index >= 0 && points.get(index).position() == position ? points.get(index) : null;
   }
 
   synchronized @Nullable Point after(long position) {
-    var entry = points.higherEntry(position);
-    return entry == null ? null : entry.getValue();
+    int index = firstAfter(position);
+    return index < points.size() ? points.get(index) : null;
+  }
+
+  private int firstAfter(long position) {
+    int low = 0;
+    for (int high = points.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (points.get(middle).position() > position) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   /** How a state compares with the digest that the origins agree on. */
@@ -43,7 +69,7 @@ final class Trail {
   @Nullable Comparison compare(long version, List<StateDigest> agreed) {
     for (StateDigest theirs : agreed.reversed()) {
       Point ours = theirs.version() == version ? at(theirs.position()) : null;
-      if (ours != null) {
+      if (ours != null && ours.digest() != null) {
         return new Comparison(ours.position(), ours.digest().equals(theirs.digest()));
       }
     }

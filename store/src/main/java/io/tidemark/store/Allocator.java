@@ -1,13 +1,13 @@
 package io.tidemark.store;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One table's memory: slabs in eight size classes to each doubling. Belongs to the writer. */
@@ -22,13 +22,13 @@ final class Allocator {
   private static final int TOLERATED_WASTE_PERCENT = 4;
 
   private static final class SizeClass {
-    final SequencedSet<Slab> withRoom = new LinkedHashSet<>();
+    final Deque<Slab> withRoom = new ArrayDeque<>();
     int slabs;
     long freeCells;
   }
 
-  private final Map<Long, Slab> slabsByUnit = new HashMap<>();
   private final Map<Integer, SizeClass> classes = new LinkedHashMap<>();
+  private @Nullable Slab[] slabsByUnit = new Slab[0];
   private long residentBytes;
   private long usedBytes;
   private long expectedBytes;
@@ -79,13 +79,21 @@ final class Allocator {
 
   private Slab open(int cellBytes, int cells) {
     var slab = new Slab(cellBytes, cells);
-    slabsByUnit.put(slab.address >>> Space.UNIT_BITS, slab);
+    int unit = unit(slab.address);
+    if (unit >= slabsByUnit.length) {
+      slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * unit);
+    }
+    slabsByUnit[unit] = slab;
     return slab;
+  }
+
+  private static int unit(long block) {
+    return (int) (block >>> Space.UNIT_BITS);
   }
 
   /** Whether this is a block of this table's that is in use. If not, its address is rot. */
   boolean inUse(long block) {
-    Slab slab = slabsByUnit.get(block >>> Space.UNIT_BITS);
+    Slab slab = unit(block) < slabsByUnit.length ? slabsByUnit[unit(block)] : null;
     return slab != null && slab.wants(block);
   }
 
@@ -97,7 +105,7 @@ final class Allocator {
   }
 
   private Slab slabOf(long block) {
-    return Objects.requireNonNull(slabsByUnit.get(block >>> Space.UNIT_BITS));
+    return Objects.requireNonNull(slabsByUnit[unit(block)]);
   }
 
   /** Frees a retired block, and says whether memory went back to the system. */
@@ -119,7 +127,7 @@ final class Allocator {
     if (slab.used() > 0) {
       return false;
     }
-    slabsByUnit.remove(block >>> Space.UNIT_BITS);
+    slabsByUnit[unit(block)] = null;
     residentBytes -= slab.residentBytes();
     Space.giveBack(slab.address, slab.units);
     return true;
@@ -178,8 +186,12 @@ final class Allocator {
    * Gives everything back. Also runs on the cleaner's thread, for a table that was never closed.
    */
   synchronized void close() {
-    slabsByUnit.values().forEach(slab -> Space.giveBack(slab.address, slab.units));
-    slabsByUnit.clear();
+    for (Slab slab : slabsByUnit) {
+      if (slab != null) {
+        Space.giveBack(slab.address, slab.units);
+      }
+    }
+    slabsByUnit = new Slab[0];
     classes.clear();
     residentBytes = 0;
     usedBytes = 0;

@@ -48,10 +48,13 @@ final class Block {
   /** Whether there is a header of this shard's at the address, with a body that can be read. */
   static boolean sound(long block, int shard) {
     long room = MEMORY.byteSize() - body(block);
-    return room > Limits.KEY_BYTES + Long.BYTES
-        && fold(born(block) ^ previous(block) ^ word(block + 16)) == CHECK_SEED
-        && shard(block) == shard
-        && Integer.toUnsignedLong(length(block)) <= Math.min(room, Integer.MAX_VALUE);
+    if (room <= Limits.KEY_BYTES + Long.BYTES) {
+      return false;
+    }
+    long shape = word(block + 16);
+    return fold(born(block) ^ previous(block) ^ shape) == CHECK_SEED
+        && (int) shape >>> 16 == shard
+        && shape >>> 32 <= Math.min(room, Integer.MAX_VALUE);
   }
 
   /** Whether a slot leads to a sound header that was written for the slot's hash. */

@@ -116,7 +116,8 @@ final class Reclaimer {
   private int unpark(int budget) {
     int left = budget;
     for (Hold hold : holds) {
-      for (var shards = hold.parked.entrySet().iterator(); left > 0 && shards.hasNext(); ) {
+      var reached = hold.parked.headMap(hold.scan.needsAllFrom());
+      for (var shards = reached.entrySet().iterator(); left > 0 && shards.hasNext(); ) {
         var shard = shards.next();
         if (!hold.scan.needs(shard.getKey())) {
           Longs pairs = shard.getValue();

@@ -39,6 +39,7 @@ public final class Scan implements AutoCloseable {
   private final BitSet refused = new BitSet();
   private final AtomicIntegerArray progress = new AtomicIntegerArray(Shards.COUNT);
   private final AtomicInteger unpassed = new AtomicInteger(Shards.COUNT);
+  private final AtomicInteger furthest = new AtomicInteger();
   private volatile boolean closed;
   private int nextShard;
 
@@ -119,6 +120,7 @@ public final class Scan implements AutoCloseable {
         throw new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");
       }
       progress.set(shard, PASSED);
+      furthest.accumulateAndGet(shard + 1, Math::max);
       unpassed.decrementAndGet();
     }
     return new RowChunk(firstShard, endShard, out.toBytes());
@@ -142,6 +144,11 @@ public final class Scan implements AutoCloseable {
 
   boolean needs(int shard) {
     return !closed && progress.get(shard) != PASSED;
+  }
+
+  /** It still needs every shard from this one on. */
+  int needsAllFrom() {
+    return closed ? Shards.COUNT : furthest.get();
   }
 
   boolean needsIndex(int shard, long index) {

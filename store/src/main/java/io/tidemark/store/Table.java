@@ -85,8 +85,12 @@ public final class Table implements AutoCloseable {
   /** The shards in which a scrub or a change found damage. They refuse reads until replaced. */
   public BitSet damagedShards() {
     var damaged = new BitSet();
-    for (Shard shard : shards) {
-      damaged.set(shard.number, shard.damaged());
+    for (int number = 0; number < Shards.COUNT; number++) {
+      // A damaged shard is never listed, and the directory is far cheaper to walk than the shards.
+      if ((directory == null || directory.getPlain(number) == State.UNLISTED)
+          && shards[number].damaged()) {
+        damaged.set(number);
+      }
     }
     return damaged;
   }

@@ -68,6 +68,14 @@ final class MemoryChunks implements Chunks {
       }
 
       @Override
+      public Manifest.Chunk add(RowChunk rows) {
+        byte[] packed = rows.pack();
+        Manifest.Chunk chunk = rows.describe(packed);
+        add(chunk, packed);
+        return chunk;
+      }
+
+      @Override
       public ChunkId finish(Manifest manifest) {
         ChunkId id = ChunkId.of(manifest.toBytes());
         manifests.put(id, manifest);

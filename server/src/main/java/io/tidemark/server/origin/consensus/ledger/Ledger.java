@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
 public final class Ledger {
   private static final int FORMAT = 2;
-  private static final long MARK_MILLIS = 250;
   private static final int MARKS = 4;
 
   /** What applying an entry produces, in the order of these methods. */
@@ -56,7 +55,7 @@ public final class Ledger {
     UUID id = logId != null ? logId : Objects.requireNonNull(entry.logId(), "no log id offered");
     logId = id;
     index = entryIndex;
-    boolean markDue = entry.wallMillis() / MARK_MILLIS > wallMillis / MARK_MILLIS;
+    boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.expire(wallMillis);
 

@@ -1,0 +1,51 @@
+# A subscriber's CPU
+
+The target is 3% of a core at 2,000 changes a second. **It is not met.** On one machine with 300
+subscribers, this cost is also what saturates the cores and spoils freshness.
+
+## Method
+
+The machine was shared, at a load of 65 to 140 on 32 cores, which inflates every figure: the old build
+had measured 6.7% earlier. So old and new builds ran side by side, as `rig subscriber` processes attached to one
+`bin/rig fleet --origins 1 --relays 1 --subscribers 1 --rows 100000 --script build,publish,steady:1100s`.
+CPU is from `/proc/PID/task/*/schedstat`, and profiles are from `perf record -e cpu-clock -g` with
+`-XX:+PreserveFramePointer` and `jcmd PID Compiler.perfmap`.
+
+| Percent of a core, whole process; two runs of 170 s | Before | After |
+|---|---|---|
+| `conf/jvm/crowded` | 12.6, 12.1 | 9.2, 9.6 |
+| With the optimising compiler | 9.1, 7.6 | 7.1, 7.6 |
+| The same, without that compiler's own thread | 7.8, 7.0 | 6.0, 6.5 |
+
+About 0.7 of each figure is the rig's own reads and records.
+
+## What was found
+
+The first guess was the cost of each batch. Short profiles had missed the larger one: **checkpoints**. While it
+wrote one, a subscriber went from 8.5% to 20-22%, for about 20 s. It did so whenever the log passed a tenth of
+the table, and as all subscribers see the same log, they all did so together.
+
+| Change | Evidence |
+|---|---|
+| The limit for a checkpoint is scaled by a random 0.5 to 1.5 | Three subscribers had finished theirs within 6 s of each other. Not measured on a fleet |
+| The least limit is 32 MiB, not 8 | Matters for tables under 320 MiB. The price is a longer replay at restart: a cold JVM took about 2.5 s for 20 MB of log |
+| `Reclaimer` looks only at the shards that a scan has reached | It walked up to 4,096 parked shards in each step: 15% of samples during a checkpoint |
+| A chunk is hashed once, not twice | Each SHA-256 was 7% of samples during a checkpoint; C1 has no intrinsic for it |
+| Batches at hand are one step; arrays replace the maps of `Trail` and `Allocator`; `damagedShards` walks the directory | Measured together, between checkpoints: the loop went from 7.2% to 6.8% (five pairs of 10 s, each lower by 0.15 to 0.5) |
+
+Merging batches gave far less than hoped. The profile is flat and mostly cache misses, one row at a time.
+
+## What did not help
+
+- Larger C1 inlining limits (`C1MaxInlineSize=120`): 17.6% on the loop and workers against 16.1%, in one
+  pair of 8 s during a checkpoint. Dropped.
+- `Allocator.allocate` was 12% of one profile, which looked like slabs being freed and taken again. It was
+  `MADV_COLLAPSE`, once, as the table passed 128 MiB.
+
+## What is left
+
+| Share of samples before these changes, between checkpoints | Part | A way to cut it, and its price |
+|---|---|---|
+| 17% | The scrub | A lower rate: rot is noticed later |
+| 10% | Frames and sockets | A longer frame interval: every change is older |
+| 3% | Unpacking each batch twice, to verify and to apply | Keep the unpacked bytes in the window: memory |

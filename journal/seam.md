@@ -49,8 +49,33 @@ Four things are the same step with another predicate, and share `RollForward`:
 - **A source missing from the offsets is refused.** Reading it as "nothing in the build" would replay all of it
   after a typing mistake.
 - **Offsets are found by reading back from the head** until each lagging source is seen at or before its offset.
-  An index would be quicker, but this costs about what the replay of the same stretch does. A known limit: a source whose
-  retained changes start more than one offset past the stamp is refused as gone, even if the offsets between held nothing.
+  An index would be quicker, but this costs about what the replay of the same stretch does.
+
+## Telling a gap from a loss
+
+The first rule took every offset for a change. It refused a right stamp when a source's retained changes began more than
+one offset past it, as after a transaction marker, and it refused the default `--at 0` once any log had aged out.
+
+| Option | Verdict |
+|---|---|
+| The ledger keeps each source's offset at every position that could become the log's start | Grows with the writes, and is in every Raft snapshot |
+| The same at coarse steps | Still refuses right stamps within a step of the edge |
+| The leader reads what it is about to drop, and commits the last offsets | Exact, but trimming would then decode the whole log |
+| Each write in the log says how far back its source's previous change lies (`Write.gap`) | Chosen. Exact, for a varint a write, usually one byte |
+
+The ledger also keeps each source's latest change, for one that has none left in the log. Changes with no source are
+one more such axis, so `--at 0` no longer reads the whole log when there are none. The price is that a wrong
+`--at` beside offsets is now refused after the upload, not before it. `RetentionEdgeTest` checks 3,000 random logs and
+stamps: each is refused exactly when a change that it lacks is gone.
+
+## A topic that is created anew
+
+The connector noticed one only if a partition was shorter than its saved offset, and otherwise skipped records in silence.
+A source now keeps its topic's id, and the ledger refuses another. That alone is not enough, because a running consumer
+follows a name: the connector asks Kafka for the id after each poll and before saving what it read. It also checks
+all of the topic's sources before its first write, or a partition that only the new topic has would be saved under the old
+name and again under the new. Putting the id in the source's name would have been simpler, but it would replay a
+re-created topic without asking, and every build's offsets would need the id.
 
 ## Evidence
 
@@ -66,4 +91,33 @@ subscribers' final tables, and 6,137 sampled reads, equalled the rig's model. Th
 ```sh
 bin/rig fleet --subscribers 2 --relays 1 --rows 100000 --full-jvms \
   --script build,publish,steady:3s,build:10,burst:20000:255s,level,publish,steady:5s
+```
+
+`WarehouseNightsTest` runs three origins, a relay, three subscribers and two connectors as processes, with a real broker
+in the test's own. Records flow to 16 partitions, each adding to a shared hot counter and setting a tag. Each connector is killed
+within four seconds of starting to read. Each of three nights publishes a build with uneven offsets, one partition level and one
+wholly missing. The model is worked out from what the producer sent. On four cores of a machine at load 80:
+
+| Seed | Records | Kills | Greatest lag | Changes saved during each publish | Tables equal to the model |
+|---|---|---|---|---|---|
+| 7999647721018 | 96,340 | 22 | 8,459 | 19,814; 6,026; 20,860 | 9 of 9 |
+| 8118341150615 | 114,820 | 22 | 17,420 | 33,066; 22,610; 17,124 | 9 of 9 |
+| 8261277678089 | 104,040 | 24 | 12,695 | 0; 17,850; 19,108 | 9 of 9 |
+
+The producer ran throughout, but in one publish no connector saved anything. The last two runs also halved one partition's offset each
+night, and the audit refused all six, naming that partition. It refused none of the nine right stamps, but confirmed none either: all
+were `could_not_tell`, and why was not looked into.
+
+`BadNightsTest`, one run, with the origins as processes:
+
+| Story | What happened |
+|---|---|
+| `--hold` | One of three subscribers switched, and still only one four seconds later. `resume` finished it |
+| A rollback after deletes and increments before, during and after the bad rollout | All three tables equalled the model |
+| The canary vetoes, among six embedded subscribers | None served the build |
+| The canary accepts and the next wave vetoes | Only the canary served it, and all six ended on the good table with the later writes |
+| The leader is killed 0.8 s into a publish of 400,000 rows that it took | The command started again on another origin and published once. Both tables equalled the model |
+
+```sh
+bin/test -pl cli -am -Dlong=true -Dtest='*NightsTest'
 ```

@@ -1,0 +1,114 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.cli.local.Layout;
+import io.tidemark.cli.local.LocalCluster;
+import io.tidemark.cli.local.LocalNode;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Role;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Three origins, a relay and some subscribers, each a process of its own. */
+final class LiveCluster implements AutoCloseable {
+  static final Duration LIMIT = Duration.ofMinutes(2);
+
+  private final Path dir;
+  private final LocalCluster nodes;
+  private final Origins caller;
+
+  LiveCluster(Path dir, int subscribers) throws IOException {
+    this.dir = dir;
+    nodes = LocalCluster.openOrCreate(dir.resolve("cluster"));
+    nodes.up(new Layout(3, 1, subscribers, 1, null, false, true), Integer.getInteger("portBase"));
+    caller = nodes.connect();
+  }
+
+  String origins() {
+    return nodes.description().origin();
+  }
+
+  List<LocalNode> nodes(Role role) {
+    return nodes.nodes(role);
+  }
+
+  /** Runs a command that must succeed, and returns what it printed. */
+  String run(String... args) {
+    OneOrigin.Outcome outcome = attempt(args);
+    assertThat(outcome.code()).as("%s", outcome.err()).isZero();
+    return outcome.out();
+  }
+
+  OneOrigin.Outcome attempt(String... args) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int code =
+        Main.run(
+            Map.of("TIDEMARK_ORIGIN", origins()), new PrintWriter(out), new PrintWriter(err), args);
+    System.out.print(err);
+    return new OneOrigin.Outcome(code, out.toString(), err.toString());
+  }
+
+  JsonNode get(String path) {
+    return Json.mapper().readTree(caller.call(Call.get(path)));
+  }
+
+  /** Writes a table to a file, and returns its path. */
+  String file(Map<String, Map<String, String>> rows) throws IOException {
+    List<String> lines =
+        rows.entrySet().stream()
+            .map(row ->
+                Json.mapper()
+                    .writeValueAsString(Map.of("key", row.getKey(), "tags", row.getValue())))
+            .toList();
+    return Files.write(dir.resolve("build.jsonl"), lines).toString();
+  }
+
+  /** Waits for each subscriber to reach a version and position, and compares its whole table. */
+  void assertAllServe(long version, long position, Map<String, Map<String, String>> model) {
+    for (LocalNode node : nodes(Role.SUBSCRIBER)) {
+      URI url = URI.create(node.http());
+      await()
+          .atMost(LIMIT)
+          .untilAsserted(() -> {
+            JsonNode status = Json.mapper().readTree(caller.callAt(url, Call.get("/v1/status")));
+            assertThat(status.path("version").asLong(0)).isEqualTo(version);
+            assertThat(status.path("position").asLong(-1)).isEqualTo(position);
+          });
+      var rows = new HashMap<String, Map<String, String>>();
+      new String(caller.callAt(url, Call.get("/v1/dump")), UTF_8)
+          .lines()
+          .skip(1)
+          .map(Json.mapper()::readTree)
+          .forEach(row -> {
+            var tags = new HashMap<String, String>();
+            row.get("tags").forEachEntry((name, value) -> tags.put(name, value.asString()));
+            rows.put(row.get("key").asString(), tags);
+          });
+      assertThat(rows.size()).isEqualTo(model.size());
+      model.forEach((key, tags) ->
+          assertThat(rows.get(key)).as("%s at %s", key, node.name()).isEqualTo(tags));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    caller.close();
+    nodes.down();
+    nodes.close();
+  }
+}

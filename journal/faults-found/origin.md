@@ -4,6 +4,7 @@
 |---|---|---|---|
 | Filling one origin's 320 MB tmpfs with `--disk-reserve 0`, then freeing it | The origin stayed at position 11 while the others reached 61, and called itself ready | We assumed that Ratis closes when its log fails, and watched only for that. After an `IOException` it stays up and fails every later entry | The state machine's `notifyLogFailed` now counts as a stop: the member is no longer caught up, and Ratis is opened again every second. In the same run afterwards, the full origin was the leader; another took over, and it caught up once freed |
 | Writing `RecoveryTest`'s failing log | Ratis deleted segment files that it could not read | The policy that cuts off a torn last entry treats a read error as a tear. At the start of a process the floor covers that, but not when Ratis is opened again inside one | Opening again is refused if the disk holds less than had been synced |
+| Taking the `notifyLogFailed` fix out again | The failing-log test still passed | Its folders in the segment's place fail an assertion in Ratis, which then does close. Only an `IOException` leaves it up | The test also plants broken links, and fails without the fix |
 | `bin/rig fleet --network namespaces --script build,publish,cut-zone+wait:15s,heal+level` | An origin heard its leader again 11.6 s after a partition had healed | Ratis keeps a silent gRPC connection, and the delay fits TCP's retransmission back-off. Its client channels cannot be given a keepalive | A member renews its connections to a peer whose ticks have stopped for 2 s. In the same run afterwards it was back within about 0.2 s |
 | `ClusterTest`, once | Stopping an origin never returned | Ratis closes its log under a write lock and joins its eviction thread, which was waiting for that lock. We had probably made that likely: a cache of two segments, and a new term, so a new segment, just before closing | The cache is bounded by bytes alone, which makes it rare. If a close still takes 30 s, the process exits. Not reproduced since |
 | `bin/rig faults`, seeds 13 and 19: a disk filled during an election | The origin never rejoined once there was room. In seed 19 a restarted peer waited for it, so writes stopped too | Ratis's `AtomicFileOutputStream` renames its draft on closing even if the write failed, so saving a term on a full disk empties `raft-meta`. Every reopening then failed to read it. Only the first failure was logged, which hid this; seed 19's waiting peer named the file. Our earlier test of a failing log left the term file writable | An empty term file is written again, with the term that the process last had, or after a restart the peers'. The entries are kept. Each new reason for failing is logged |

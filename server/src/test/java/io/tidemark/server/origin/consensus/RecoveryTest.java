@@ -14,6 +14,7 @@ import io.tidemark.net.FileDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RecoveryTest {
   @TempDir Path root;
@@ -152,18 +155,39 @@ class RecoveryTest {
     }
   }
 
-  @Test
+  /** What stands where a segment is to be created. */
+  enum Obstacle {
+    /** Fails an assertion, on which Ratis closes itself. */
+    FOLDER,
+    /** Gives an IOException, as a full disk does, after which Ratis stays up. */
+    BROKEN_LINK;
+
+    void putAt(Path segment) throws IOException {
+      try {
+        if (this == FOLDER) {
+          Files.createDirectory(segment);
+        } else {
+          Files.createSymbolicLink(segment, Path.of("missing/file"));
+        }
+      } catch (FileAlreadyExistsException _) {
+        // The log has just begun this segment, and will fail at the next.
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   @Execution(CONCURRENT)
-  void aLeaderWhoseLogFailsMakesWayAndReturns() throws Exception {
+  void aLeaderWhoseLogFailsMakesWayAndReturns(Obstacle obstacle) throws Exception {
     try (var cluster = new TestCluster(root, 3, 32 << 10).startAll()) {
       String leader = cluster.leader();
       String other = cluster.followers().getFirst();
-      // Folders stand wherever the next segment could be created. Ratis clears them when it starts.
+      // One stands wherever the next segment could be created. Ratis clears them when it starts.
       Consensus failing = cluster.member(leader).consensus;
       Path current = cluster.raftFiles(leader, "log_inprogress").getFirst().getParent();
       long index = failing.raft().standing().last().index();
       for (long next = index + 1; next < index + 200; next++) {
-        var _ = current.resolve("log_inprogress_" + next).toFile().mkdir();
+        obstacle.putAt(current.resolve("log_inprogress_" + next));
       }
       long term = failing.raft().standing().term();
 

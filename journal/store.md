@@ -46,9 +46,9 @@ where the off-heap store needs no working disk at all; and its tail. The two wor
 phases with collections, so they count against an overlay *on the heap*. Moving it off the heap needs
 the allocator and the reclamation that make up most of the other design.
 
-## Where we left the plan
+## Where the first design changed
 
-**Twin indexes instead of an overlay for a staged version.** The plan was to read through an overlay
+**Twin indexes instead of an overlay for a staged version.** The first design was to read through an overlay
 after the switch and fold it in. That adds a cache miss to reads just when they must not slow. A
 staged shard instead gets a copy of its index, about 14 bytes a row, and shares equal rows. Folding is
 then only freeing. At 10 million rows, a 1,110 MB delta raised memory by 1,340 MB. We did not build the

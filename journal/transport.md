@@ -22,7 +22,7 @@ the time is in the kernel, and that there is little left to win in Java.
 
 ## Frames
 
-The plan was to encode a shared frame into one direct buffer and give every link a view of it. We
+The first idea was to encode a shared frame into one direct buffer and give every link a view of it. We
 did not build it. It saves one 2 KB copy and checksum beside an 11 us system call, TLS must copy for
 each child anyway, and a slow child would pin direct memory for its whole queue. Instead a link
 queues the sender's arrays, and copies out one slice of 64 KB at a time. A frozen peer pins one slice,

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     description = "Judge the fleet in one line. Exits 0 ok, 1 warning, 2 critical, 3 unknown.",
-    footer = {"", "  tidemark check --max-version-age 26h"})
+    footer = {"", "Example:", "  tidemark check --max-version-age 26h"})
 public final class CheckCommand extends Action {
   private static final int UNKNOWN = 3;
 

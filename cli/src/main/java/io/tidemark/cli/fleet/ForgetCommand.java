@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Stop counting a silent relay or subscriber. It counts again if it reports.",
-    footer = {"", "  tidemark forget bidder-4711"})
+    footer = {"", "Example:", "  tidemark forget bidder-4711"})
 public final class ForgetCommand extends Action {
   @Mixin ClusterOptions cluster;
 

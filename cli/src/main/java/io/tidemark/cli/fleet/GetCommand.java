@@ -26,8 +26,9 @@ import tools.jackson.databind.JsonNode;
     description = "Show a row, from an origin or from one subscriber.",
     footer = {
       "",
+      "Examples:",
       "  tidemark get user-17",
-      "  tidemark get user-17 --subscriber http://127.0.0.1:7412 --json"
+      "  tidemark get user-17 --subscriber http://127.0.0.1:7422 --json"
     })
 public final class GetCommand extends Action {
   @Mixin ClusterOptions cluster;

@@ -17,7 +17,12 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     description = "Go back to an earlier table, as a new version that keeps every change since.",
-    footer = {"", "  tidemark rollback --wait", "  tidemark rollback --to 41 --one-wave"})
+    footer = {
+      "",
+      "Examples:",
+      "  tidemark rollback --wait",
+      "  tidemark rollback --to 41 --one-wave"
+    })
 public final class RollbackCommand extends Action {
   @Spec CommandSpec command;
   @Mixin ClusterOptions cluster;

@@ -19,6 +19,7 @@ import tools.jackson.databind.JsonNode;
     description = "Show or steer the rollout of a new version.",
     footer = {
       "",
+      "Examples:",
       "  tidemark publish tonight/ --at 1003 --hold",
       "  tidemark rollout status",
       "  tidemark rollout resume"

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
     description = "Show the fleet: a verdict, totals and the worst nodes.",
     footer = {
       "",
+      "Examples:",
       "  tidemark status --watch",
       "  tidemark status --json | jq '.subscribers[] | select(.state != \"live\")'"
     })

@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     description = "List the published versions. Those with a snapshot can be rolled back to.",
-    footer = {"", "  tidemark versions --json | jq '.versions[-1]'"})
+    footer = {"", "Example:", "  tidemark versions --json | jq '.versions[-1]'"})
 public final class VersionsCommand extends Action {
   @Mixin ClusterOptions cluster;
 

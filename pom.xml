@@ -218,6 +218,8 @@
             <systemPropertyVariables>
               <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
             </systemPropertyVariables>
+            <!-- Tests of real clusters spend half their time waiting, so two classes run at once. -->
+            <forkCount>2</forkCount>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>

@@ -65,17 +65,25 @@ final class TestCluster implements AutoCloseable {
     return new TestCluster(root, size, ConsensusOptions.DEFAULT_SNAPSHOT_BYTES).startAll();
   }
 
-  /** Three in a row, below the ports that the system hands out, as members return to them. */
+  /**
+   * Three in a row, below the ports that the system hands out, as members return to them. The next
+   * one stays bound, so that no test in this process or another takes the same three.
+   */
   private static int freePorts() {
     while (true) {
-      int port = 30_000 + 3 * new Random().nextInt(900);
-      if (TAKEN.add(port) && isFree(port) && isFree(port + 1) && isFree(port + 2)) {
+      int port = 30_000 + 4 * new Random().nextInt(675);
+      try {
+        CLAIMS.add(new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress()));
+      } catch (IOException claimed) {
+        continue;
+      }
+      if (isFree(port) && isFree(port + 1) && isFree(port + 2)) {
         return port;
       }
     }
   }
 
-  private static final Set<Integer> TAKEN = ConcurrentHashMap.newKeySet();
+  private static final Set<ServerSocket> CLAIMS = ConcurrentHashMap.newKeySet();
 
   private static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

@@ -24,10 +24,6 @@ public final class FileDisk implements Disk {
     this.path = path.toAbsolutePath();
   }
 
-  public Path path() {
-    return path;
-  }
-
   @Override
   public FileDisk folder(String name) {
     return new FileDisk(path.resolve(name));

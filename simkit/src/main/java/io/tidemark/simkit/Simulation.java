@@ -52,10 +52,6 @@ public final class Simulation {
     return network;
   }
 
-  public long seed() {
-    return seed;
-  }
-
   public RandomGenerator random() {
     return random;
   }

@@ -57,10 +57,6 @@ public final class Network {
         "link set hub up");
   }
 
-  public Kind kind() {
-    return kind;
-  }
-
   /** Adds a host. The cap applies on the reference network alone. */
   public Host add(int mbit) throws IOException {
     int number = hosts.incrementAndGet();

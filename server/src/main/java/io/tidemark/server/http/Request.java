@@ -1,7 +1,5 @@
 package io.tidemark.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -14,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A request whose body has not been read yet. */
 public final class Request {
-  private static final int JSON_BYTES = 1 << 20;
-
   private final HttpRequest head;
   private final QueryStringDecoder target;
   private final RequestBody body;
@@ -84,16 +80,6 @@ public final class Request {
   /** The whole body, counted against the server's memory for bodies until the answer is sent. */
   public byte[] bytes(int limitBytes) throws IOException {
     return body.limitedTo(limitBytes).readWhole();
-  }
-
-  /** A small JSON body, as a record or a tree. An empty body reads as an empty object. */
-  public <T> T json(Class<T> type) throws IOException {
-    byte[] bytes = bytes(JSON_BYTES);
-    T value = Json.mapper().readValue(bytes.length == 0 ? "{}".getBytes(UTF_8) : bytes, type);
-    if (value == null) {
-      throw ApiException.badRequest("the body must be a JSON object");
-    }
-    return value;
   }
 
   /** False once the caller has hung up, so that a long wait can be given up. */

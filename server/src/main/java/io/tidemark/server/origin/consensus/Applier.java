@@ -14,7 +14,6 @@ import io.tidemark.server.origin.consensus.ledger.Source;
 import io.tidemark.server.origin.consensus.raft.Machine;
 import io.tidemark.server.origin.consensus.writes.Proposer;
 import io.tidemark.stream.OriginFeed;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -182,13 +181,6 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
   @Nullable Node member(String name) {
     Heard heard = members.get(name);
     return heard == null ? null : heard.beat.member();
-  }
-
-  List<Node> members() {
-    return members.values().stream()
-        .map(heard -> heard.beat.member())
-        .sorted(Comparator.comparing(Node::name))
-        .toList();
   }
 
   /** The latest tick of a member that was applied here, or null. */

@@ -259,11 +259,6 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     return name == null ? null : applier.member(name);
   }
 
-  /** The members whose ticks this one has seen, as they describe themselves. */
-  public List<Node> members() {
-    return applier.members();
-  }
-
   /** Whether this member has seen the head since it started, and holds all of the retained log. */
   public boolean caughtUp() {
     return catchUp.isCaughtUp();

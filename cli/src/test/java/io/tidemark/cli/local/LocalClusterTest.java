@@ -61,7 +61,12 @@ class LocalClusterTest {
 
   @Test
   void aTakenPortIsNamedBeforeAnythingStarts() throws IOException {
-    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    // Among free ports: beside an ephemeral one, any connection may hold another that it needs.
+    int base;
+    try (var free = SMALL.claimPorts(null)) {
+      base = free.base();
+    }
+    try (var taken = new ServerSocket(base, 1, InetAddress.getLoopbackAddress());
         var cluster = LocalCluster.openOrCreate(dir)) {
       assertThatThrownBy(() -> cluster.up(SMALL, taken.getLocalPort()))
           .hasMessageContaining("port " + taken.getLocalPort());

@@ -36,6 +36,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- A module's own flags for the JVMs of its tests. -->
+    <test.jvm/>
     <kafka.version>4.4.0</kafka.version>
     <!-- Futures are chained for their effects throughout; records of bytes define their own equality or need none. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
@@ -214,7 +216,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g ${test.jvm}</argLine>
             <systemPropertyVariables>
               <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
             </systemPropertyVariables>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tidemark-cli</artifactId>
   <description>The tidemark command.</description>
+  <properties>
+    <!-- These tests run much code briefly, so the optimising compiler would only take their cores. -->
+    <test.jvm>-XX:TieredStopAtLevel=1</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

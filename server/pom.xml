@@ -9,6 +9,8 @@
   <artifactId>tidemark-server</artifactId>
   <description>The origin, relay and sidecar processes.</description>
   <properties>
+    <!-- These tests run much code briefly, so the optimising compiler would only take their cores. -->
+    <test.jvm>-XX:TieredStopAtLevel=1</test.jvm>
     <ratis.version>3.3.0</ratis.version>
   </properties>
   <dependencies>

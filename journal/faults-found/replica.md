@@ -7,6 +7,7 @@
 | `rig sim --seed 5785` | A restarted subscriber never loaded | It began the snapshot named by a remembered catalog, the log was then replaced, and the staging was kept because the version number was the same. One chunk was damaged and gone everywhere, while the download counted as complete and so never as stalled | A staging ends with its log, and progress counts staged chunks |
 | `rig sim --seed 6763` | A subscriber went back from position 514 to 344 | The log was replaced while it staged a snapshot of the old one. The switch then took "the origins offer another log" for an adoption, and skipped the replay | Whether a step continues the served history is fixed when it is planned, and it ends if that changes. The fix above it also hid this seed, so this one was proved on the older code |
 | `rig fleet`, dropped offsets | A thawed subscriber waited 15 s for a snapshot that was gone | It planned from an old catalog, and work under way was kept | A transfer that has brought nothing is dropped as soon as the catalog replaces it |
+| The 10 GB run's log | "Could not write a checkpoint: the download was closed", and the whole table was then compressed again | The switch closed the download before its last chunks were synced | It stays open until they are |
 | A bug planted in the replay | A snapshot's replay was served before any digest covered it | Snapshots were checked at their own position only | Beside a table that follows the log, a replayed snapshot waits for an agreed digest, as a delta does |
 | Writing the simulator's reader | For one turn of the loop after an adoption, health gave the old log id with the new position | Facts were posted in the step after the switch | They are posted in the same task |
 | `SubscriberStoriesTest` | "The log cannot be written" stayed for ever on an idle log after the disk healed | The write was retried only with the next batch | It is retried on a timer |

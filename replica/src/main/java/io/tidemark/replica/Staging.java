@@ -281,13 +281,21 @@ final class Staging {
   private void end(End how) {
     if (!closed) {
       onEnd.accept(how);
-      close();
+      stop();
+      // What was loaded may still be on its way to the disk, where it is to be the checkpoint.
+      var kept =
+          how instanceof Switched ? download.stored() : CompletableFuture.completedFuture(null);
+      kept.whenComplete((_, _) -> download.close());
     }
   }
 
   void close() {
-    closed = true;
+    stop();
     download.close();
+  }
+
+  private void stop() {
+    closed = true;
     if (stage != null) {
       stage.abandon();
       stage = null;

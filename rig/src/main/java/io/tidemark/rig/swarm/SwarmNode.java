@@ -2,6 +2,7 @@ package io.tidemark.rig.swarm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.cli.LogLines;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
@@ -47,6 +48,7 @@ public final class SwarmNode {
 
   /** Obeys the standard input until it ends. */
   public static void main(String[] args) throws IOException {
+    LogLines.install();
     var nodes = new ArrayList<Node>();
     for (String node : List.of(args).subList(4, args.length)) {
       String[] parts = node.split(",", 3);

@@ -123,6 +123,20 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void aDownloadThatASlowDiskIsStillWritingBecomesTheCheckpoint() {
+    canary.host.kill();
+    canary.wipe();
+    canary.host.disk().rate(20_000);
+    fleet.writing(false);
+    canary.start();
+    sim.afterEachEvent(() -> assertThat(canary.health().reason()).doesNotContain("could not"));
+    sim.runFor(ofSeconds(4));
+    canary.start();
+    settle();
+    assertThat(replica().counts().snapshotLoads()).isZero();
+  }
+
+  @Test
   void restartedWithNoSourceItServesAfterThirtySecondsWithUnknownStaleness() {
     sim.runFor(ofSeconds(2));
     fleet.isolate(List.of(canary));

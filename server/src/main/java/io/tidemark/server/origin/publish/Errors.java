@@ -1,10 +1,10 @@
 package io.tidemark.server.origin.publish;
 
+import io.tidemark.core.Failures;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.origin.control.RefusedException;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,10 +17,7 @@ final class Errors {
 
   /** A refusal is final. Anything else is this origin's trouble, so another may do better. */
   static ApiException explain(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = Failures.cause(failure);
     return switch (cause) {
       case ApiException e -> e;
       case RefusedException e -> new ApiException(409, e.code(), String.valueOf(e.getMessage()));

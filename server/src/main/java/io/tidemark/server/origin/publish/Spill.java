@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
+import io.tidemark.net.FileTrees;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -13,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -39,13 +39,7 @@ final class Spill implements Closeable {
 
   /** Deletes the spills that an earlier process left. */
   static void clear(Path scratch) throws IOException {
-    if (Files.exists(scratch)) {
-      try (var paths = Files.walk(scratch)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(path);
-        }
-      }
-    }
+    FileTrees.delete(scratch);
   }
 
   void append(byte[] block) throws IOException {

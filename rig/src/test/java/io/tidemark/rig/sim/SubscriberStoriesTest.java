@@ -15,8 +15,10 @@ import io.tidemark.replica.Replica;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.TableView;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -252,6 +254,26 @@ class SubscriberStoriesTest {
     assertThat(canary.health().position()).isEqualTo(position);
     assertThat(canary.health().reason()).contains("adopt");
     fleet.council().adopt();
+    settle();
+  }
+
+  @Test
+  void aStaleCatalogOnDiskDoesNotInviteItBackToAFormerLog() throws IOException {
+    fleet.council().adopt();
+    sim.runFor(ofSeconds(30));
+    byte[] inviting = Objects.requireNonNull(canary.host.disk().folder("log").load("catalog"));
+    fleet.recreateLog(fleet.newLogId());
+    fleet.council().adopt();
+    until(health -> fleet.council().truth().logId().equals(health.logId()));
+    sim.runFor(ofSeconds(30));
+    fleet.isolate(List.of(canary));
+    canary.host.disk().folder("log").save("catalog", inviting);
+    canary.start();
+    sim.runFor(ofSeconds(5));
+    assertThat(canary.health().logId()).isEqualTo(fleet.council().truth().logId());
+    assertThat(canary.health().reason()).contains("another log").doesNotContain("loading");
+
+    fleet.healNetwork();
     settle();
   }
 

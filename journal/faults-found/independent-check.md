@@ -43,6 +43,11 @@ answers were truly over a second old), 1,412 dumps, 112 publishes, 61 rollbacks 
 during a publish. No write was lost or doubled, no row was wrong, and no staleness was understated. Two more
 runs were ended by a mistake in the recorder, and are not counted.
 
+Two last runs at 0f234d1, one with TLS: 16,108 writes, 27,429 reads, 23 publishes and 31 faults. One check
+failed, and stands: `publish --wait` exited 0 while every subscriber was dead, and two that restarted served
+the older version, correctly labelled, for a few seconds. The promise covers live subscribers only and the
+code intends this, but a pipeline may read the exit code as more.
+
 ## Findings
 
 | Found | Cause | Now |

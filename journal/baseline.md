@@ -1,0 +1,38 @@
+# The baseline
+
+The tag `baseline` is commit `007bcc4cd1f09a76084f823708ca8c9fa1a60d6a`: the first on which both runs
+below passed every check. Later commits are timed against it with `bin/rig fleet`, whose flags stay as
+they are. All runs are on a 32-core AMD EPYC virtual machine with 128 GB, over loopback.
+
+## 20 subscribers, 1 GB
+
+`bin/rig fleet --subscribers 20 --rows 1000000 --kill-relay`, once, with other work on the machine (load
+about 80).
+
+| | |
+|---|---|
+| Checked | 260,218 changes, 17,034 reads and 20 whole tables; none wrong |
+| Freshness, worst second, 99% and 100% | 269 ms; 251 ms in the refresh with the relay killed; 59 ms in the median second |
+| First load, 447 MB | `publish` 12.4 s, then 32.7 s to all |
+| Sent for it | origins 447 MB, relays 1,606 MB, subscribers 8,250 MB |
+| Refresh, 10% of rows, 5.6 MB | `publish` 17.5 s, then 18.0 s to all |
+| A subscriber | 19% of a core just after loading; 3.4 GB resident, of which 2.1 GB was dead heap |
+
+## 200 subscribers, 10,000 rows
+
+`bin/rig fleet --subscribers 200 --rows 10000 --kill-relay --steady 10s`, three times on an otherwise idle
+machine. No read was wrong.
+
+| Run | Worst second to 99%: first load | Steady | Refresh and relay kill | Subscriber CPU |
+|---|---|---|---|---|
+| 1 | 4,622 ms | 97 ms | 337 ms | 9.2% |
+| 2 | 774 ms | 90 ms | 218 ms | 9.0% |
+| 3 | 416 ms | 72 ms | 336 ms | 9.7% |
+
+One earlier try of this, on a machine that other work had driven to a load of 300, missed the 5 s promise:
+20 s in the worst second, with no wrong read. The commit before it failed both runs on a row count that
+trailed the reads ([faults found](faults-found/replica.md)).
+
+## Since
+
+@@SINCE

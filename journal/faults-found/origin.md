@@ -10,3 +10,4 @@
 | `bin/rig faults`, seeds 13 and 19: a disk filled during an election | The origin never rejoined once there was room. In seed 19 a restarted peer waited for it, so writes stopped too | Ratis's `AtomicFileOutputStream` renames its draft on closing even if the write failed, so saving a term on a full disk empties `raft-meta`. Every reopening then failed to read it. Only the first failure was logged, which hid this; seed 19's waiting peer named the file. Our earlier test of a failing log left the term file writable | An empty term file is written again, with the term that the process last had, or after a restart the peers'. The entries are kept. Each new reason for failing is logged |
 | Reading the code for the row above | Not seen in a run: a Raft snapshot cut short in the same way would block reopening, and a start on a full disk could set a sound log aside | Snapshots used the same stream. Opening the folder writes a lock file, and any failure there counted as damage | Snapshots and our own term writes rename only after a whole write. A log is set aside only if the disk takes a write |
 | The test for seeds 13 and 19, run on the old code | With all three term files empty, a restart of all lost a saved write | Each member took its empty file for damage and set its whole log aside | The same repair. Both seeds then passed at `--rate 100`; seed 19 failed to reopen on the full disk as before, and rejoined once it was freed |
+| `RealProcessesTest` on two busy cores, once | A wiped origin stayed at position 0 for three minutes under a known leader | Ratis tried to append entry 2,227 to the empty log. It chains each append to the last, so that one failure failed all later ones, and it stayed up. Why the entry came early is not known. A request with no previous entry was the first guess, but the leader skips those; two streams racing to join the chain is the second | A log that stands still under a leader for 10 s is reopened. The race has not been provoked again, so only the watch itself has a test |

@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A member's chores on its own disk: it opens Ratis again if that has closed itself, watches the
- * free space, and remembers the log id. Used from the loop; the work is done on workers.
+ * A member's chores on its own disk: it opens Ratis again if that has closed itself or is stuck,
+ * watches the free space, and remembers the log id. Used from the loop; the work is done on
+ * workers.
  */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -24,6 +25,7 @@ final class Upkeep {
   private final RaftMember raft;
   private final Identity identity;
   private final long reserveBytes;
+  private final StallWatch stalls = new StallWatch();
   private volatile boolean diskLow;
   private volatile @Nullable String failure;
   private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
@@ -48,6 +50,10 @@ final class Upkeep {
     try {
       watchSpace();
       if (!raft.isRunning()) {
+        reopen();
+      } else if (stalls.isStalled(raft.leader() != null, raft.nextIndex())) {
+        LOG.warn(
+            "The Raft log stands still at entry {} under a leader: reopening it", raft.nextIndex());
         reopen();
       } else if (logId != null) {
         identity.remember(logId);

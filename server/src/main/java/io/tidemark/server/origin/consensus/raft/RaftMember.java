@@ -152,6 +152,12 @@ public final class RaftMember {
         .build();
   }
 
+  /** The first index that this member's log lacks; 0 while Ratis is not open. */
+  public long nextIndex() {
+    var division = running;
+    return division == null ? 0 : division.getRaftLog().getNextIndex();
+  }
+
   private boolean hasPeers() {
     return settings.members().size() > 1;
   }

@@ -1,0 +1,32 @@
+package io.tidemark.server.origin.consensus;
+
+/**
+ * Notices a Raft log that has stopped growing under a leader. Ticks add entries ten times a second,
+ * so that is never idleness. Ratis gets there when one append fails an assertion: it chains each
+ * append to the last, and so fails all later ones while it stays up.
+ *
+ * <p>It counts looks, not time, so that a pause of this process is not taken for a stall.
+ */
+final class StallWatch {
+  static final int PATIENT_LOOKS = 100;
+
+  private int patience = PATIENT_LOOKS;
+  private int stillLooks;
+  private long lastIndex;
+
+  /** Takes one look, and says whether Ratis should be opened afresh. */
+  boolean isStalled(boolean hasLeader, long nextIndex) {
+    if (nextIndex > lastIndex) {
+      patience = PATIENT_LOOKS;
+    }
+    stillLooks = hasLeader && nextIndex == lastIndex ? stillLooks + 1 : 0;
+    lastIndex = nextIndex;
+    if (stillLooks < patience) {
+      return false;
+    }
+    // A large Raft snapshot on its way in adds no entry either, and must get through in the end.
+    patience *= 2;
+    stillLooks = 0;
+    return true;
+  }
+}

@@ -35,4 +35,14 @@ trailed the reads ([faults found](faults-found/replica.md)).
 
 ## Since
 
-@@SINCE
+Timed alternately against it, three runs each. The newest comparison is in [the benchmarks](../docs/benchmarks.md#against-the-baseline).
+
+| Commit | Subscribers | Refresh with relay faults, worst second: baseline | That commit | Subscriber CPU |
+|---|---|---|---|---|
+| `0f75315` | 200, a relay killed | 337, 218, 336 ms | 405, 414, 437 ms | 9.2 to 7.7% |
+| `484cab1` | 300, one killed and one frozen | 497, 387, 452 ms | 611, 409, 512 ms | 7.3 to 6.7% |
+| `71721c7` | The same | 637, 685, 670 ms | 582, 910, 672 ms | 7.3 to 6.6% |
+
+Less CPU has not bought freshness. On one machine the whole fleet stages at once on the same 32 cores, and the baseline's
+own figure moved by half from one host to the next, so this rig may not be able to show a gain below that. In one
+of its 300-subscriber runs the baseline broke the 5 s promise during the first load (7.2 s).

@@ -4,7 +4,6 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Shards;
-import io.tidemark.core.Tick;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.BitSet;
@@ -97,7 +96,10 @@ final class Planner {
   private @Nullable Step needed(Catalog catalog, Routes routes) {
     Served served = parts.served();
     if (!table.loaded() || served.foreign()) {
-      return !table.loaded() || (target.adopts(catalog) && (staging != null || offeredLogIsAlive()))
+      // A catalog from disk can be older than the checkpoint, and invite it back to a log that is
+      // gone. Only a recent tick shows that origins stand behind the invitation.
+      return !table.loaded()
+              || (target.adopts(catalog) && (staging != null || parts.recentTick() != null))
           ? routes.snapshot(target.wanted(catalog))
           : null;
     }
@@ -114,17 +116,6 @@ final class Planner {
     }
     // Staging would take the very memory that the log is waiting for.
     return served.block() == Served.Block.MEMORY_FULL ? null : route(routes, version);
-  }
-
-  /**
-   * A catalog from disk can be older than the checkpoint, and invite it back to a log that is gone.
-   * Only a recent tick shows that origins stand behind the invitation.
-   */
-  private boolean offeredLogIsAlive() {
-    Tick newest = parts.feed().tickAt(Long.MAX_VALUE);
-    return newest != null
-        && parts.env().clock().nanos() - newest.atNanos()
-            < parts.settings().behindAfter().toNanos();
   }
 
   private @Nullable Step repair(Catalog catalog, Routes routes, long wanted) {

@@ -31,17 +31,16 @@ final class Readiness {
     }
     long now = parts.env().clock().nanos();
     Served served = parts.served();
-    Tick newest = parts.feed().tickAt(Long.MAX_VALUE);
+    Tick recent = parts.recentTick();
     boolean blocked = served.foreign() || served.block() == Served.Block.MEMORY_FULL;
-    boolean source =
-        newest != null && now - newest.atNanos() < parts.settings().behindAfter().toNanos();
-    if (source && !blocked) {
+
+    if (recent != null && !blocked) {
       sourceSeenAtNanos = now;
     }
     // On a slow path, reaching the newest tick is as caught up as it gets.
     boolean caughtUp =
         served.freshAsOfNanos() > now - CAUGHT_UP_NANOS
-            || (source && newest != null && served.freshAsOfNanos() >= newest.atNanos());
+            || (recent != null && served.freshAsOfNanos() >= recent.atNanos());
     boolean waitedOut =
         now - sourceSeenAtNanos >= parts.settings().readyWithoutSourceAfter().toNanos();
     ready = parts.table().loaded() && ((caughtUp && !refreshing) || waitedOut);

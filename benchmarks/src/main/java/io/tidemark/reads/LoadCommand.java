@@ -48,7 +48,8 @@ final class LoadCommand implements Runnable {
     for (RowChunk chunk : chunks) {
       PreparedChunk prepared = PreparedChunk.of(chunk);
       prepare += lap();
-      stage.replace(prepared);
+      stage.startReplacing(prepared);
+      stage.fill(Integer.MAX_VALUE);
       load += lap();
     }
     stage.switchOver();

@@ -27,15 +27,25 @@ public final class Compression {
   }
 
   public static byte[] unpack(Decoder in, int maxBytes) {
+    return unpack(in, maxBytes, new Encoder(0)).array();
+  }
+
+  /** Unpacks over whatever {@code out} holds, and returns it. */
+  public static Encoder unpack(Decoder in, int maxBytes, Encoder out) {
     int length = in.upTo(maxBytes);
-    byte[] packed = in.bytes();
-    if (packed.length == length) {
-      return packed;
+    int size = in.count();
+    int start = in.skip(size);
+    byte[] packed = in.array();
+    if (size == length) {
+      return out.length(0).raw(packed, start, size);
     }
     try {
       Decoder.require(
-          packed.length > 0 && Zstd.getFrameContentSize(packed) == length, "wrong length");
-      return Zstd.decompress(packed, length);
+          size > 0 && Zstd.getFrameContentSize(packed, start, size) == length, "wrong length");
+      byte[] raw = out.length(0).reserve(length);
+      Decoder.require(
+          Zstd.decompressByteArray(raw, 0, length, packed, start, size) == length, "wrong length");
+      return out.length(length);
     } catch (ZstdException e) {
       throw new MalformedException("does not decompress", e);
     }

@@ -139,6 +139,11 @@ public final class Decoder {
     return offset - count;
   }
 
+  /** The array that offsets point into. */
+  byte[] array() {
+    return array;
+  }
+
   public int offset() {
     return offset;
   }

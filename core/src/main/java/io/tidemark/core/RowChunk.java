@@ -3,8 +3,10 @@ package io.tidemark.core;
 /**
  * The unpacked content of a table's chunk: entries for the shards from {@code firstShard} up to
  * {@code endShard}, in shard order, each key at most once.
+ *
+ * @param length how much of {@code entries} counts: all, unless it was unpacked into a buffer
  */
-public record RowChunk(int firstShard, int endShard, byte[] entries) {
+public record RowChunk(int firstShard, int endShard, byte[] entries, int length) {
   /** Writers close a chunk at the first end of a shard past this size. */
   public static final int TARGET_BYTES = 192 << 10;
 
@@ -21,27 +23,36 @@ public record RowChunk(int firstShard, int endShard, byte[] entries) {
 
   private static final Kind[] KINDS = Kind.values();
 
+  public RowChunk(int firstShard, int endShard, byte[] entries) {
+    this(firstShard, endShard, entries, entries.length);
+  }
+
   /** Unpacks a chunk. Its entries are checked as the cursor reaches them. */
   public static RowChunk unpack(byte[] chunk) {
+    return unpack(chunk, new Encoder(0));
+  }
+
+  /** As {@link #unpack(byte[])}, but the result is valid only until the buffer is used again. */
+  public static RowChunk unpack(byte[] chunk, Encoder buffer) {
     return Decoder.whole(
         chunk,
         in ->
             new RowChunk(
                 in.format("chunk", FORMAT).upTo(Shards.COUNT),
                 in.upTo(Shards.COUNT),
-                Compression.unpack(in, Limits.CHUNK_BYTES)));
+                Compression.unpack(in, Limits.CHUNK_BYTES, buffer).array(),
+                buffer.length()));
   }
 
   public byte[] pack() {
-    var out = new Encoder(entries.length / 2 + 32).u8(FORMAT).varint(firstShard).varint(endShard);
-    Compression.pack(entries, entries.length, out);
+    var out = new Encoder(length / 2 + 32).u8(FORMAT).varint(firstShard).varint(endShard);
+    Compression.pack(entries, length, out);
     return out.toBytes();
   }
 
   /** The manifest's line for this chunk, given what {@link #pack} returned. */
   public Manifest.Chunk describe(byte[] packed) {
-    return new Manifest.Chunk(
-        ChunkId.of(packed), packed.length, entries.length, firstShard, endShard);
+    return new Manifest.Chunk(ChunkId.of(packed), packed.length, length, firstShard, endShard);
   }
 
   /** Appends an encoded row to a chunk's entries. */
@@ -64,7 +75,7 @@ public record RowChunk(int firstShard, int endShard, byte[] entries) {
   }
 
   public Cursor cursor() {
-    return new Cursor(entries);
+    return new Cursor(new Decoder(entries, 0, length));
   }
 
   /** Walks entries in place. Offsets point into {@link RowChunk#entries()}. */
@@ -78,8 +89,8 @@ public record RowChunk(int firstShard, int endShard, byte[] entries) {
     private int removedOffset;
     private int removedLength;
 
-    private Cursor(byte[] entries) {
-      in = new Decoder(entries);
+    private Cursor(Decoder in) {
+      this.in = in;
     }
 
     public boolean next() {

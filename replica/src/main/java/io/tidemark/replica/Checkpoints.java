@@ -42,6 +42,12 @@ final class Checkpoints implements Keeper {
   /** Lets a refresh finish, and spreads the fleet's writing out, before a checkpoint starts. */
   private static final Duration SETTLE = Duration.ofSeconds(10);
 
+  /**
+   * Writing costs about 5 s of a core for each GB, so a large table waits once more for each of
+   * these. Meanwhile a restart takes the old checkpoint, and the delta that is on the disk too.
+   */
+  private static final long SETTLE_BYTES = 32 << 20;
+
   private final Parts parts;
   private final Table table;
   private final Disk disk;
@@ -100,7 +106,7 @@ final class Checkpoints implements Keeper {
   @Override
   public void switched(Step step, Manifest.Table loaded) {
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
-    postpone();
+    postpone(step.kind() == Step.Kind.DELTA ? 1 + table.rowBytes() / SETTLE_BYTES : 1);
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loaded.position();
       keepLogAfter.accept(position);
@@ -157,7 +163,7 @@ final class Checkpoints implements Keeper {
               } else {
                 obsolete = true;
                 problem = "could not write a checkpoint: " + Failures.describe(error);
-                postpone();
+                postpone(1);
                 keepLogAfter.accept(table.position());
               }
               parts.env().workers().execute(finished);
@@ -172,8 +178,8 @@ final class Checkpoints implements Keeper {
     return id;
   }
 
-  private void postpone() {
-    notBeforeNanos = parts.env().clock().nanos() + parts.env().jitter(SETTLE).toNanos();
+  private void postpone(long times) {
+    notBeforeNanos = parts.env().clock().nanos() + parts.env().jitter(SETTLE).toNanos() * times;
     stagger = 0.5 + parts.env().random().nextDouble();
   }
 

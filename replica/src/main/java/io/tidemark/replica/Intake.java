@@ -1,53 +1,72 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.io.Env;
 import io.tidemark.store.PreparedChunk;
 import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a download's chunks and unpacks them on workers, a few ahead of whoever stages them. */
+/**
+ * Takes a download's chunks and unpacks them on workers, a few ahead of whoever stages them. The
+ * workers also touch the memory that the rows will go to.
+ */
 final class Intake {
-  private final Env env;
+  private record Unpacked(PreparedChunk chunk, Encoder buffer) {}
+
+  private final Parts parts;
   private final Download download;
   private final Pacer pacer;
   private final Runnable wake;
   private final Consumer<Throwable> failed;
-  private final ArrayDeque<PreparedChunk> unpacked = new ArrayDeque<>();
+  private final ArrayDeque<Unpacked> unpacked = new ArrayDeque<>();
+
+  /** Used in turn, as a table's worth of garbage would bring on collections. */
+  private final ArrayDeque<Encoder> buffers = new ArrayDeque<>();
+
+  private @Nullable Unpacked lent;
   private int underWay;
   private boolean ended;
 
-  Intake(Env env, Download download, Pacer pacer, Runnable wake, Consumer<Throwable> failed) {
-    this.env = env;
+  Intake(Parts parts, Download download, Pacer pacer, Runnable wake, Consumer<Throwable> failed) {
+    this.parts = parts;
     this.download = download;
     this.pacer = pacer;
     this.wake = wake;
     this.failed = failed;
+    for (int ahead = pacer.unlimited() ? 8 : 3; ahead > 0; ahead--) {
+      buffers.add(new Encoder(0));
+    }
   }
 
-  /** The next chunk, or null if none is at hand; {@code wake} runs when that changes. */
+  /**
+   * The next chunk, which is valid until the next call, or null if none is at hand; {@code wake}
+   * runs when that changes.
+   */
   @Nullable PreparedChunk poll() {
-    PreparedChunk chunk = unpacked.poll();
-    int ahead = pacer.unlimited() ? 8 : 2;
-    while (!ended && underWay + unpacked.size() < ahead) {
+    if (lent != null) {
+      buffers.add(lent.buffer());
+    }
+    lent = unpacked.poll();
+    while (!ended && !buffers.isEmpty()) {
       underWay++;
+      Encoder buffer = buffers.remove();
       download
           .next()
-          .thenComposeAsync(this::unpack, env.loop())
-          .whenCompleteAsync(this::arrived, env.loop());
+          .thenApplyAsync(piece -> piece.map(it -> unpack(it, buffer)), pacer::work)
+          .whenCompleteAsync(this::arrived, parts.env().loop());
     }
-    return chunk;
+    return lent == null ? null : lent.chunk();
   }
 
-  private CompletableFuture<Optional<PreparedChunk>> unpack(Optional<Download.Piece> piece) {
-    return pacer.offload(() -> piece.map(it -> PreparedChunk.of(RowChunk.unpack(it.bytes()))));
+  private Unpacked unpack(Download.Piece piece, Encoder buffer) {
+    parts.table().prepareMemory();
+    return new Unpacked(PreparedChunk.of(RowChunk.unpack(piece.bytes(), buffer)), buffer);
   }
 
-  private void arrived(Optional<PreparedChunk> chunk, @Nullable Throwable error) {
+  private void arrived(Optional<Unpacked> chunk, @Nullable Throwable error) {
     if (error != null) {
       ended = true;
       failed.accept(error);

@@ -12,12 +12,14 @@ final class Pacer {
   private static final long SLACK_NANOS = Duration.ofMillis(2).toNanos();
 
   private final Env env;
+  private final Env charged;
   private final double cores;
   private final AtomicLong paidUpAtNanos = new AtomicLong();
 
   /** With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
     this.env = env;
+    this.charged = new Env(env.clock(), env.loop(), this::work, env.network(), env.random());
     this.cores = cores;
   }
 
@@ -31,16 +33,19 @@ final class Pacer {
     paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, startNanos) + cost);
   }
 
-  /** Runs the work on a worker and charges it. */
+  /** Runs the task on a worker and charges it. Safe on any thread. */
+  void work(Runnable task) {
+    env.workers()
+        .execute(() -> {
+          long start = env.clock().nanos();
+          task.run();
+          charge(start);
+        });
+  }
+
+  /** As {@link Env#offload}, and charges the work. */
   <T> CompletableFuture<T> offload(Callable<T> work) {
-    return env.offload(() -> {
-      long start = env.clock().nanos();
-      try {
-        return work.call();
-      } finally {
-        charge(start);
-      }
-    });
+    return charged.offload(work);
   }
 
   /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */

@@ -69,6 +69,7 @@ public final class Replica {
     this.parts =
         new Parts(env, feed, chunks, table, settings, observer, served, integrity, this::wake);
     this.table = table;
+    table.helpedBy(env.workers());
     this.target = target;
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, target, this.keeper, this::onSwitch);

@@ -43,7 +43,10 @@ final class Staging {
   /** Something that may pass got in the way. */
   record Failed(String reason) implements End {}
 
-  private static final int WORK_SLICE = 500;
+  // Rows, changes and edits that each keep the loop for about a millisecond.
+  private static final int FILL_SLICE = 1000;
+  private static final int REPLAY_SLICE = 250;
+  private static final int MERGE_SLICE = 200;
 
   private final Parts parts;
   private final Table table;
@@ -62,6 +65,7 @@ final class Staging {
   private @Nullable Intake intake;
   private @Nullable Stage stage;
   private @Nullable CompletableFuture<Optional<String>> review;
+  private boolean filling;
   private boolean loaded;
   private boolean merged;
   private boolean scheduled;
@@ -103,7 +107,7 @@ final class Staging {
   void begin(Pacer pace) {
     if (pacer == null) {
       pacer = pace;
-      intake = new Intake(parts.env(), download, pace, this::wake, this::fail);
+      intake = new Intake(parts, download, pace, this::wake, this::fail);
     }
     wake();
   }
@@ -162,7 +166,7 @@ final class Staging {
       return replay(staged);
     }
     if (!merged) {
-      merged = !staged.work(WORK_SLICE);
+      merged = !staged.work(MERGE_SLICE);
       onApplied();
       return true;
     }
@@ -177,14 +181,17 @@ final class Staging {
   }
 
   private boolean load(Manifest.Table to, Intake chunks, Stage staged) {
-    PreparedChunk chunk = chunks.poll();
+    PreparedChunk chunk = filling ? null : chunks.poll();
     if (chunk != null) {
       chunksStaged++;
       if (step.kind() == Step.Kind.DELTA) {
-        staged.overlay(chunk);
+        staged.startOverlaying(chunk);
       } else {
-        staged.replace(chunk);
+        staged.startReplacing(chunk);
       }
+    }
+    if (filling || chunk != null) {
+      filling = staged.fill(FILL_SLICE);
       return true;
     }
     loaded = chunks.exhausted();
@@ -199,8 +206,7 @@ final class Staging {
   }
 
   private boolean replay(Stage staged) {
-    for (int changes = 0;
-        changes < Served.SLICE_CHANGES && staged.position() < table.position(); ) {
+    for (int changes = 0; changes < REPLAY_SLICE && staged.position() < table.position(); ) {
       Batch batch = reader.next(staged.position());
       if (batch == null) {
         return false;

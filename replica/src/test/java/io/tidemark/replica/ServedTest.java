@@ -13,7 +13,6 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
-import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
@@ -42,7 +41,7 @@ class ServedTest {
   @BeforeEach
   void loadEmptyTable() {
     Stage stage = table.stage(1, 0);
-    stage.replace(PreparedChunk.of(new RowChunk(0, Shards.COUNT, new byte[0])));
+    stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
     stage.work(1);
     stage.switchOver();
     served.switched(LOG_ID, Batch.FIRST_CHAIN, false);

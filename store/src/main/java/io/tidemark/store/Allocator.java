@@ -21,24 +21,53 @@ final class Allocator {
   /** Free cells are left alone while they are under this share of the memory. */
   private static final int TOLERATED_WASTE_PERCENT = 4;
 
+  private static final int SPARES = 4;
+  private static final int SPARES_WHILE_STAGING = 16;
+
   private static final class SizeClass {
     final Deque<Slab> withRoom = new ArrayDeque<>();
     int slabs;
     long freeCells;
   }
 
+  final Spares spares = new Spares();
+  private final long capBytes;
   private final Map<Integer, SizeClass> classes = new LinkedHashMap<>();
   private @Nullable Slab[] slabsByUnit = new Slab[0];
   private long residentBytes;
   private long usedBytes;
   private long expectedBytes;
+  private boolean staging;
 
   /** Freed since a search last found nothing to drain. */
   private long freedBytes;
 
-  /** Says how large the table is about to be, so that it starts on huge pages if it should. */
+  Allocator(long capBytes) {
+    this.capBytes = capBytes;
+  }
+
+  /** Says that a stage is loading, and how large it is, so that it starts on huge pages if due. */
   void expect(long bytes) {
     expectedBytes = bytes;
+    staging = true;
+    boundSpares();
+  }
+
+  void endStaging() {
+    expectedBytes = 0;
+    staging = false;
+    boundSpares();
+  }
+
+  private boolean huge() {
+    return Math.max(residentBytes, expectedBytes) >= HUGE_FROM_BYTES;
+  }
+
+  private void boundSpares() {
+    int wanted = !huge() ? 0 : staging ? SPARES_WHILE_STAGING : SPARES;
+    // One unit is left for small pages, which fill between two looks at the cap.
+    int most = Math.clamp((capBytes - residentBytes) / Space.UNIT_BYTES - 1, 0, wanted);
+    spares.keep(most / 2, most);
   }
 
   long allocate(int bytes) {
@@ -46,19 +75,21 @@ final class Allocator {
     int cellBytes = bytes > LARGE_BYTES ? bytes : (bytes + step - 1) & -step;
     usedBytes += cellBytes;
     if (bytes > LARGE_BYTES) {
-      Slab own = open(cellBytes, 1);
+      Slab own = open(new Slab(cellBytes, 1));
       long block = own.take();
       residentBytes += own.residentBytes();
+      boundSpares();
       return block;
     }
     SizeClass sizeClass = classes.computeIfAbsent(cellBytes, _ -> new SizeClass());
-    boolean huge = Math.max(residentBytes, expectedBytes) >= HUGE_FROM_BYTES;
     if (sizeClass.withRoom.isEmpty()) {
-      Slab fresh = open(cellBytes, Space.UNIT_BYTES / cellBytes);
-      if (huge && sizeClass.slabs > 0) {
-        fresh.makeHuge();
-        residentBytes += fresh.residentBytes();
-      }
+      Slab fresh =
+          open(
+              huge() && sizeClass.slabs > 0
+                  ? new Slab(cellBytes, spares)
+                  : new Slab(cellBytes, Space.UNIT_BYTES / cellBytes));
+      residentBytes += fresh.residentBytes();
+      boundSpares();
       sizeClass.withRoom.add(fresh);
       sizeClass.slabs++;
       sizeClass.freeCells += fresh.cells;
@@ -69,16 +100,12 @@ final class Allocator {
     sizeClass.freeCells--;
     if (slab.full()) {
       sizeClass.withRoom.remove(slab);
-      if (huge) {
-        slab.makeHuge();
-      }
     }
     residentBytes += slab.residentBytes();
     return block;
   }
 
-  private Slab open(int cellBytes, int cells) {
-    var slab = new Slab(cellBytes, cells);
+  private Slab open(Slab slab) {
     int unit = unit(slab.address);
     if (unit >= slabsByUnit.length) {
       slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * unit);
@@ -108,7 +135,7 @@ final class Allocator {
     return Objects.requireNonNull(slabsByUnit[unit(block)]);
   }
 
-  /** Frees a retired block, and says whether memory went back to the system. */
+  /** Frees a retired block, and says whether that took a call to the system. */
   boolean free(long block) {
     Slab slab = slabOf(block);
     slab.free(block);
@@ -129,8 +156,17 @@ final class Allocator {
     }
     slabsByUnit[unit(block)] = null;
     residentBytes -= slab.residentBytes();
-    Space.giveBack(slab.address, slab.units);
-    return true;
+    giveBack(slab);
+    boundSpares();
+    return !slab.huge;
+  }
+
+  private void giveBack(Slab slab) {
+    if (slab.huge) {
+      spares.put(slab.address);
+    } else {
+      Space.giveBack(slab.address, slab.units);
+    }
   }
 
   /** Picks a slab whose blocks should move elsewhere, if that would save memory worth saving. */
@@ -178,6 +214,7 @@ final class Allocator {
     sizeClass.freeCells -= slab.cells - slab.used();
   }
 
+  /** What the slabs take. Spares come on top, and give way as this nears the cap. */
   long residentBytes() {
     return residentBytes;
   }
@@ -186,9 +223,10 @@ final class Allocator {
    * Gives everything back. Also runs on the cleaner's thread, for a table that was never closed.
    */
   synchronized void close() {
+    spares.close();
     for (Slab slab : slabsByUnit) {
       if (slab != null) {
-        Space.giveBack(slab.address, slab.units);
+        giveBack(slab);
       }
     }
     slabsByUnit = new Slab[0];

@@ -116,8 +116,7 @@ final class Edits {
     }
     merged.raw(servedRow.array(), copied, servedRow.length() - copied);
     engine.requireRoomToStage(merged.length());
-    Totals totals = Totals.ofRow(merged.array(), 0, merged.length());
-    engine.rows.put(shard, keyHash, partialSlot, totals, merged.array(), 0, merged.length());
+    engine.rows.put(shard, keyHash, partialSlot, merged.array(), merged.length());
   }
 
   private static boolean open(TagCursor tags, Encoder row, long slot, int keyBytes) {

@@ -13,7 +13,7 @@ final class Engine {
   /** When memory is short, views get this fraction of their lifetime. */
   private static final int SHORT_LIFETIME_DIVISOR = 10;
 
-  final Allocator allocator = new Allocator();
+  final Allocator allocator;
   final Pins pins = new Pins();
   final Reclaimer reclaimer;
   final ShardWriter shards;
@@ -30,6 +30,7 @@ final class Engine {
   Engine(TableSettings settings, Clock clock) {
     capBytes = settings.memoryCapBytes();
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
+    allocator = new Allocator(capBytes);
     reclaimer = new Reclaimer(allocator, pins, clock);
     shards = new ShardWriter(allocator, reclaimer);
     rows = new RowWriter(shards);

@@ -18,6 +18,10 @@ final class Longs {
     return values[--size];
   }
 
+  int size() {
+    return size;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

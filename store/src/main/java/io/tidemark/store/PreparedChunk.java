@@ -20,15 +20,20 @@ public final class PreparedChunk {
       int rowOffset,
       int rowLength,
       int keyOffset,
-      int keyLength,
-      Totals totals) {
+      int keyLength) {
     long findIn(Shard shard, byte[] entries) {
       return Index.find(shard.index(), keyHash, entries, keyOffset, keyLength);
     }
   }
 
+  /** The entries of one shard, and what their rows amount to. */
+  static final class Part {
+    final List<Entry> entries = new ArrayList<>();
+    Totals totals = Totals.NONE;
+  }
+
   private final RowChunk chunk;
-  private final List<List<Entry>> shards = new ArrayList<>();
+  private final List<Part> parts = new ArrayList<>();
 
   /** The edits as they came, for the stage to merge later. */
   private final Encoder edits = new Encoder(0);
@@ -50,46 +55,41 @@ public final class PreparedChunk {
         "chunk covers no range of shards");
     var prepared = new PreparedChunk(chunk);
     for (int shard = chunk.firstShard(); shard < chunk.endShard(); shard++) {
-      prepared.shards.add(new ArrayList<>());
+      prepared.parts.add(new Part());
     }
-    byte[] bytes = chunk.entries();
     int start = 0;
     for (var at = chunk.cursor(); at.next(); start = at.removedOffset() + at.removedLength()) {
-      long keyHash = Shards.hash(bytes, at.keyOffset(), at.keyLength());
-      int shard = Shards.of(keyHash);
-      Decoder.require(
-          shard >= chunk.firstShard() && shard < chunk.endShard(),
-          "key outside its chunk's shards");
-      Totals totals =
-          at.kind() == RowChunk.Kind.TOMBSTONE
-              ? Totals.NONE
-              : Totals.ofRow(bytes, at.rowOffset(), at.rowLength());
-      prepared
-          .entries(shard)
-          .add(
-              new Entry(
-                  at.kind(),
-                  keyHash,
-                  at.rowOffset(),
-                  at.rowLength(),
-                  at.keyOffset(),
-                  at.keyLength(),
-                  totals));
-      if (at.kind() == RowChunk.Kind.EDIT) {
-        Tags.check(bytes, at.tagsOffset(), at.tagsLength());
-        Tags.check(bytes, at.removedOffset(), at.removedLength());
-        prepared.edits.raw(bytes, start, at.removedOffset() + at.removedLength() - start);
-      }
+      prepared.add(at, start);
     }
     return prepared;
+  }
+
+  private void add(RowChunk.Cursor at, int start) {
+    byte[] bytes = chunk.entries();
+    long keyHash = Shards.hash(bytes, at.keyOffset(), at.keyLength());
+    int shard = Shards.of(keyHash);
+    Decoder.require(
+        shard >= chunk.firstShard() && shard < chunk.endShard(), "key outside its chunk's shards");
+    Part part = part(shard);
+    part.entries.add(
+        new Entry(
+            at.kind(), keyHash, at.rowOffset(), at.rowLength(), at.keyOffset(), at.keyLength()));
+    if (at.kind() != RowChunk.Kind.TOMBSTONE) {
+      part.totals = part.totals.plus(Totals.ofRow(bytes, at.rowOffset(), at.rowLength()));
+    }
+    if (at.kind() == RowChunk.Kind.EDIT) {
+      Tags.check(bytes, at.tagsOffset(), at.tagsLength());
+      Tags.check(bytes, at.removedOffset(), at.removedLength());
+      edits.raw(bytes, start, at.removedOffset() + at.removedLength() - start);
+    }
   }
 
   public RowChunk chunk() {
     return chunk;
   }
 
-  List<Entry> entries(int shard) {
-    return shards.get(shard - chunk.firstShard());
+  Part part(int shard) {
+    return parts.get(shard - chunk.firstShard());
   }
 
   Encoder edits() {

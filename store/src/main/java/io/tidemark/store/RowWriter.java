@@ -21,11 +21,12 @@ final class RowWriter {
   }
 
   /**
-   * Applies a row's changes. A row that cannot be read marks its shard as damaged.
+   * Applies a row's changes, and returns the difference that they make. A row that cannot be read
+   * marks its shard as damaged.
    *
    * @param sharer a twin that holds the same image, and is to get the same new one
    */
-  void apply(RowChanges row, Shard shard, @Nullable Shard sharer) {
+  Totals apply(RowChanges row, Shard shard, @Nullable Shard sharer) {
     try {
       long previous = shard.find(row.keyHash, row.key);
       if (previous != 0 && !shards.genuine(previous, shard.number)) {
@@ -38,7 +39,7 @@ final class RowWriter {
         }
       }
       if (!editor.exists() && !Slot.live(previous)) {
-        return;
+        return Totals.NONE;
       }
       Totals after =
           editor.exists() ? Totals.ofRow(editor.array(), 0, editor.length()) : Totals.NONE;
@@ -46,32 +47,32 @@ final class RowWriter {
           shards.newImage(
               row.keyHash, previous, editor.exists(), editor.array(), 0, editor.length());
       shards.link(shard, previous, slot);
-      shard.count(after.minus(before));
+      Totals difference = after.minus(before);
+      shard.count(difference);
       if (sharer != null) {
         shards.link(sharer, previous, slot);
-        sharer.count(after.minus(before));
+        sharer.count(difference);
       }
+      return difference;
     } catch (DivergedException | MalformedException e) {
       shard.markDamaged();
       if (sharer != null) {
         sharer.markDamaged();
       }
+      return Totals.NONE;
     }
   }
 
-  /**
-   * Sets a row outright, or a tombstone if {@code totals} has no row.
-   *
-   * @throws DivergedException if the row that it replaces cannot be read
-   */
-  void put(
-      Shard shard, long keyHash, long previous, Totals totals, byte[] row, int offset, int length) {
-    Totals before = Slot.live(previous) ? load(previous) : Totals.NONE;
-    shards.link(
-        shard,
-        previous,
-        shards.newImage(keyHash, previous, totals.rows() > 0, row, offset, length));
-    shard.count(totals.minus(before));
+  /** Sets a row outright. */
+  void put(Shard shard, long keyHash, long previous, byte[] row, int length) {
+    Totals before = totalsOf(previous);
+    shards.link(shard, previous, shards.newImage(keyHash, previous, true, row, 0, length));
+    shard.count(Totals.ofRow(row, 0, length).minus(before));
+  }
+
+  /** What the slot's row amounts to, if it has one. */
+  Totals totalsOf(long slot) {
+    return Slot.live(slot) ? load(slot) : Totals.NONE;
   }
 
   private Totals load(long slot, byte[] key) {

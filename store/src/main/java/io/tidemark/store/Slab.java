@@ -10,6 +10,10 @@ final class Slab {
   final int units;
   final int cellBytes;
   final int cells;
+
+  /** Whether it is one huge page, all of it resident. */
+  final boolean huge;
+
   private final BitSet taken = new BitSet();
 
   /** The taken cells that are not yet on their way to being freed. */
@@ -18,28 +22,26 @@ final class Slab {
   private int firstFree;
   private int used;
   private long residentBytes;
-  private boolean huge;
 
   /** Set once its blocks are being moved out. It gets no new ones. */
   boolean draining;
 
+  /** A slab on small pages, which become resident as cells are taken. */
   Slab(int cellBytes, int cells) {
     this.cellBytes = cellBytes;
     this.cells = cells;
+    huge = false;
     units = Math.ceilDiv(cellBytes * cells, Space.UNIT_BYTES);
     address = Space.take(units);
   }
 
-  /** Makes the slab one huge page, all of it resident. */
-  void makeHuge() {
-    if (!huge) {
-      huge = true;
-      residentBytes = Space.UNIT_BYTES;
-      Space.preferHuge(address);
-      if (used > 0) {
-        Space.collapse(address);
-      }
-    }
+  Slab(int cellBytes, Spares from) {
+    this.cellBytes = cellBytes;
+    cells = Space.UNIT_BYTES / cellBytes;
+    huge = true;
+    units = 1;
+    address = from.take();
+    residentBytes = Space.UNIT_BYTES;
   }
 
   /** Takes the lowest free cell, so that a slab on small pages touches as few as it can. */

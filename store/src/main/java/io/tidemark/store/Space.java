@@ -29,12 +29,13 @@ final class Space {
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_NOHUGEPAGE = 15;
   private static final int MADV_DONTDUMP = 16;
-  private static final int MADV_COLLAPSE = 25;
 
   private static final MethodHandle MADVISE =
       libc("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle MPROTECT =
       libc("mprotect", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MEMSET =
+      libc("memset", JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG);
 
   /** A constant, so that the compiler folds its base and bounds into each access. */
   static final MemorySegment MEMORY = reserve();
@@ -70,19 +71,26 @@ final class Space {
     return bytes(first);
   }
 
-  /** Asks for huge pages. A system without them ignores or refuses the advice, at no harm. */
-  static void preferHuge(long address) {
+  /** Takes one unit and makes it resident, as a huge page if the system has one to give. */
+  static long takeHuge() {
+    long address = take(1);
     call(MADVISE, base(address), UNIT_BYTES, MADV_HUGEPAGE);
+    try {
+      // A fault in Java code would keep a collection waiting, and with it every other thread.
+      long _ = (long) MEMSET.invokeExact(base(address), 0, (long) UNIT_BYTES);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call memset", e);
+    }
+    return address;
   }
 
-  /** Moves a unit that is already in use to a huge page now, rather than minutes later. */
-  static void collapse(long address) {
-    call(MADVISE, base(address), UNIT_BYTES, MADV_COLLAPSE);
+  static void giveBackHuge(long address) {
+    call(MADVISE, base(address), UNIT_BYTES, MADV_NOHUGEPAGE);
+    giveBack(address, 1);
   }
 
   /** Returns a run's memory to the system. Runs are short, as the call blocks other mappings. */
   static void giveBack(long address, int units) {
-    call(MADVISE, base(address), bytes(units), MADV_NOHUGEPAGE);
     call(MADVISE, base(address), bytes(units), MADV_DONTNEED);
     int first = (int) (address >>> UNIT_BITS);
     synchronized (Space.class) {

@@ -3,7 +3,6 @@ package io.tidemark.store;
 import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
@@ -43,6 +42,11 @@ public final class Stage {
   private final long version;
   private long position;
   private boolean overlaid;
+  private @Nullable Filling filling;
+
+  /** Summed when it is first whole, and kept in step from then on. */
+  private @Nullable Totals totals;
+
   private Phase phase = Phase.LOADING;
 
   Stage(Table table, Engine engine, Shard[] served, long version, long position) {
@@ -63,120 +67,71 @@ public final class Stage {
     return position;
   }
 
+  /** Takes a snapshot's chunk and places all its rows. */
   public void replace(RowChunk chunk) {
-    replace(PreparedChunk.of(chunk));
+    startReplacing(PreparedChunk.of(chunk));
+    while (fill(Integer.MAX_VALUE)) {}
   }
 
-  /**
-   * Takes a snapshot's chunk: its shards hold exactly these rows. One that equals the served row
-   * costs no memory.
-   *
-   * @throws TableFullException if the rows do not fit
-   * @throws MalformedException if the chunk holds anything but rows, or a key twice
-   */
-  public void replace(PreparedChunk prepared) {
-    RowChunk chunk = prepared.chunk();
-    alter(
-        Phase.LOADING,
-        () -> {
-          int covered = Math.max(1, chunk.endShard() - chunk.firstShard());
-          engine.allocator.expect((long) chunk.entries().length * Shards.COUNT / covered);
-          for (int i = chunk.firstShard(); i < chunk.endShard(); i++) {
-            replaceShard(i, prepared.entries(i), chunk.entries());
-          }
-        });
-  }
-
-  private void replaceShard(int number, List<PreparedChunk.Entry> entries, byte[] bytes) {
-    Decoder.require(!forked(number), "a shard is staged twice");
-    Shard shard = engine.shards.emptyTwin(served[number]);
-    shards[number] = shard;
-    replaced.set(number);
-    engine.shards.rebuild(shard, entries.size());
-    for (var entry : entries) {
-      Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
-      Decoder.require(entry.findIn(shard, bytes) == 0, "a key is staged twice");
-      long equal = equalServedRow(served[number], entry, bytes);
-      if (equal == 0) {
-        put(shard, entry, 0, bytes);
-      } else {
-        engine.shards.link(shard, 0, equal);
-        shard.count(entry.totals());
-      }
-    }
-  }
-
-  private long equalServedRow(Shard live, PreparedChunk.Entry entry, byte[] bytes) {
-    try {
-      long slot = entry.findIn(live, bytes);
-      boolean equal =
-          Slot.live(slot)
-              && Block.length(Slot.address(slot)) == entry.rowLength()
-              && Block.equal(
-                  Block.body(Slot.address(slot)), bytes, entry.rowOffset(), entry.rowLength());
-      return equal && engine.shards.genuine(slot, live.number) ? slot : 0;
-    } catch (DivergedException e) {
-      return 0;
-    }
-  }
-
-  private void put(Shard shard, PreparedChunk.Entry entry, long previous, byte[] bytes) {
-    engine.requireRoomToStage(entry.rowLength());
-    engine.rows.put(
-        shard,
-        entry.keyHash(),
-        previous,
-        entry.totals(),
-        bytes,
-        entry.rowOffset(),
-        entry.rowLength());
-  }
-
+  /** Takes a delta's chunk and places all its rows. */
   public void overlay(RowChunk chunk) {
-    overlay(PreparedChunk.of(chunk));
+    startOverlaying(PreparedChunk.of(chunk));
+    while (fill(Integer.MAX_VALUE)) {}
   }
 
   /**
-   * Takes a delta's chunk. The table must serve the delta's base, at or past the stage's position.
-   *
-   * @throws TableFullException if the rows do not fit
-   * @throws MalformedException if the chunk holds a key twice
+   * Takes a snapshot's chunk, for {@link #fill} to place: its shards hold exactly these rows. One
+   * that equals the served row costs no memory.
    */
-  public void overlay(PreparedChunk prepared) {
-    require(table.loaded() && table.position() >= position, "the table has not reached the delta");
+  public void startReplacing(PreparedChunk prepared) {
+    start(prepared, false);
     RowChunk chunk = prepared.chunk();
-    alter(
-        Phase.LOADING,
-        () -> {
-          overlaid = true;
-          for (int i = chunk.firstShard(); i < chunk.endShard(); i++) {
-            if (!prepared.entries(i).isEmpty()) {
-              overlayShard(i, prepared.entries(i), chunk.entries());
-            }
-          }
-          edits.add(prepared.edits());
-        });
+    int covered = Math.max(1, chunk.endShard() - chunk.firstShard());
+    engine.allocator.expect((long) chunk.length() * Shards.COUNT / covered);
   }
 
-  private void overlayShard(int number, List<PreparedChunk.Entry> entries, byte[] bytes) {
-    Decoder.require(!forked(number), "a shard is staged twice");
-    Shard shard = engine.shards.equalTwin(served[number]);
-    shards[number] = shard;
-    try {
-      for (var entry : entries) {
-        long previous = entry.findIn(shard, bytes);
-        Decoder.require(previous == entry.findIn(served[number], bytes), "a key is staged twice");
-        put(shard, entry, previous, bytes);
-      }
-    } catch (DivergedException e) {
-      shard.markDamaged();
+  /**
+   * Takes a delta's chunk, for {@link #fill} to place. The table must serve the delta's base, at or
+   * past the stage's position.
+   */
+  public void startOverlaying(PreparedChunk prepared) {
+    require(table.loaded() && table.position() >= position, "the table has not reached the delta");
+    start(prepared, true);
+    overlaid = true;
+    engine.allocator.expect(0);
+    alter(Phase.LOADING, () -> edits.add(prepared.edits()));
+  }
+
+  private void start(PreparedChunk prepared, boolean delta) {
+    requireBetweenChunks();
+    filling = new Filling(engine, served, shards, replaced, prepared, delta);
+  }
+
+  private void requireBetweenChunks() {
+    requirePhase(Phase.LOADING);
+    require(filling == null, "a chunk has rows left to place");
+  }
+
+  /**
+   * Places about {@code budget} rows of the chunk at hand. The table may move between calls.
+   *
+   * @return whether the chunk has more
+   * @throws TableFullException if the rows do not fit
+   * @throws MalformedException if the chunk holds a key twice, or is a snapshot's and holds
+   *     anything but rows
+   */
+  public boolean fill(int budget) {
+    Filling chunk = filling;
+    if (chunk != null) {
+      alter(Phase.LOADING, () -> filling = chunk.advance(budget) ? chunk : null);
     }
+    return filling != null;
   }
 
   /** Says that the last chunk has come. Every call below does so too. */
   public void seal() {
     if (phase != Phase.SEALED) {
-      alter(Phase.LOADING, () -> {});
+      requireBetweenChunks();
       phase = Phase.SEALED;
       table.publish();
     }
@@ -196,7 +151,7 @@ public final class Stage {
     rows.removeIf(row -> !staged(row));
     engine.requireRoomToStage(
         rows.stream().mapToLong(row -> row.bytesAfter(shards[row.shard()])).sum());
-    rows.forEach(row -> engine.rows.apply(row, shards[row.shard()], null));
+    rows.forEach(this::applyAlone);
     position = through;
     table.publish();
     engine.reclaim(2 * rows.size());
@@ -228,7 +183,24 @@ public final class Stage {
   /** The digest of the staged state, which must be {@link #whole}. */
   public Digest digest() {
     requireWhole();
-    return Totals.of(shards).digest();
+    return totals().digest();
+  }
+
+  private Totals totals() {
+    if (totals == null) {
+      totals = Totals.of(shards);
+    }
+    return totals;
+  }
+
+  private void count(Totals difference) {
+    if (totals != null) {
+      totals = totals.plus(difference);
+    }
+  }
+
+  private void applyAlone(RowChanges row) {
+    count(engine.rows.apply(row, shards[row.shard()], null));
   }
 
   /** A view of the staged state, which opens only while the stage is {@link #whole}. */
@@ -266,7 +238,7 @@ public final class Stage {
   private void end(Shard[] losers) {
     phase = Phase.ENDED;
     published.current = null;
-    engine.allocator.expect(0);
+    engine.allocator.endStaging();
     for (int i = 0; i < Shards.COUNT; i++) {
       if (forked(i)) {
         engine.upkeep.discardLater(losers[i]);
@@ -279,11 +251,15 @@ public final class Stage {
     require(whole(), "the stage is not level with the table, or has work left");
   }
 
-  /** Runs one step, which spoils the stage if it fails half way. */
-  private void alter(Phase expected, Runnable step) {
+  private void requirePhase(Phase expected) {
     if (phase != expected) {
       throw new IllegalStateException("the stage is " + phase.name().toLowerCase(Locale.ROOT));
     }
+  }
+
+  /** Runs one step, which spoils the stage if it fails half way. */
+  private void alter(Phase expected, Runnable step) {
+    requirePhase(expected);
     phase = Phase.SPOILED;
     try {
       step.run();
@@ -339,9 +315,16 @@ public final class Stage {
       return shards[number];
     }
     if (level) {
-      engine.rows.apply(row, shards[number], null);
+      applyAlone(row);
     }
     return null;
+  }
+
+  /** The table has changed a row, in this shard and in any that {@link #takeOrShare} returned. */
+  void onApplied(int shard, @Nullable Shard sharer, Totals difference) {
+    if (sharer != null || !forked(shard)) {
+      count(difference);
+    }
   }
 
   void advanceTo(long through) {
@@ -357,7 +340,7 @@ public final class Stage {
                 null,
                 version,
                 position,
-                Totals.of(shards).rows(),
+                totals().rows(),
                 followsTable() ? freshAsOfNanos : Table.UNKNOWN)
             : null;
   }

@@ -9,14 +9,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed table off the heap, which one thread writes and any number read without locks.
  *
- * <p>{@link #newView} is safe on any thread; everything else belongs to the writer. A table gets
- * its rows from a {@link Stage}. The writer must call {@link #work} now and then, also when idle.
+ * <p>{@link #newView} and {@link #prepareMemory} are safe on any thread; everything else belongs to
+ * the writer. A table gets its rows from a {@link Stage}. The writer must call {@link #work} now
+ * and then, also when idle.
  */
 public final class Table implements AutoCloseable {
   /** The freshness of a state that has never been known to be the head. */
@@ -40,6 +42,18 @@ public final class Table implements AutoCloseable {
   public Table(TableSettings settings, Clock clock) {
     engine = new Engine(settings, clock);
     Arrays.setAll(shards, Shard::new);
+  }
+
+  /** Has these threads, and not the writer, take memory from the system and give it back. */
+  public void helpedBy(Executor workers) {
+    engine.allocator.spares.helpedBy(workers);
+  }
+
+  /**
+   * Makes memory resident for the next chunks of a stage. Takes milliseconds, so not the writer's.
+   */
+  public void prepareMemory() {
+    engine.allocator.spares.fill();
   }
 
   /** Whether a stage has switched in. Until then the numbers below are 0. */
@@ -66,7 +80,7 @@ public final class Table implements AutoCloseable {
 
   /** All that is resident off the heap: also indexes, staged rows and what is yet to be freed. */
   public long memoryBytes() {
-    return engine.allocator.residentBytes();
+    return engine.allocator.residentBytes() + engine.allocator.spares.bytes();
   }
 
   public Digest digest() {
@@ -118,11 +132,13 @@ public final class Table implements AutoCloseable {
     for (RowChanges row : rows) {
       Shard shard = shards[row.shard()];
       Shard sharer = stage == null ? null : stage.takeOrShare(row, level != null);
-      Totals before = shard.totals();
       long anomaliesBefore = engine.rows.anomalies();
-      engine.rows.apply(row, shard, sharer);
+      Totals difference = engine.rows.apply(row, shard, sharer);
       anomalies += engine.rows.anomalies() - anomaliesBefore;
-      totals = totals.plus(shard.totals().minus(before));
+      totals = totals.plus(difference);
+      if (stage != null) {
+        stage.onApplied(row.shard(), sharer, difference);
+      }
     }
     position = through;
     if (level != null) {

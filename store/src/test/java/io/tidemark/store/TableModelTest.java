@@ -100,8 +100,8 @@ class TableModelTest {
     private void refreshBySnapshot(long at, Model target) {
       Stage stage = table.stage(table.version() + 1, at);
       for (int[] range : ranges()) {
-        stage.replace(target.snapshot(range[0], range[1]));
-        carryOn(true);
+        stage.startReplacing(PreparedChunk.of(target.snapshot(range[0], range[1])));
+        fill(stage);
       }
       long goal = Math.max(at, table.position()) + random.nextInt(3);
       if (!table.loaded() || random.nextBoolean()) {
@@ -121,14 +121,23 @@ class TableModelTest {
       Model target = mutate(base, random.nextInt(60));
       Stage stage = table.stage(table.version() + 1, at);
       for (int[] range : ranges()) {
-        stage.overlay(target.deltaFrom(base, range[0], range[1], random::nextBoolean));
-        carryOn(true);
+        stage.startOverlaying(
+            PreparedChunk.of(target.deltaFrom(base, range[0], range[1], random::nextBoolean)));
+        fill(stage);
         if (random.nextInt(40) == 0) {
           stage.abandon();
           return;
         }
       }
       levelAndFinish(stage, target, at);
+    }
+
+    /** The table moves on in the middle of a shard, too. */
+    private void fill(Stage stage) {
+      for (int budget = 1 + random.nextInt(20); stage.fill(budget); budget *= 2) {
+        carryOn(true);
+      }
+      carryOn(true);
     }
 
     private void repair() {

@@ -1,0 +1,123 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.RowChunk;
+import java.util.BitSet;
+
+/** One chunk on its way into a stage's shards, a few rows at a time. */
+final class Filling {
+  /** Copying this much takes about as long as placing a row. */
+  private static final int BYTES_A_ROW = 2048;
+
+  private final Engine engine;
+  private final Shard[] served;
+  private final Shard[] staged;
+  private final BitSet replaced;
+  private final PreparedChunk prepared;
+  private final byte[] bytes;
+  private final boolean delta;
+  private int number;
+  private int next;
+
+  Filling(
+      Engine engine,
+      Shard[] served,
+      Shard[] staged,
+      BitSet replaced,
+      PreparedChunk prepared,
+      boolean delta) {
+    this.engine = engine;
+    this.served = served;
+    this.staged = staged;
+    this.replaced = replaced;
+    this.prepared = prepared;
+    this.delta = delta;
+    bytes = prepared.chunk().entries();
+    number = prepared.chunk().firstShard();
+  }
+
+  /** Places about {@code budget} rows, and says whether any are left. */
+  boolean advance(int budget) {
+    int left = budget;
+    while (left > 0 && number < prepared.chunk().endShard()) {
+      PreparedChunk.Part part = prepared.part(number);
+      if (next == 0 && !(delta && part.entries.isEmpty())) {
+        fork(part);
+        left -= 1 + staged[number].slots / 256;
+      }
+      while (next < part.entries.size()) {
+        PreparedChunk.Entry entry = part.entries.get(next++);
+        if (delta) {
+          overlay(entry);
+        } else {
+          replace(entry);
+        }
+        left -= 1 + entry.rowLength() / BYTES_A_ROW;
+        if (left <= 0) {
+          return true;
+        }
+      }
+      number++;
+      next = 0;
+    }
+    return number < prepared.chunk().endShard();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void fork(PreparedChunk.Part part) {
+    Decoder.require(staged[number] == served[number], "a shard is staged twice");
+    if (delta) {
+      staged[number] = engine.shards.equalTwin(served[number]);
+    } else {
+      staged[number] = engine.shards.emptyTwin(served[number]);
+      replaced.set(number);
+      engine.shards.rebuild(staged[number], part.entries.size());
+    }
+    staged[number].count(part.totals);
+  }
+
+  private void replace(PreparedChunk.Entry entry) {
+    Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
+    Decoder.require(entry.findIn(staged[number], bytes) == 0, "a key is staged twice");
+    long equal = equalServedRow(entry);
+    engine.shards.link(staged[number], 0, equal == 0 ? newImage(entry, 0) : equal);
+  }
+
+  private long equalServedRow(PreparedChunk.Entry entry) {
+    try {
+      long slot = entry.findIn(served[number], bytes);
+      boolean equal =
+          Slot.live(slot)
+              && Block.length(Slot.address(slot)) == entry.rowLength()
+              && Block.equal(
+                  Block.body(Slot.address(slot)), bytes, entry.rowOffset(), entry.rowLength());
+      return equal && engine.shards.genuine(slot, number) ? slot : 0;
+    } catch (DivergedException e) {
+      return 0;
+    }
+  }
+
+  private void overlay(PreparedChunk.Entry entry) {
+    Shard shard = staged[number];
+    try {
+      long previous = entry.findIn(shard, bytes);
+      Decoder.require(previous == entry.findIn(served[number], bytes), "a key is staged twice");
+      Totals before = engine.rows.totalsOf(previous);
+      engine.shards.link(shard, previous, newImage(entry, previous));
+      shard.count(Totals.NONE.minus(before));
+    } catch (DivergedException e) {
+      shard.markDamaged();
+    }
+  }
+
+  private long newImage(PreparedChunk.Entry entry, long previous) {
+    engine.requireRoomToStage(entry.rowLength());
+    return engine.shards.newImage(
+        entry.keyHash(),
+        previous,
+        entry.kind() != RowChunk.Kind.TOMBSTONE,
+        bytes,
+        entry.rowOffset(),
+        entry.rowLength());
+  }
+}

@@ -125,6 +125,7 @@ class WarehouseNightsTest {
     String result =
         cluster.run(
             "publish", build, "--at-offsets", stamp(offsets), "--force=size", "--wait", "--json");
+    assertThat(Json.mapper().readTree(result).path("seam").asString()).isEqualTo("confirmed");
     long during = head(cluster) - before;
     flowing = false;
     flow.get();

@@ -74,8 +74,22 @@ final class Evidence {
     rows.addAll(other.rows);
   }
 
-  boolean isThin() {
-    return rows.size() < 2 * FEW;
+  /**
+   * Whether enough rows changed that a right stamp should have been confirmed. A source of which
+   * the build claims nothing cannot be, and is in doubt only if the build seems to hold some of it.
+   *
+   * @param sawAll whether the sample reaches as far back as any will
+   */
+  boolean leavesDoubt(long fit, boolean sawAll) {
+    if (rows.size() < 2 * FEW) {
+      return false;
+    }
+    long claimed =
+        rows.stream()
+            .filter(row -> row.stream().anyMatch(cell -> cell.changesIn(Cell.BEFORE, stamp)))
+            .count();
+    boolean claimsNothing = claimed < 2 * FEW && (sawAll || stamp <= 0);
+    return !claimsNothing || !isNear(fit);
   }
 
   /** The place at which the log agrees best with the build; the stamp, unless another is better. */
@@ -151,9 +165,12 @@ final class Evidence {
    * Whether the build holds the changes before the stamp, and the best fit is too near to differ.
    */
   boolean confirmsStamp(long fit) {
+    return isNear(fit) && tally(Cell.BEFORE, stamp, stamp).beatsChance(least);
+  }
+
+  private boolean isNear(long fit) {
     long end = Math.max(fit, stamp);
-    return tally(Math.min(fit, stamp), end, end).rows() < 4 * FEW
-        && tally(Cell.BEFORE, stamp, stamp).beatsChance(least);
+    return tally(Math.min(fit, stamp), end, end).rows() < 4 * FEW;
   }
 
   /** Compares the cells that change in a stretch with the build, as they stood at some place. */

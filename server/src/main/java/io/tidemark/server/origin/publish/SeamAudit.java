@@ -32,10 +32,10 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
     long after = Math.max(logAfter, seam.first() - NEAR);
     long through = Math.min(head, seam.last() + NEAR);
     // Counters need the log up to the live table, which may be hours past the stamp.
-    Look look = judge(weigh(stamp, after, through, partitions, through == head));
+    Look look = judge(weigh(stamp, after, through, partitions, through == head), after == logAfter);
     if (!look.confirmed() && (after > logAfter || through < head)) {
       Look far =
-          judge(weigh(stamp, Math.max(logAfter, seam.first() - FAR), head, partitions, true));
+          judge(weigh(stamp, Math.max(logAfter, seam.first() - FAR), head, partitions, true), true);
       look = far.fits().isEmpty() && !look.fits().isEmpty() ? look : far;
     }
     var fits = new TreeMap<String, Long>();
@@ -86,7 +86,7 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
     return sample.weigh(build, stamp, workers, job);
   }
 
-  private static Look judge(Map<Strand, Evidence> strands) {
+  private static Look judge(Map<Strand, Evidence> strands, boolean sawAll) {
     var fits = new HashMap<Strand, Evidence.Fit>();
     var confirmed = new HashSet<String>();
     var doubted = new HashSet<String>();
@@ -96,7 +96,7 @@ record SeamAudit(Log log, LiveRows live, UploadedRows build, Workers workers, Jo
         fits.put(strand, fit);
       } else if (evidence.confirmsStamp(fit.place())) {
         confirmed.add(strand.axis());
-      } else if (!evidence.isThin()) {
+      } else if (evidence.leavesDoubt(fit.place(), sawAll)) {
         doubted.add(strand.axis());
       }
     });

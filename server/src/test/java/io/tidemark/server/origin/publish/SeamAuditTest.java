@@ -170,8 +170,8 @@ class SeamAuditTest {
     assertThat(audit(first, CUT)).isEqualTo("could_not_tell");
   }
 
-  @Test
-  void theSourceWhoseOffsetIsWrongIsNamed() throws IOException {
+  /** Writes through four sources, and gives an offset of each. */
+  private Map<String, Long> trafficFromSources() {
     for (int batch = 0; batch < 200; batch++) {
       origin.write(
           List.of(
@@ -183,8 +183,36 @@ class SeamAuditTest {
       Logged last = origin.log.changes.get(position);
       offsets.put(last.source(), last.offset());
     }
-    Model build =
-        first.after(origin.log.changes, change -> change.offset() <= offsets.get(change.source()));
+    return offsets;
+  }
+
+  private Model builtAt(Map<String, Long> offsets) {
+    return first.after(
+        origin.log.changes, change -> change.offset() <= offsets.get(change.source()));
+  }
+
+  @Test
+  void aSourceOfWhichTheBuildRightlyClaimsNothingLeavesNoDoubt() throws IOException {
+    Map<String, Long> offsets = trafficFromSources();
+    Model holdingSome = builtAt(offsets);
+    long held = offsets.put("p2", Stamp.NOTHING);
+    assertThat(audit(builtAt(offsets), new Stamp(0, offsets))).isEqualTo("confirmed");
+    assertThat(audit(holdingSome, new Stamp(0, offsets))).isEqualTo("{offsets={p2=" + held + "}}");
+  }
+
+  @Test
+  void aSourceThatIsClaimedButLeftNoTraceIsNotConfirmed() throws IOException {
+    Map<String, Long> offsets = trafficFromSources();
+    long claimed = offsets.put("p2", Stamp.NOTHING);
+    Model build = builtAt(offsets);
+    offsets.put("p2", claimed);
+    assertThat(audit(build, new Stamp(0, offsets))).isEqualTo("could_not_tell");
+  }
+
+  @Test
+  void theSourceWhoseOffsetIsWrongIsNamed() throws IOException {
+    Map<String, Long> offsets = trafficFromSources();
+    Model build = builtAt(offsets);
     assertThat(audit(build, new Stamp(0, offsets))).isEqualTo("confirmed");
     long right = offsets.put("p1", offsets.get("p1") + 300);
     assertThat(audit(build, new Stamp(0, offsets))).isEqualTo("{offsets={p1=" + right + "}}");

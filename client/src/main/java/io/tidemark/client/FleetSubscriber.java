@@ -129,7 +129,7 @@ final class FleetSubscriber extends TableSubscriber {
   public Scan scan() {
     requireReady();
     try {
-      return replica.scan().orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join().scan();
+      return replica.scan().orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause

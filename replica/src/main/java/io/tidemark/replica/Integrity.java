@@ -10,6 +10,7 @@ import io.tidemark.stream.Feed;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,13 +129,19 @@ final class Integrity {
     }
   }
 
-  /** Re-hashes about this many bytes of memory, going round the shards. */
-  void scrub(long bytes) {
+  /**
+   * Re-hashes about this many bytes of memory, going round the shards.
+   *
+   * @param also told of each shard that was found sound
+   */
+  void scrub(long bytes, IntConsumer also) {
     long shardBytes = Math.max(MIN_SHARD_BYTES, table.rowBytes() / Shards.COUNT);
     for (scrubCreditBytes += bytes;
         scrubCreditBytes >= shardBytes;
         scrubCreditBytes -= shardBytes) {
-      table.scrub(nextShard);
+      if (table.scrub(nextShard)) {
+        also.accept(nextShard);
+      }
       nextShard = (nextShard + 1) % Shards.COUNT;
     }
     damaged.or(table.damagedShards());

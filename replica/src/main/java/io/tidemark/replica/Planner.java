@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Shards;
+import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.BitSet;
@@ -25,12 +26,12 @@ final class Planner {
 
   private final Parts parts;
   private final Table table;
-  private final Target target;
   private final Keeper keeper;
   private final Runnable onSwitch;
   private final Set<ChunkId> shunned = new HashSet<>();
 
-  private @Nullable Staging staging;
+  private volatile @Nullable Staging staging;
+  private boolean released;
   private @Nullable UUID plannedFor;
   private double progress;
   private long progressAtNanos;
@@ -42,17 +43,18 @@ final class Planner {
   private String problem = "";
 
   /** Runs {@code onSwitch} in the same task as each switch. */
-  Planner(Parts parts, Target target, Keeper keeper, Runnable onSwitch) {
+  Planner(Parts parts, Keeper keeper, Runnable onSwitch) {
     this.onSwitch = onSwitch;
     this.parts = parts;
     this.table = parts.table();
-    this.target = target;
     this.keeper = keeper;
   }
 
   /** Loads the checkpoint before anything else is planned. */
   void restore(ChunkId manifest) {
-    start(Step.checkpoint(manifest)).begin(new Pacer(parts.env(), Double.POSITIVE_INFINITY));
+    Staging restoring = start(Step.checkpoint(manifest));
+    restoring.begin(new Pacer(parts.env(), Double.POSITIVE_INFINITY));
+    release(restoring);
   }
 
   /**
@@ -60,7 +62,7 @@ final class Planner {
    *
    * @param serving whether there are reads to protect from the cost of staging
    */
-  void plan(Catalog catalog, boolean serving) {
+  void plan(Catalog catalog, Target target, boolean serving) {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
@@ -70,30 +72,48 @@ final class Planner {
       close();
     }
     var routes =
-        new Routes(catalog, it -> !shunned.contains(it.manifest()), parts.served()::logBytes);
-    Step needed = needed(catalog, routes);
-    Step next = needed == null ? ahead(catalog, routes) : needed;
+        new Routes(
+            target.offered(catalog),
+            catalog.logAfter(),
+            transfer -> !shunned.contains(transfer.manifest()),
+            parts.served()::logBytes);
+    Step needed = needed(catalog, target, routes);
+    Step next = needed == null ? ahead(target.coming(catalog), routes) : needed;
+    boolean stages =
+        needed != null
+            || (next != null
+                && parts.served().block() != Served.Block.MEMORY_FULL
+                && target.stagesAhead(catalog));
     if (staging != null
-        && (!suits(staging, next, serving) || (staging.begun() && needed == null))) {
+        && (!suits(staging, next, serving)
+            || (staging.begun() && !stages)
+            || (released && needed == null))) {
       log.info(
           "dropped {} at position {}: no longer needed",
           describe(staging.step()),
           table.position());
       close();
     }
-    if (next != null) {
-      Staging current = staging == null ? start(next) : staging;
-      if (needed != null) {
-        double cores =
-            serving && !parts.integrity().diverged()
-                ? parts.settings().stagingCores()
-                : Double.POSITIVE_INFINITY;
-        current.begin(new Pacer(parts.env(), cores));
-      }
+    if (next == null) {
+      return;
+    }
+    Staging current = staging == null ? start(next) : staging;
+    if (stages) {
+      boolean paced = serving && !parts.integrity().diverged();
+      double cores = paced ? parts.settings().stagingCores() : Double.POSITIVE_INFINITY;
+      current.begin(new Pacer(parts.env(), cores));
+    }
+    if (needed != null) {
+      release(current);
     }
   }
 
-  private @Nullable Step needed(Catalog catalog, Routes routes) {
+  private void release(Staging current) {
+    released = true;
+    current.release();
+  }
+
+  private @Nullable Step needed(Catalog catalog, Target target, Routes routes) {
     Served served = parts.served();
     if (!table.loaded() || served.foreign()) {
       // A catalog from disk can be older than the checkpoint, and invite it back to a log that is
@@ -129,9 +149,8 @@ final class Planner {
         : Step.repair(table.version(), own.transfer(), damaged);
   }
 
-  /** What can be downloaded now for a version whose wave has not come. */
-  private @Nullable Step ahead(Catalog catalog, Routes routes) {
-    long coming = target.coming(catalog);
+  /** What can be done now for a version whose turn has not come. */
+  private @Nullable Step ahead(long coming, Routes routes) {
     boolean sound = table.loaded() && !parts.served().foreign() && !parts.integrity().diverged();
     return sound && coming > table.version() && coming != vetoed ? route(routes, coming) : null;
   }
@@ -153,7 +172,7 @@ final class Planner {
     boolean leadsThere =
         step.version() == next.version()
             ? step.whole() || step.kind() == next.kind()
-            : step.whole() && !serving && step.version() < next.version();
+            : released && step.whole() && !serving && step.version() < next.version();
     return leadsThere && !stalled(current);
   }
 
@@ -171,6 +190,7 @@ final class Planner {
     log.info("fetching {}", describe(step));
     var started = new Staging(parts, step, end -> ended(step, end));
     staging = started;
+    released = false;
     progress = 0;
     progressAtNanos = parts.env().clock().nanos();
     keeper.fetching(step, started.download());
@@ -252,13 +272,29 @@ final class Planner {
     }
   }
 
+  /** Re-hashes a shard of a stage that waits for its turn, which may be days away. */
+  void scrubStaged(int shard) {
+    Staging waiting = released ? null : staging;
+    Stage stage = waiting == null ? null : waiting.level();
+    if (waiting != null && stage != null && !stage.scrub(shard)) {
+      close();
+      shun(waiting.step(), RETRY, "its memory was damaged");
+    }
+  }
+
+  /** Whether a step is under way that switches as soon as it can. */
+  boolean switching() {
+    return staging != null && released;
+  }
+
+  /** Safe on any thread. */
   @Nullable Staging staging() {
     return staging;
   }
 
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
-    return staging == null || !staging.begun() ? "" : "loading " + describe(staging.step());
+    return staging == null || !released ? "" : "loading " + describe(staging.step());
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

@@ -5,19 +5,17 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.Follower;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +39,12 @@ public final class Replica {
 
   private final Parts parts;
   private final Table table;
-  private final Target target;
   private final Keeper keeper;
   private final Planner planner;
   private final Readiness readiness;
   private final Standing standing;
   private final Pacer tidying;
+  private Target target;
   private Runnable stopListening = () -> {};
   private @Nullable Health told;
   private boolean toldReady;
@@ -55,7 +53,7 @@ public final class Replica {
   private boolean running;
   private String broken = "";
 
-  private Replica(
+  Replica(
       Env env,
       Feed feed,
       Chunks chunks,
@@ -72,24 +70,11 @@ public final class Replica {
     table.helpedBy(env.workers());
     this.target = target;
     this.keeper = keeper.apply(parts);
-    this.planner = new Planner(parts, target, this.keeper, this::onSwitch);
+    this.planner = new Planner(parts, this.keeper, this::onSwitch);
     this.readiness = new Readiness(parts);
     this.standing = new Standing(env.clock(), table, settings.behindAfter());
     this.tidying = new Pacer(env, settings.stagingCores());
     env.loop().execute(() -> this.keeper.find().thenAccept(this::start));
-  }
-
-  /** An origin's replica, which holds one version for good. */
-  public static Replica pinned(Env env, Feed feed, Chunks chunks, Table table, long version) {
-    return new Replica(
-        env,
-        feed,
-        chunks,
-        table,
-        ReplicaSettings.defaults(),
-        Observer.NONE,
-        new Target.Pinned(version),
-        _ -> Keeper.NONE);
   }
 
   /** A subscriber's replica, which follows rollouts and keeps a checkpoint on its disk. */
@@ -138,10 +123,9 @@ public final class Replica {
     }
     Catalog catalog = parts.feed().catalog();
     if (catalog != null) {
-      planner.plan(catalog, readiness.ready());
+      planner.plan(catalog, target, readiness.ready());
     }
-    Staging staging = planner.staging();
-    readiness.update(staging != null && staging.begun());
+    readiness.update(planner.switching());
     post();
   }
 
@@ -182,9 +166,8 @@ public final class Replica {
     guarded(() -> {
       parts.env().loop().schedule(HOUSEKEEPING, this::housekeep);
       if (table.loaded()) {
-        parts
-            .integrity()
-            .scrub(parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000);
+        long bytes = parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000;
+        parts.integrity().scrub(bytes, planner::scrubStaged);
       }
       keeper.housekeep();
       tidy();
@@ -290,38 +273,37 @@ public final class Replica {
     return table;
   }
 
-  /** Its digest at a recent mark; null if it has not been there. */
-  public @Nullable StateDigest digestAt(long position) {
-    Trail.Point point = parts.served().trail().at(position);
-    return point == null || point.digest() == null
-        ? null
-        : new StateDigest(point.version(), position, point.digest());
-  }
-
-  /** On the loop only: its shard digests now; null unless it is loaded and believed right. */
-  public @Nullable ShardDigests shardDigests() {
-    return sound()
-        ? new ShardDigests(table.version(), table.position(), table.shardDigests())
-        : null;
-  }
-
-  /** Pins the current state. Fails unless the table is loaded and believed right. */
-  public CompletableFuture<ExactState> scan() {
+  /** Pins the served state. Fails unless the table is loaded and believed right. */
+  public CompletableFuture<Scan> scan() {
     return CompletableFuture.supplyAsync(
         () -> {
-          UUID logId = parts.served().logId();
-          if (logId == null || !sound()) {
+          if (!sound()) {
             String reason = "the table cannot be read: " + health().reason();
             throw parts.integrity().diverged()
                 ? new DivergedException(reason)
                 : new NotReadyException(reason);
           }
-          return new ExactState(table.scan(), logId, parts.served().chain());
+          return table.scan();
         },
         parts.env().loop());
   }
 
-  private boolean sound() {
+  /** On the loop only: gives it other versions to hold. */
+  void aim(Target newTarget) {
+    target = newTarget;
+    wake();
+  }
+
+  Parts parts() {
+    return parts;
+  }
+
+  Planner planner() {
+    return planner;
+  }
+
+  /** On the loop only: whether it is loaded and believed right. */
+  boolean sound() {
     return running && table.loaded() && !parts.integrity().diverged();
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
@@ -12,16 +12,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the first step of the way to a version that moves the fewest bytes.
  *
+ * @param logAfter the origins hold the log after this position
  * @param usable whether a transfer may be tried
  * @param logBytes the size of the log between two positions
  */
-record Routes(Catalog catalog, Predicate<Transfer> usable, LongBinaryOperator logBytes) {
+record Routes(
+    List<Version> versions,
+    long logAfter,
+    Predicate<Transfer> usable,
+    LongBinaryOperator logBytes) {
   private record Way(@Nullable Step first, long bytes) {}
 
   /** The version's snapshot, or null if none is on offer. */
   @Nullable Step snapshot(long version) {
-    return catalog
-        .version(version)
+    return versions.stream()
+        .filter(offered -> offered.number() == version)
+        .findFirst()
         .map(Version::snapshot)
         .filter(usable)
         .map(snapshot -> Step.snapshot(version, snapshot))
@@ -51,10 +57,10 @@ record Routes(Catalog catalog, Predicate<Transfer> usable, LongBinaryOperator lo
   private Map<Long, Way> throughDeltas(long version, long position) {
     var ways = new HashMap<Long, Way>();
     ways.put(version, new Way(null, 0));
-    for (Version target : catalog.versions()) {
+    for (Version target : versions) {
       for (Transfer delta : target.deltas()) {
         Way toBase = ways.get(delta.base());
-        boolean replayable = delta.position() >= Math.min(position, catalog.logAfter());
+        boolean replayable = delta.position() >= Math.min(position, logAfter);
         if (toBase != null && target.number() > version && replayable && usable.test(delta)) {
           Step first = toBase.first() == null ? Step.delta(target.number(), delta) : toBase.first();
           long replay = logBytes.applyAsLong(delta.position(), position);

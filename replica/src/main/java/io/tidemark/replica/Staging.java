@@ -69,6 +69,7 @@ final class Staging {
   private boolean loaded;
   private boolean merged;
   private boolean scheduled;
+  private boolean released;
   private boolean closed;
   private int chunksStaged;
   private long chain;
@@ -109,6 +110,12 @@ final class Staging {
       pacer = pace;
       intake = new Intake(parts, download, pace, this::wake, this::fail);
     }
+    wake();
+  }
+
+  /** Lets it ask the host and switch. Until then a finished stage only keeps level. */
+  void release() {
+    released = true;
     wake();
   }
 
@@ -170,7 +177,7 @@ final class Staging {
       onApplied();
       return true;
     }
-    if (verified(to, staged) && accepted(to, staged)) {
+    if (verified(to, staged) && released && accepted(to, staged)) {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
@@ -306,6 +313,16 @@ final class Staging {
       stage.abandon();
       stage = null;
     }
+  }
+
+  /** The stage, while it holds one whole state at the table's position. */
+  @Nullable Stage level() {
+    return merged && stage != null && stage.position() == table.position() ? stage : null;
+  }
+
+  /** The states that the stage has passed while level. */
+  Trail trail() {
+    return trail;
   }
 
   Step step() {

@@ -209,6 +209,17 @@ public final class Stage {
     return new TableView(engine, published);
   }
 
+  /** As {@link Table#scan}, of the staged state, which must be {@link #whole}. */
+  public Scan scan() {
+    requireWhole();
+    return table.scan(published, Totals.of(shards));
+  }
+
+  /** As {@link Table#scrub}, of a staged shard. */
+  public boolean scrub(int number) {
+    return table.scrub(shards[number]);
+  }
+
   /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */
   public void switchOver() {
     switchOver(false);

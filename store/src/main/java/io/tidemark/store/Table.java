@@ -176,22 +176,29 @@ public final class Table implements AutoCloseable {
 
   /** Captures the served state, to be read at leisure on other threads. */
   public Scan scan() {
-    State state = published.current;
+    return scan(published, totals);
+  }
+
+  Scan scan(State.Source source, Totals sums) {
+    State state = source.current;
     if (state == null) {
       throw new NotReadyException("no version is loaded");
     }
-    var scan = new Scan(engine, state, totals);
+    var scan = new Scan(engine, state, sums);
     engine.reclaimer.hold(scan);
     return scan;
   }
 
   /** Re-hashes a shard's memory. If that fails, returns false and refuses the shard's reads. */
   public boolean scrub(int number) {
-    Shard shard = shards[number];
+    return scrub(shards[number]);
+  }
+
+  boolean scrub(Shard shard) {
     if (!closed
         && !shard.damaged()
         && !ShardReader.read(
-            number, shard.index(), shard.digest, engine.allocator::inUse, scrubbed, false)) {
+            shard.number, shard.index(), shard.digest, engine.allocator::inUse, scrubbed, false)) {
       shard.markDamaged();
     }
     return !shard.damaged();

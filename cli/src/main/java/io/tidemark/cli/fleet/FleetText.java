@@ -145,6 +145,9 @@ final class FleetText {
     if (!rollout.note().isEmpty()) {
       return line + "; " + rollout.note();
     }
+    if (rollout.away() > 0) {
+      line += ", %s more are silent or cut off".formatted(Words.count(rollout.away()));
+    }
     if (rollout.serving() < rollout.subscribers()) {
       line += ", %s have downloaded it".formatted(Words.count(rollout.downloaded()));
     }

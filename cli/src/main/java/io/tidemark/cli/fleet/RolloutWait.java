@@ -17,19 +17,23 @@ public final class RolloutWait {
   private static final Duration FIRST_POLL = Duration.ofMillis(50);
   private static final Duration PROGRESS = Duration.ofSeconds(2);
 
+  /** Longer than relays take to restart, or an origin to hear a fleet again after an outage. */
+  private static final Duration FLEET_AWAY = Duration.ofSeconds(30);
+
   private RolloutWait() {}
 
   /**
    * Returns once every live subscriber serves the version, or its canaries do if it is held. Rides
    * out an outage of the origins.
    *
-   * @throws Failure if the rollout is halted, or the time runs out
+   * @throws Failure if the rollout is halted, the whole fleet stays away, or the time runs out
    */
   public static void await(Origins origins, long version, Duration timeout, PrintWriter progress)
       throws InterruptedException {
     long started = System.nanoTime();
     Duration toldAt = Duration.ZERO;
     String told = "";
+    long fleetSeenAt = started;
     while (true) {
       String line;
       try {
@@ -45,10 +49,18 @@ public final class RolloutWait {
           progress.println(Text.printable(line));
           return;
         }
+        if (rollout.subscribers() > 0 || rollout.away() == 0) {
+          fleetSeenAt = System.nanoTime();
+        } else if (System.nanoTime() - fleetSeenAt > FLEET_AWAY.toNanos()) {
+          throw new Failure(
+              "version %d is published, but no subscriber is seen to serve it: all %d are silent or cut off. It goes out when they return; see 'tidemark status'"
+                  .formatted(version, rollout.away()));
+        }
         line +=
             rollout.waitingFor().isEmpty() ? "" : "; waiting for " + FleetText.laggards(rollout);
       } catch (UnavailableException e) {
         line = Failures.describe(e);
+        fleetSeenAt = System.nanoTime();
       }
       Duration waited = Duration.ofNanos(System.nanoTime() - started);
       if (waited.compareTo(timeout) > 0) {

@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import io.tidemark.core.Rendezvous;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Replica;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.TableView;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,6 +95,42 @@ class SubscriberStoriesTest {
     assertThat(health.rejected()).isEqualTo(2);
     assertThat(health.outdated()).isTrue();
     assertThat(health.reason()).contains("vetoed: saw version 2");
+  }
+
+  @Test
+  void theNextWaveStagesAheadButNeitherAsksItsHostNorSwitches() {
+    SimSubscriber next = fleet.subscribers().getLast();
+    var reviewed = new ArrayList<TableView>();
+    next.observer =
+        new Observer() {
+          @Override
+          public CompletableFuture<Optional<String>> review(TableView staged) {
+            reviewed.add(staged);
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+        };
+    next.start();
+    // The simulated waves reach half of the fleet and then all, and a wave ahead is 30% more.
+    Council council = fleet.council();
+    while (Math.abs(Rendezvous.draw(next.node.name(), "v" + (council.catalog().live() + 1)) - 0.65)
+        > 0.15) {
+      refresh();
+    }
+    long old = council.catalog().live();
+    sim.runUntil(() -> next.health().version() == old, ofSeconds(30));
+    reviewed.clear();
+
+    fleet.refresh(0.1);
+    sim.runUntil(() -> council.catalog().rollout().share() > 0, ofSeconds(30));
+    sim.runUntil(() -> council.catalog().rollout().share() == 1, ofSeconds(30));
+    assertThatThrownBy(() -> next.subscription().replica().table().stage(0, 0))
+        .hasMessageContaining("being staged");
+    assertThat(next.health().version()).isEqualTo(old);
+    assertThat(next.health().reason()).isEmpty();
+    assertThat(reviewed).isEmpty();
+
+    sim.runUntil(() -> next.health().version() == old + 1, ofSeconds(30));
+    assertThat(reviewed).hasSize(1);
   }
 
   @Test

@@ -78,7 +78,7 @@ final class Member implements Peers.Local {
     }
     Control control = applied.control();
     keeper.keep(control.retainedManifests());
-    tables.reconcile();
+    tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.
     if (!complete && keeper.stored().containsAll(control.committedManifests()) && tables.loaded()) {
       complete = true;
@@ -124,6 +124,6 @@ final class Member implements Peers.Local {
 
   @Override
   public List<StateDigest> digestsAt(long position) {
-    return tables.digestsAt(position);
+    return tables.allDigestsAt(position);
   }
 }

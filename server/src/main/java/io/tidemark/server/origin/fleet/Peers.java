@@ -32,7 +32,6 @@ public final class Peers {
   private static final long SILENCE_NANOS = Sighting.SILENCE.toNanos();
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final int REPORTS_PER_FRAME = 500;
-  private static final int DIGEST_ASKS = 30;
 
   /** What the other origins may ask of this one. Called on the loop. */
   public interface Local {
@@ -44,12 +43,18 @@ public final class Peers {
     List<StateDigest> digestsAt(long position);
   }
 
+  /** Who must share a digest. */
+  public enum Quorum {
+    MAJORITY,
+    LEADER
+  }
+
   private record Heard(Standing standing, long atNanos) {}
 
   private record Outgoing(Link link, long dialledNanos) {}
 
   private record Question(
-      StateDigest digest, Set<String> agreeing, CompletableFuture<Boolean> done) {}
+      StateDigest digest, Quorum quorum, Set<String> agreeing, CompletableFuture<Boolean> done) {}
 
   private final Env env;
   private final String self;
@@ -109,27 +114,46 @@ public final class Peers {
         >= majority;
   }
 
-  /** Whether, within a few seconds, a majority turns out to share this origin's digest. */
-  public CompletableFuture<Boolean> confirm(StateDigest digest) {
-    var question = new Question(digest, new TreeSet<>(Set.of(self)), new CompletableFuture<>());
+  /** Whether, within about this time, the quorum turns out to share this origin's digest. */
+  public CompletableFuture<Boolean> confirm(StateDigest digest, Quorum quorum, Duration wait) {
+    var question = new Question(digest, quorum, new TreeSet<>(), new CompletableFuture<>());
     env.loop()
         .execute(() -> {
           questions.add(question);
-          ask(question, DIGEST_ASKS);
+          agree(question, self);
+          ask(question, wait.dividedBy(PULSE));
         });
     return question.done();
   }
 
   /** Asks again and again, as a peer may not have reached the position yet. */
-  private void ask(Question question, int asksLeft) {
-    boolean confirmed = question.agreeing().size() >= majority;
-    if (confirmed || asksLeft == 0) {
-      questions.remove(question);
-      question.done().complete(confirmed);
-    } else {
+  private void ask(Question question, long asksLeft) {
+    if (asksLeft == 0) {
+      settle(question, false);
+    } else if (!question.done().isDone()) {
       broadcast(new Gossip.AskDigest(question.digest().version(), question.digest().position()));
       env.loop().schedule(PULSE, () -> ask(question, asksLeft - 1));
     }
+  }
+
+  private void agree(Question question, String origin) {
+    question.agreeing().add(origin);
+    boolean enough =
+        switch (question.quorum()) {
+          case MAJORITY -> question.agreeing().size() >= majority;
+          case LEADER -> {
+            Standing standing = standing(origin);
+            yield standing != null && standing.leader();
+          }
+        };
+    if (enough) {
+      settle(question, true);
+    }
+  }
+
+  private void settle(Question question, boolean confirmed) {
+    questions.remove(question);
+    question.done().complete(confirmed);
   }
 
   private void pulse() {
@@ -216,9 +240,9 @@ public final class Peers {
               .filter(digest -> digest.version() == m.version())
               .forEach(digest -> broadcast(new Gossip.Digested(digest)));
       case Gossip.Digested m ->
-          questions.stream()
+          List.copyOf(questions).stream()
               .filter(question -> question.digest().equals(m.digest()))
-              .forEach(question -> question.agreeing().add(gossip.from()));
+              .forEach(question -> agree(question, gossip.from()));
     }
   }
 }

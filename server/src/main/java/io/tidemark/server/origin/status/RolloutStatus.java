@@ -11,7 +11,9 @@ import io.tidemark.server.origin.fleet.Survey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * How far a version has reached the fleet.
@@ -19,8 +21,10 @@ import java.util.UUID;
  * @param state the version's status, or {@code paused}, or {@code held} once its canaries serve it
  * @param share of the fleet that it may reach so far, beside the canaries
  * @param subscribers those that are heard from and in touch; the other counts are among these
+ * @param away those that count and are not among them: silent, cut off, or on another log
  * @param waitingFor a few that it has reached and that do not serve it yet
- * @param done whether there is nothing left for {@code publish --wait} to wait for
+ * @param done whether there is nothing left for {@code publish --wait} to wait for; never while the
+ *     whole fleet is away
  * @param note why it was halted; otherwise empty
  */
 public record RolloutStatus(
@@ -31,6 +35,7 @@ public record RolloutStatus(
     int subscribers,
     int downloaded,
     int serving,
+    int away,
     List<Laggard> waitingFor,
     List<Long> queued,
     boolean done,
@@ -51,6 +56,10 @@ public record RolloutStatus(
     long number = version.number();
     Audience audience = Audience.of(survey, logId);
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
+    Set<String> inTouch =
+        audience.members().stream().map(report -> report.node().name()).collect(Collectors.toSet());
+    int away = (int) counted.stream().filter(node -> !inTouch.contains(node.name())).count();
+    boolean nobodyThere = audience.size() == 0 && away > 0;
     boolean out =
         version.status() == Published.Status.LIVE || version.status() == Published.Status.RETIRED;
     var rollout = new Catalog.Rollout(number, List.of(), out ? 1 : 0);
@@ -63,14 +72,12 @@ public record RolloutStatus(
       held =
           wave.held()
               && canaries.lacking(number).size() == 0
-              && (canaries.size() > 0 || audience.size() == 0);
+              && (canaries.size() > 0 || (audience.size() == 0 && away == 0));
       if (wave.paused() || held) {
         state = wave.paused() ? "paused" : "held";
       }
     }
     Audience lacking = audience.reachedBy(rollout).lacking(number);
-    // With the whole fleet away the rollout waits for a canary, but no live subscriber lacks it.
-    boolean nobodyThere = audience.size() == 0 && !counted.isEmpty();
     return new RolloutStatus(
         number,
         state,
@@ -84,6 +91,7 @@ public record RolloutStatus(
         version.status().stopped()
             ? audience.where(report -> report.health().version() == number).size()
             : audience.serving(number).size(),
+        away,
         lacking.members().stream()
             .map(report -> new Laggard(report.node().name(), report.health().reason()))
             .sorted(Comparator.comparing(Laggard::name))
@@ -92,7 +100,8 @@ public record RolloutStatus(
         control.releases().queued().stream().map(Published::number).toList(),
         !version.status().stopped()
             && survey.settled(counted)
-            && (held || nobodyThere || (out && lacking.size() == 0)),
+            && !nobodyThere
+            && (held || (out && lacking.size() == 0)),
         version.note());
   }
 }

@@ -3,8 +3,13 @@ package io.tidemark.server.origin.tables;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
+import io.tidemark.server.origin.control.Hold;
+import io.tidemark.server.origin.control.Holds;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +30,7 @@ public final class ChunkKeeper {
   private final Chunks chunks;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
+  private final Map<ChunkId, Version> snapshots = new HashMap<>();
   private @Nullable Set<ChunkId> wanted;
 
   public ChunkKeeper(Env env, Chunks chunks) {
@@ -42,6 +48,7 @@ public final class ChunkKeeper {
     }
     wanted = manifests;
     stored.retainAll(manifests);
+    snapshots.keySet().retainAll(manifests);
     chunks.retain(Bulk.VERSIONS_OWNER, manifests);
     for (ChunkId manifest : List.copyOf(fetching.keySet())) {
       if (!manifests.contains(manifest)) {
@@ -60,6 +67,7 @@ public final class ChunkKeeper {
     }
     Download download = chunks.fetch(manifest, Chunks.Fetch.TABLE, _ -> true);
     fetching.put(manifest, download);
+    download.manifest().thenAcceptAsync(read -> describe(manifest, read), env.loop());
     download
         .stored()
         .whenCompleteAsync(
@@ -76,6 +84,24 @@ public final class ChunkKeeper {
               }
             },
             env.loop());
+  }
+
+  private void describe(ChunkId id, Manifest manifest) {
+    Manifest.Table table = manifest.table();
+    if (table != null && table.base() == 0) {
+      var snapshot = new Transfer(id, 0, table.position(), manifest.bytes());
+      snapshots.put(id, new Version(table.version(), snapshot, List.of()));
+    }
+  }
+
+  /** The snapshots that these holds carry to a majority, as far as their manifests have come. */
+  public List<Version> arriving(Holds holds) {
+    return holds.all().stream()
+        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION)
+        .flatMap(hold -> hold.manifests().stream())
+        .map(snapshots::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The manifests whose chunks are all durable here. Safe on any thread. */

@@ -7,10 +7,10 @@ import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.origin.control.Answers;
-import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.Versions;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
@@ -38,17 +38,11 @@ public record Lookups(Versions versions, OriginTables tables, Clock clock) {
   private TableView liveViewAt(long head) throws InterruptedException {
     long deadline = clock.nanos() + PATIENCE.toNanos();
     while (clock.nanos() < deadline) {
-      Published live =
-          versions
-              .history()
-              .live()
-              .orElseThrow(
-                  () -> new ApiException(409, "no_version", "no table has been published yet"));
+      if (versions.history().live().isEmpty()) {
+        throw new ApiException(409, "no_version", "no table has been published yet");
+      }
       Optional<TableView> view =
-          tables
-              .sound(live.number())
-              .filter(replica -> replica.table().position() >= head)
-              .map(replica -> replica.table().newView());
+          tables.liveTable().filter(table -> table.position() >= head).map(Table::newView);
       if (view.isPresent()) {
         return view.get();
       }

@@ -6,7 +6,6 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.ExactState;
-import io.tidemark.replica.Replica;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.History;
@@ -26,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,12 @@ public record OriginVersions(
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
+
+  private static final Duration CONFIRMATION = Duration.ofMillis(200);
+  private static final int MOST_WAITS = 15;
+
+  /** The longest that a commit waits for the first table to load: well inside its chunks' hold. */
+  private static final Duration FIRST_LOAD = REPLICATION_LIFETIME.dividedBy(2);
 
   /** Time enough to load or copy the largest table. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
@@ -95,26 +101,36 @@ public record OriginVersions(
   }
 
   CompletableFuture<ExactState> exactState(long version) {
+    var attempts = new AtomicInteger();
     return poll(
         "version " + version + " to load and be confirmed by a majority",
-        () -> confirmedState(version));
+        () -> {
+          if (history().get(version).filter(known -> known.status().inService()).isEmpty()) {
+            throw new RefusedException(
+                "version_moved",
+                "version %d is no longer in service: try again".formatted(version));
+          }
+          return confirmedState(version, Peers.Quorum.MAJORITY, attempts);
+        });
   }
 
-  private Optional<ExactState> confirmedState(long version) throws Exception {
-    if (history().get(version).filter(known -> known.status().inService()).isEmpty()) {
-      throw new RefusedException(
-          "version_moved", "version %d is no longer in service: try again".formatted(version));
+  /**
+   * A peer that applied several batches at once has no digest between them, so another position is
+   * soon tried. One that lags needs longer, so each attempt waits more than the last.
+   */
+  private Optional<ExactState> confirmedState(
+      long version, Peers.Quorum quorum, AtomicInteger attempts) throws Exception {
+    Optional<ExactState> exact = tables.scan(version).get();
+    if (exact.isEmpty()) {
+      return exact;
     }
-    Replica replica = tables.sound(version).orElse(null);
-    if (replica == null) {
-      return Optional.empty();
-    }
-    ExactState exact = replica.scan().get();
-    Scan scan = exact.scan();
+    Scan scan = exact.get().scan();
+    var digest = new StateDigest(version, scan.position(), scan.digest());
+    Duration wait = CONFIRMATION.multipliedBy(Math.min(attempts.incrementAndGet(), MOST_WAITS));
     boolean confirmed = false;
     try {
-      confirmed = peers.confirm(new StateDigest(version, scan.position(), scan.digest())).get();
-      return confirmed ? Optional.of(exact) : Optional.empty();
+      confirmed = peers.confirm(digest, quorum, wait).get();
+      return confirmed ? exact : Optional.empty();
     } finally {
       if (!confirmed) {
         scan.close();
@@ -144,13 +160,40 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<Published> commit(NewVersion version) {
-    return proposer
-        .propose(new Command.Commit(version))
+    return checkable(version)
+        .thenCompose(_ -> proposer.propose(new Command.Commit(version)))
         .thenApply(_ ->
             history()
                 .withId(version.terms().id())
                 .or(() -> history().get(version.number()))
                 .orElseThrow());
+  }
+
+  /**
+   * The first version is live as it commits, and increments then wait until the leader has it in
+   * memory. So if writes are arriving, it is the commit that waits.
+   */
+  private CompletableFuture<?> checkable(NewVersion version) {
+    if (history().live().isPresent()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long deadline = clock.nanos() + FIRST_LOAD.toNanos();
+    var attempts = new AtomicInteger();
+    return sync()
+        .thenCompose(head ->
+            poll(
+                "the leader to load the first table",
+                () -> {
+                  if (head == version.snapshot().position()
+                      || history().live().isPresent()
+                      || clock.nanos() > deadline) {
+                    return Optional.of(version);
+                  }
+                  Optional<ExactState> loaded =
+                      confirmedState(version.number(), Peers.Quorum.LEADER, attempts);
+                  loaded.ifPresent(exact -> exact.scan().close());
+                  return loaded.map(_ -> version);
+                }));
   }
 
   private <T> CompletableFuture<T> poll(String what, Callable<Optional<T>> attempt) {

@@ -59,7 +59,7 @@ class PeersTest {
 
     @Override
     public Standing standing() {
-      return new Standing(false, true, 50, 0, "", stored);
+      return new Standing(equals(c), true, 50, 0, "", stored);
     }
 
     @Override
@@ -107,11 +107,26 @@ class PeersTest {
     b.digests = List.of(RIGHT);
     sim.runFor(Duration.ofSeconds(2));
     sim.schedule(Duration.ofSeconds(1), () -> c.digests = List.of(RIGHT));
-    CompletableFuture<Boolean> wrong = a.peers.confirm(WRONG);
-    CompletableFuture<Boolean> right = b.peers.confirm(RIGHT);
+    CompletableFuture<Boolean> wrong =
+        a.peers.confirm(WRONG, Peers.Quorum.MAJORITY, Duration.ofSeconds(3));
+    CompletableFuture<Boolean> right =
+        b.peers.confirm(RIGHT, Peers.Quorum.MAJORITY, Duration.ofSeconds(3));
     sim.runFor(SOON);
     assertThat(wrong).isCompletedWithValue(false);
     assertThat(right).isCompletedWithValue(true);
+  }
+
+  @Test
+  void aMajorityWithoutTheLeaderDoesNotStandForIt() {
+    a.digests = List.of(RIGHT);
+    b.digests = List.of(RIGHT);
+    sim.runFor(Duration.ofSeconds(2));
+    var answer = a.peers.confirm(RIGHT, Peers.Quorum.LEADER, Duration.ofSeconds(3));
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(answer).isNotDone();
+    c.digests = List.of(RIGHT);
+    sim.runFor(SOON);
+    assertThat(answer).isCompletedWithValue(true);
   }
 
   @Test

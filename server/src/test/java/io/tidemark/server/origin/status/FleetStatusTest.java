@@ -134,6 +134,30 @@ class FleetStatusTest {
   }
 
   @Test
+  void theWaitNeverEndsWellWhileTheWholeFleetIsAway() {
+    story.refresh();
+    story.actors.values().forEach(actor -> actor.silent = true);
+    story.actors.get("sub-0").silent = false;
+    story.actors.get("sub-0").state = Health.State.CUT_OFF;
+    story.run(Duration.ofSeconds(6));
+    assertThat(status().rollout().done()).as("the live version").isFalse();
+
+    story.publish(new Terms("", 0, false, true));
+    story.runUntil(() -> story.catalog().live() == 2);
+    assertThat(status().rollout().done()).as("in one wave").isFalse();
+
+    story.publish(new Terms("", 0, true, false));
+    story.run(Duration.ofMinutes(5));
+    assertThat(status().rollout())
+        .extracting(RolloutStatus::state, RolloutStatus::away, RolloutStatus::done)
+        .containsExactly("rolling", 4, false);
+
+    story.actors.get("sub-1").silent = false;
+    story.runUntil(() -> status().rollout().done());
+    assertThat(story.actors.get("sub-1").version).isEqualTo(3);
+  }
+
+  @Test
   void aHostileSourceNameStaysOneLabel() throws IOException {
     story.refresh();
     story.sources.add(new FleetStatus.Source("a\"} 1\nforged 2", 0, 1_500, 0));

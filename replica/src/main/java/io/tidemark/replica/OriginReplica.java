@@ -1,0 +1,128 @@
+package io.tidemark.replica;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.Health;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.io.Env;
+import io.tidemark.store.Scan;
+import io.tidemark.store.Stage;
+import io.tidemark.store.Table;
+import io.tidemark.stream.Feed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An origin's table of one version, and perhaps a later version staged beside it, which costs only
+ * the rows that differ. Both follow the log, and both give digests and scans.
+ *
+ * <p>Used on the feed's loop, except where a method says otherwise.
+ */
+public final class OriginReplica {
+  /** The fleet waits for an origin's digest, and an origin has no reads to protect. */
+  private static final ReplicaSettings UNPACED =
+      ReplicaSettings.defaults().withStagingCores(Double.POSITIVE_INFINITY);
+
+  private final Replica replica;
+  private Target.Pinned pinned;
+
+  /** Starts to load a version. */
+  public OriginReplica(Env env, Feed feed, Chunks chunks, Table table, Version version) {
+    pinned = new Target.Pinned(version, null);
+    replica =
+        new Replica(env, feed, chunks, table, UNPACED, Observer.NONE, pinned, _ -> Keeper.NONE);
+  }
+
+  /**
+   * Names the version to serve, and a later one to stage. What was staged of any other is dropped
+   * at once, so a number that is left out of one call may name other rows in the next.
+   */
+  public void pin(Version served, @Nullable Version next) {
+    var target = new Target.Pinned(served, next);
+    if (target.equals(pinned)) {
+      return;
+    }
+    pinned = target;
+    Staging staging = replica.planner().staging();
+    long staged = staging == null ? served.number() : staging.step().version();
+    if (staged != served.number() && (next == null || staged != next.number())) {
+      replica.planner().close();
+    }
+    replica.aim(target);
+  }
+
+  /** The version that it serves, or is about to. */
+  public Version served() {
+    return pinned.served();
+  }
+
+  public @Nullable Version next() {
+    return pinned.next();
+  }
+
+  /** The served table. Its views are safe on any thread. */
+  public Table table() {
+    return replica.table();
+  }
+
+  /** Of the served table. Safe on any thread. */
+  public Health health() {
+    return replica.health();
+  }
+
+  /** The digest of each version that has stood at this recent mark. Safe on any thread. */
+  public List<StateDigest> digestsAt(long position) {
+    var digests = new ArrayList<StateDigest>();
+    addDigest(replica.parts().served().trail(), position, digests);
+    Staging staging = replica.planner().staging();
+    // A repair's stage has the served version's number, and one table gets one vote.
+    if (staging != null && staging.step().version() > table().version()) {
+      addDigest(staging.trail(), position, digests);
+    }
+    return digests;
+  }
+
+  private static void addDigest(Trail trail, long position, List<StateDigest> digests) {
+    Trail.Point point = trail.at(position);
+    if (point != null && point.digest() != null) {
+      digests.add(new StateDigest(point.version(), position, point.digest()));
+    }
+  }
+
+  /** Pins a version's current state; null unless it is held here, whole and believed right. */
+  public @Nullable ExactState scan(long version) {
+    Served served = replica.parts().served();
+    UUID logId = served.logId();
+    if (logId == null || !replica.sound()) {
+      return null;
+    }
+    if (table().version() == version) {
+      return new ExactState(table().scan(), logId, served.chain());
+    }
+    Staging staging = replica.planner().staging();
+    Stage stage = staging == null ? null : staging.level();
+    return stage == null || stage.version() != version
+        ? null
+        : new ExactState(stage.scan(), logId, served.chain());
+  }
+
+  /** A version's shard digests now; null when {@link #scan} is. */
+  public @Nullable ShardDigests shardDigests(long version) {
+    ExactState state = scan(version);
+    if (state == null) {
+      return null;
+    }
+    try (Scan scan = state.scan()) {
+      return new ShardDigests(version, scan.position(), scan.shardDigests());
+    }
+  }
+
+  /** Stops, and closes the table. Safe on any thread. */
+  public CompletableFuture<Void> close() {
+    return replica.close();
+  }
+}

@@ -33,7 +33,7 @@ final class Doorway implements Link.Receiver {
     if (inside != null) {
       inside.onFrame(frame);
     } else if (Wire.decode(frame) instanceof Message.Join join) {
-      Decoder.require(link.peerMayBe(join.node().role()), "its credentials are not for that role");
+      Decoder.require(link.peerMayBe(join.node()), "its credentials are not for that node");
       inside = swarms.accept(link, join);
       site.wake();
     } else {

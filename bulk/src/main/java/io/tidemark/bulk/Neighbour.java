@@ -57,7 +57,7 @@ final class Neighbour implements Link.Receiver {
   @Override
   public void onFrame(byte[] frame) {
     if (!closed) {
-      Decoder.require(link.peerMayBe(node.role()), "its credentials are not for that role");
+      Decoder.require(link.peerMayBe(node), "its credentials are not for that node");
       heardAt = site.now();
       site.traffic.addReceived(node.role(), frame.length);
       swarm.onMessage(this, Wire.decode(frame));

@@ -107,6 +107,16 @@ class FrameTest {
   }
 
   @Test
+  void aNodeRefusesCredentialsThatAreTiedToAnotherName() throws IOException {
+    assertThat(run("credentials", "--out", dir + "/a", "--tied", "subscriber").code()).isEqualTo(2);
+    assertThat(run("credentials", "--out", dir + "/a", "--tied", "bid-1=subscriber").code())
+        .isZero();
+    Credentials tied = Credentials.load(dir.resolve("a/bid-1"));
+    tied.requireName("bid-1");
+    assertThatThrownBy(() -> tied.requireName("bid-2")).hasMessageContaining("for the node bid-1");
+  }
+
+  @Test
   void quantitiesHaveUnits() {
     assertThat(Quantities.duration("1.5s")).hasMillis(1500);
     assertThat(Quantities.duration("48h")).hasDays(2);

@@ -156,14 +156,15 @@ public final class SubscriberBuilder {
     }
     try {
       Credentials loaded = credentials == null ? null : Credentials.load(credentials);
-      if (loaded != null) {
-        loaded.requireRole(Role.SUBSCRIBER);
-      }
       List<URI> urls = Origins.parse(origins, loaded != null);
       Address address = listen == null ? defaultListen(urls.getFirst()) : listen;
       address.requireSafeToListen(loaded != null, insecure);
       String ownName = name == null ? defaultName(directory) : name;
       Node.checkNames(ownName, zone);
+      if (loaded != null) {
+        loaded.requireRole(Role.SUBSCRIBER);
+        loaded.requireName(ownName);
+      }
       return new FleetSubscriber(
           new FleetSubscriber.Options(
               origins,

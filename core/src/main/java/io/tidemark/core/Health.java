@@ -30,32 +30,6 @@ public record Health(
     long loadingAt) {
   public static final long NONE = -1;
 
-  /** The health of a node that is loading nothing. */
-  public Health(
-      State state,
-      @Nullable UUID logId,
-      long version,
-      long position,
-      long stalenessMillis,
-      long verifiedPosition,
-      boolean outdated,
-      long downloaded,
-      long rejected,
-      String reason) {
-    this(
-        state,
-        logId,
-        version,
-        position,
-        stalenessMillis,
-        verifiedPosition,
-        outdated,
-        downloaded,
-        rejected,
-        reason,
-        NONE);
-  }
-
   /** The one-word verdict. */
   public enum State {
     LOADING,

@@ -170,7 +170,8 @@ final class Samples {
         random.nextBoolean(),
         position() - 1,
         position() - 1,
-        text());
+        text(),
+        Health.NONE);
   }
 
   Digest digest() {

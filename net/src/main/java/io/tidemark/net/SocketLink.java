@@ -91,6 +91,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public boolean peerMayBeNamed(String name) {
+    return !tls || (peer != null && peer.mayBeNamed(name));
+  }
+
+  @Override
   public void send(byte[] frame) {
     if (!closed) {
       queue.add(frame);

@@ -32,6 +32,7 @@ public final class NodeHttp implements AutoCloseable {
     options.http().requireSafeToListen(credentials != null, options.insecure());
     if (credentials != null) {
       credentials.requireRole(role);
+      credentials.requireName(options.name());
       metrics.gauge(
           "certificate_expiry_timestamp_seconds",
           "When this node's certificate expires.",

@@ -59,6 +59,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public boolean peerMayBeNamed(String name) {
+    return true;
+  }
+
+  @Override
   public boolean peerMayBe(Role role) {
     return peer != null && peer.host().mayBe(role);
   }

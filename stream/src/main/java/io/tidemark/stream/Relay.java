@@ -108,7 +108,8 @@ public final class Relay {
             false,
             Health.NONE,
             Health.NONE,
-            reason)
+            reason,
+            Health.NONE)
         .withReason(uplink.problem())
         .withReason(bulk.problem());
   }

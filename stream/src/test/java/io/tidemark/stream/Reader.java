@@ -41,7 +41,18 @@ final class Reader {
             env, host.disk().folder("log"), node, origins, Tree.bulk(host, node), settings);
     feed.listen(this::pull);
     feed.report(() ->
-        new Health(Health.State.LIVE, origins.logId, 1, position, 0, 0, false, 1, Health.NONE, ""));
+        new Health(
+            Health.State.LIVE,
+            origins.logId,
+            1,
+            position,
+            0,
+            0,
+            false,
+            1,
+            Health.NONE,
+            "",
+            Health.NONE));
   }
 
   /** Goes on after this batch, as if it had loaded a snapshot there. */

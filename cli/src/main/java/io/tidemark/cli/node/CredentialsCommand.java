@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       "  tidemark credentials --out pki                  an authority, and a folder for each role",
       "  tidemark credentials --out pki etl=publish+write",
       "  tidemark credentials --out pki --host origin-1.example.com origin-1=origin",
+      "  tidemark credentials --out pki --tied bid-17=subscriber bid-18=subscriber",
       "  tidemark credentials --out pki --ca /etc/our-ca subscriber"
     })
 public final class CredentialsCommand extends Action {
@@ -62,6 +63,9 @@ public final class CredentialsCommand extends Action {
       description = "Default: ${DEFAULT-VALUE}.")
   Duration validFor;
 
+  @Option(names = "--tied", description = "Make each good only for the node whose --name is NAME.")
+  boolean tied;
+
   @Parameters(paramLabel = "[NAME=]ROLE[+ROLE]", description = "Default: one for each role.")
   List<String> wanted = new ArrayList<>();
 
@@ -76,6 +80,9 @@ public final class CredentialsCommand extends Action {
       }
       holders.put(parts[0], grants(parts[parts.length - 1]));
     }
+    if (tied && (wanted.isEmpty() || !wanted.stream().allMatch(entry -> entry.contains("=")))) {
+      throw usage("--tied needs a name for each, as in bid-17=subscriber");
+    }
     var names = new ArrayList<>(List.of("localhost", "127.0.0.1", "::1"));
     names.addAll(hosts);
     Path authorityFolder = ca == null ? out.resolve("ca") : ca;
@@ -84,11 +91,13 @@ public final class CredentialsCommand extends Action {
       var authority = ca == null ? Authority.openOrCreate(authorityFolder) : new Authority(ca);
       for (var holder : holders.entrySet()) {
         String name = holder.getKey();
-        folders.put(
-            name,
-            authority
-                .issue(out.resolve(name), name, holder.getValue(), names, validFor)
-                .toString());
+        Path folder = out.resolve(name);
+        if (tied) {
+          authority.issueTied(folder, name, holder.getValue(), names, validFor);
+        } else {
+          authority.issue(folder, name, holder.getValue(), names, validFor);
+        }
+        folders.put(name, folder.toString());
       }
     } catch (GeneralSecurityException e) {
       throw new Failure(

@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 
 /**
@@ -27,6 +28,14 @@ public interface Link {
 
   /** Whether the peer's credentials let it act in this role. Always true without TLS. */
   boolean peerMayBe(Role role);
+
+  /** Whether the peer's credentials are tied to this name, or to none. Always true without TLS. */
+  boolean peerMayBeNamed(String name);
+
+  /** Whether the peer's credentials fit both the node's role and its name. */
+  default boolean peerMayBe(Node node) {
+    return peerMayBe(node.role()) && peerMayBeNamed(node.name());
+  }
 
   /** Closes after a brief try at sending what is queued. No callback follows. */
   void close();

@@ -43,6 +43,7 @@ public final class Credentials {
   private final Path folder;
   private final Map<Object, SslContext> contexts = new ConcurrentHashMap<>();
   private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong edition = new AtomicLong();
   private volatile Identity identity;
   private volatile List<String> loaded;
   private volatile String lastProblem = "";
@@ -80,6 +81,22 @@ public final class Credentials {
           "the credentials in %s have the role %s, but this node needs %s"
               .formatted(folder, Grant.words(grants, "and"), role.word()));
     }
+  }
+
+  /** Refuses credentials that others would not accept from a node of this name. */
+  public void requireName(String name) throws IOException {
+    NodeNames tied = current().names();
+    if (!tied.admit(name)) {
+      throw new IOException(
+          "the credentials in %s are for the node %s, but this one is named %s"
+              .formatted(folder, String.join(" or ", tied.names()), name));
+    }
+  }
+
+  /** Changes whenever other files have come into use. */
+  public long edition() {
+    current();
+    return edition.get();
   }
 
   /** Presents whichever certificate is current. */
@@ -139,6 +156,7 @@ public final class Credentials {
       if (!texts.equals(loaded)) {
         identity = parse(texts);
         loaded = texts;
+        edition.incrementAndGet();
         LOG.info(
             "credentials reloaded, valid until {}",
             identity.chain().getFirst().getNotAfter().toInstant());

@@ -3,7 +3,6 @@ package io.tidemark.net.tls;
 import io.tidemark.core.Role;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -41,9 +40,9 @@ public enum Grant {
   /** The roles that a certificate claims. Whether to believe it is not judged here. */
   public static Set<Grant> in(X509Certificate certificate) throws CertificateParsingException {
     var grants = EnumSet.noneOf(Grant.class);
-    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    List<String> uris = Pem.uris(certificate);
     for (Grant grant : values()) {
-      if (names != null && names.contains(List.of(6, grant.uri()))) { // 6 marks a URI.
+      if (uris.contains(grant.uri())) {
         grants.add(grant);
       }
     }

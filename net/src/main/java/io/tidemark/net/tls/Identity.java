@@ -13,7 +13,11 @@ import javax.net.ssl.X509TrustManager;
 
 /** One reading of a folder of credentials, checked to be whole. */
 record Identity(
-    List<X509Certificate> chain, PrivateKey key, Set<Grant> grants, X509TrustManager authorities) {
+    List<X509Certificate> chain,
+    PrivateKey key,
+    Set<Grant> grants,
+    NodeNames names,
+    X509TrustManager authorities) {
 
   static Identity parse(String authorityPem, String certificatePem, String keyPem)
       throws GeneralSecurityException, IOException {
@@ -31,6 +35,7 @@ record Identity(
             chain,
             Pem.keyOf(own, keyPem),
             Grant.in(own),
+            NodeNames.in(own),
             (X509TrustManager) factory.getTrustManagers()[0]);
     identity.verify(chain.toArray(X509Certificate[]::new));
     return identity;

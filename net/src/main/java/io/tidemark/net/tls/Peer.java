@@ -19,6 +19,7 @@ public final class Peer {
   private final X509Certificate[] chain;
   private @Nullable Identity judgedBy;
   private Set<Grant> grants = Set.of();
+  private NodeNames names = NodeNames.ANY;
   private long expiresAtMillis;
 
   /** The peer of a session whose handshake is done. One with no certificate has no roles. */
@@ -42,11 +43,17 @@ public final class Peer {
       expiresAtMillis = chain[0].getNotAfter().toInstant().toEpochMilli();
       try {
         grants = current.verify(chain);
+        names = NodeNames.in(chain[0]);
       } catch (CertificateException e) {
         grants = Set.of();
       }
     }
     return System.currentTimeMillis() > expiresAtMillis ? Set.of() : grants;
+  }
+
+  /** Whether its certificate counts, and is tied to this node's name or to none. */
+  public boolean mayBeNamed(String name) {
+    return !grants().isEmpty() && names.admit(name);
   }
 
   /** Whether it passed the handshake with a certificate that no longer counts. */

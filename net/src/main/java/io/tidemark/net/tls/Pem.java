@@ -8,6 +8,7 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -55,5 +56,16 @@ public final class Pem {
 
   public static String signatureAlgorithm(PrivateKey key) {
     return key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA";
+  }
+
+  /** The URIs among a certificate's subject alternative names. */
+  static List<String> uris(X509Certificate certificate) throws CertificateParsingException {
+    var names = certificate.getSubjectAlternativeNames();
+    return names == null
+        ? List.of()
+        : names.stream()
+            .filter(name -> name.getFirst().equals(6)) // 6 marks a URI.
+            .map(name -> (String) name.get(1))
+            .toList();
   }
 }

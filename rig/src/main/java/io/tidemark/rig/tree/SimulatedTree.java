@@ -159,7 +159,8 @@ final class SimulatedTree {
             false,
             1,
             Health.NONE,
-            ""));
+            "",
+            Health.NONE));
     int number = subscribers.size();
     subscribers.add(host);
     follower.listen(() -> arrivals.reached(number, follower.head(), sim.nanos()));

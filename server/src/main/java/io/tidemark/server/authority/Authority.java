@@ -3,6 +3,7 @@ package io.tidemark.server.authority;
 import io.netty.util.NetUtil;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.NodeNames;
 import io.tidemark.net.tls.Pem;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -24,6 +25,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -88,9 +90,22 @@ public final class Authority {
   public Path issue(
       Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
       throws IOException, GeneralSecurityException {
+    return write(folder, name, grants.stream().map(Grant::uri), hosts, validFor);
+  }
+
+  /** As {@link #issue}, but among nodes the certificate is good for this name alone. */
+  public Path issueTied(
+      Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
+      throws IOException, GeneralSecurityException {
+    var uris = Stream.concat(grants.stream().map(Grant::uri), Stream.of(NodeNames.uri(name)));
+    return write(folder, name, uris, hosts, validFor);
+  }
+
+  private Path write(
+      Path folder, String name, Stream<String> uris, List<String> hosts, Duration validFor)
+      throws IOException, GeneralSecurityException {
     var names = new ArrayList<GeneralName>();
-    grants.forEach(
-        grant -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, grant.uri())));
+    uris.forEach(uri -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, uri)));
     for (String host : hosts) {
       boolean address = NetUtil.createByteArrayFromIpAddressString(host) != null;
       names.add(new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host));

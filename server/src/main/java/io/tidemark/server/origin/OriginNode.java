@@ -7,8 +7,6 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.net.Transport;
-import io.tidemark.net.tls.Credentials;
-import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.NodeHost;
 import io.tidemark.server.NodeOptions;
@@ -20,7 +18,6 @@ import io.tidemark.server.http.Response;
 import io.tidemark.server.origin.consensus.Consensus;
 import io.tidemark.server.origin.consensus.ConsensusOptions;
 import io.tidemark.server.origin.consensus.ledger.Source;
-import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import io.tidemark.server.origin.control.Command;
 import io.tidemark.server.origin.control.ControlSettings;
 import io.tidemark.server.origin.control.ControlState;
@@ -51,12 +48,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
 /** One origin process: the parts, wired together. */
@@ -64,7 +58,6 @@ public final class OriginNode implements RunningNode {
   private static final Duration OFTEN = Duration.ofMillis(100);
   private static final Duration SELDOM = Duration.ofSeconds(1);
   private static final long CLOSE_SECONDS = 3;
-  private static final long RAFT_CLOSE_SECONDS = 10;
 
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
@@ -120,11 +113,13 @@ public final class OriginNode implements RunningNode {
             feed,
             state,
             tables);
-    opened.push(this::closeConsensus);
+    opened.push(consensus);
     opened.push(chores);
 
     member = new Member(controlEnv, consensus, state, feed, bulk, tables);
-    watch = new FleetWatch(controlEnv.clock(), Roster.MAX_NODES);
+    watch =
+        new FleetWatch(
+            controlEnv.clock(), Roster.MAX_NODES, () -> state.control().roster().nodes());
     peers = new Peers(controlEnv, node.name(), options.peers().size(), watch, member);
     proposer = new Proposer(consensus::propose, Thread::startVirtualThread);
     versions =
@@ -133,16 +128,12 @@ public final class OriginNode implements RunningNode {
 
   private static ConsensusOptions consensusOptions(
       Node self, NodeOptions node, OriginOptions options) {
-    Credentials credentials = node.credentials();
     return new ConsensusOptions(
         self,
         options.peers(),
         node.listen().host(),
         node.dir().resolve("raft"),
-        credentials == null
-            ? null
-            : new RaftSettings.Credentials(
-                credentials.keyManager(), credentials.trustManager(Set.of(Grant.ORIGIN))),
+        node.credentials(),
         options.startWithout(),
         options.maxWriters(),
         options.diskReserveBytes(),
@@ -269,17 +260,6 @@ public final class OriginNode implements RunningNode {
   @Override
   public Node node() {
     return host.self();
-  }
-
-  /** Ratis can deadlock as it closes its log, which must not keep the process from ending. */
-  private void closeConsensus() throws InterruptedException, ExecutionException, TimeoutException {
-    var closing =
-        new FutureTask<>(() -> {
-          consensus.close();
-          return true;
-        });
-    Thread.ofPlatform().daemon().name("tidemark-close").start(closing);
-    closing.get(RAFT_CLOSE_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -169,6 +170,33 @@ class TlsTest {
     assertThat(dial(node(as(Grant.SUBSCRIBER)), origin, Plane.STREAM).first().join())
         .containsExactly(0);
     assertThat(dial(node(as(Grant.RELAY)), origin, Plane.STREAM).first().join()).containsExactly(1);
+  }
+
+  @Test
+  void aTiedCertificateIsGoodForItsOwnNameAloneAndASharedOneForAny() throws Exception {
+    var origin = new Transport(Address.ANY_LOOPBACK_PORT, as(Grant.ORIGIN), failures::add);
+    opened.push(origin);
+    origin
+        .streamEnv()
+        .network()
+        .listen(
+            Plane.STREAM,
+            link -> {
+              var names = Stream.of("bid-1", "bid-2").filter(link::peerMayBeNamed).toList();
+              link.send(names.toString().getBytes(UTF_8));
+              return new Probe();
+            });
+    Credentials tied =
+        Credentials.load(
+            new Authority(dir.resolve("ca"))
+                .issueTied(dir.resolve("tied"), "bid-1", Set.of(Grant.SUBSCRIBER), List.of(), DAY));
+
+    assertThat(dial(node(tied), origin, Plane.STREAM).first().get())
+        .asString()
+        .isEqualTo("[bid-1]");
+    assertThat(dial(node(as(Grant.SUBSCRIBER)), origin, Plane.STREAM).first().get())
+        .asString()
+        .isEqualTo("[bid-1, bid-2]");
   }
 
   @Test

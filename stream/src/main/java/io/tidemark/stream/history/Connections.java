@@ -64,7 +64,7 @@ final class Connections {
       Response response;
       Open asked;
       try {
-        Decoder.require(link.peerMayBe(node.role()), "its credentials are for another role");
+        Decoder.require(link.peerMayBe(node), "its credentials are for another node");
         response = Response.fromBytes(frame);
         asked = open.get(response.id());
         if (asked == null || !response.fits(asked.question())) {

@@ -104,8 +104,8 @@ final class Child implements Link.Receiver {
     switch (message) {
       case Up.Hello hello -> {
         Decoder.require(
-            link.peerMayBe(hello.node().role()),
-            "its credentials are not those of a " + hello.node().role().word());
+            link.peerMayBe(hello.node()),
+            "its credentials are not those of a " + hello.node().role().word() + " of that name");
         owner.greet(this, hello.node());
       }
       case Up.Ping ping -> {

@@ -180,7 +180,7 @@ final class Parent implements Link.Receiver {
         clock.sample(pong.childNanos(), pong.parentNanos());
       }
       case Down.NewCatalog news -> {
-        Decoder.require(link.peerMayBe(node.role()), "its credentials are for another role");
+        Decoder.require(link.peerMayBe(node), "its credentials are for another node");
         catalog = news.catalog();
       }
       case Down.Jump jump -> {

@@ -25,7 +25,8 @@ class MessagesTest {
   @Test
   void damagedMessagesAreRefusedAsMalformed() {
     RandomGenerator random = Fuzz.random();
-    var health = new Health(Health.State.LIVE, new UUID(1, 2), 1, 2, 3, 4, false, 5, 6, "why");
+    var health =
+        new Health(Health.State.LIVE, new UUID(1, 2), 1, 2, 3, 4, false, 5, 6, "why", Health.NONE);
     Fuzz.decoder(
         random,
         Stream.of(

@@ -50,8 +50,9 @@ final class Crowd {
             plan.directory(),
             bulk,
             StreamSettings.defaults().withSizes(1 << 20, 1 << 20, 1 << 17));
-    follower.report(
-        () -> new Health(Health.State.LIVE, null, 1, head.get(), 0, 0, false, 1, Health.NONE, ""));
+    follower.report(() ->
+        new Health(
+            Health.State.LIVE, null, 1, head.get(), 0, 0, false, 1, Health.NONE, "", Health.NONE));
     follower.listen(() -> {
       head.set(follower.head());
       note();

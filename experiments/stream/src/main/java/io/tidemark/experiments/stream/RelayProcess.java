@@ -7,6 +7,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
+import io.tidemark.simkit.TappedLink;
 import io.tidemark.stream.Relay;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class RelayProcess {
     Env env =
         TappedLink.around(
             transport.streamEnv(),
-            false,
+            (_, end) -> end == TappedLink.End.ACCEPTED,
             (frame, link) -> {
               frames.incrementAndGet();
               bytes.addAndGet(frame.length);

@@ -1,6 +1,8 @@
 package io.tidemark.experiments.stream;
 
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Plane;
+import io.tidemark.simkit.TappedLink;
 import io.tidemark.stream.tree.Up;
 import java.util.function.LongSupplier;
 
@@ -15,7 +17,7 @@ final class TwoFullFeeds {
   static Env around(Env env, LongSupplier head) {
     return TappedLink.around(
         env,
-        true,
+        (plane, end) -> plane == Plane.STREAM && end == TappedLink.End.OPENED,
         (frame, link) -> {
           Up message = Up.fromBytes(frame);
           if (!(message instanceof Up.Standby)) {

@@ -107,7 +107,14 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     safeStart = new SafeStart(env, links, awaited.toList(), this::offer);
     raft = new RaftMember(options.raft(), applier, env.workers(), safeStart::floor);
     upkeep = new Upkeep(env, disk, raft, identity, options.reserveBytes());
-    redial = new Redial(env, others.keySet(), applier::lastBeat, raft::reconnect);
+    var tls = options.credentials();
+    redial =
+        new Redial(
+            env,
+            others.keySet(),
+            applier::lastBeat,
+            () -> tls == null ? 0 : tls.edition(),
+            raft::reconnect);
     vetting = new Vetting(tables, applier::shortOfDisk);
     proposer = new Proposer(raft, applier, vetting, env.clock(), options.maxWriters());
     router = new Router(env, options.self().name(), links, raft::leader, proposer::submit);
@@ -129,12 +136,8 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
           tick();
           return safeStart.run();
         })
-        .thenCompose(term ->
-            env.offload(() -> {
-              raft.open(term);
-              return true;
-            }))
-        .thenAccept(open -> started = open)
+        .thenCompose(upkeep::open)
+        .thenRun(() -> started = true)
         .whenComplete((_, failure) -> fail(failure));
   }
 
@@ -267,6 +270,9 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   /** What keeps this member from being caught up, in words; null once it is. */
   @Override
   public @Nullable String waitingFor() {
+    if (upkeep.isAwaitingRoom()) {
+      return "room on its disk, which is full";
+    }
     String peers = caughtUp() ? null : safeStart.waitingFor();
     return peers != null ? peers : catchUp.waitingFor();
   }

@@ -2,8 +2,10 @@ package io.tidemark.server.origin.consensus;
 
 import io.tidemark.core.Node;
 import io.tidemark.net.Address;
+import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,7 +28,7 @@ public record ConsensusOptions(
     Map<String, String> peers,
     String listenHost,
     Path folder,
-    RaftSettings.@Nullable Credentials credentials,
+    @Nullable Credentials credentials,
     Set<String> startWithout,
     int maxWriters,
     long reserveBytes,
@@ -37,6 +39,8 @@ public record ConsensusOptions(
   public static final long DEFAULT_RESERVE_BYTES = 256L << 20;
 
   public static final long DEFAULT_SNAPSHOT_BYTES = 64L << 20;
+
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
   public ConsensusOptions {
     peers = new TreeMap<>(peers);
@@ -90,12 +94,19 @@ public record ConsensusOptions(
       // Ratis insists on a port, which then refuses every call.
       Address unused = Address.ANY_LOOPBACK_PORT;
       return new RaftSettings(
-          folder, self.name(), Map.of(self.name(), unused), unused, null, snapshotBytes);
+          folder,
+          self.name(),
+          Map.of(self.name(), unused),
+          unused,
+          null,
+          snapshotBytes,
+          CLOSE_LIMIT);
     }
     var members = new TreeMap<String, Address>();
     peers.forEach((name, text) -> members.put(name, nextPort(text)));
     var listen = new Address(listenHost, Objects.requireNonNull(members.get(self.name())).port());
-    return new RaftSettings(folder, self.name(), members, listen, credentials, snapshotBytes);
+    return new RaftSettings(
+        folder, self.name(), members, listen, credentials, snapshotBytes, CLOSE_LIMIT);
   }
 
   private static Address nextPort(String text) {

@@ -2,8 +2,8 @@ package io.tidemark.server.origin.consensus;
 
 /**
  * Notices a Raft log that has stopped growing under a leader. Ticks add entries ten times a second,
- * so that is never idleness. Ratis gets there when one append fails an assertion: it chains each
- * append to the last, and so fails all later ones while it stays up.
+ * so that is never idleness. The one known cause, Ratis's queue of appends, is switched off. This
+ * bounds the cost of any other.
  *
  * <p>It counts looks, not time, so that a pause of this process is not taken for a stall.
  */

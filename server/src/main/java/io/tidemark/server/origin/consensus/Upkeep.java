@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.consensus;
 
+import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
@@ -12,13 +13,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A member's chores on its own disk: it opens Ratis again if that has closed itself or is stuck,
- * watches the free space, and remembers the log id. Used from the loop; the work is done on
+ * A member's chores on its own disk: it opens Ratis, and again if that has closed itself or is
+ * stuck, watches the free space, and remembers the log id. Used from the loop; the work is done on
  * workers.
  */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
+
+  /** Well over what opening writes: two small files and the first megabyte of a segment. */
+  private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
 
   private final Env env;
   private final Disk disk;
@@ -26,6 +30,7 @@ final class Upkeep {
   private final Identity identity;
   private final long reserveBytes;
   private final StallWatch stalls = new StallWatch();
+  private volatile boolean awaitingRoom;
   private volatile boolean diskLow;
   private volatile @Nullable String failure;
   private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
@@ -37,6 +42,53 @@ final class Upkeep {
     this.raft = raft;
     this.identity = identity;
     this.reserveBytes = reserveBytes;
+  }
+
+  /**
+   * Opens Ratis for the first time. On a full disk it tries until there is room; any other failure,
+   * such as a port in use, is for the operator to see at once.
+   */
+  CompletableFuture<Void> open(long term) {
+    var opened = new CompletableFuture<Void>();
+    tryToOpen(term, opened);
+    return opened;
+  }
+
+  private void tryToOpen(long term, CompletableFuture<Void> opened) {
+    env.offload(() -> openUnlessFull(term))
+        .whenComplete((open, problem) -> {
+          if (problem != null) {
+            opened.completeExceptionally(problem);
+          } else if (open) {
+            opened.complete(null);
+          } else {
+            env.loop().schedule(env.jitter(REOPEN_PAUSE), () -> tryToOpen(term, opened));
+          }
+        });
+  }
+
+  private boolean openUnlessFull(long term) throws IOException {
+    long freeBefore = disk.freeBytes();
+    try {
+      raft.open(term);
+      awaitingRoom = false;
+      return true;
+    } catch (IOException e) {
+      if (Math.min(freeBefore, disk.freeBytes()) >= ROOM_TO_OPEN_BYTES) {
+        throw e;
+      }
+      if (!awaitingRoom) {
+        LOG.warn(
+            "The disk is full, so this origin takes no part until there is room: {}",
+            Failures.describe(e));
+      }
+      awaitingRoom = true;
+      return false;
+    }
+  }
+
+  boolean isAwaitingRoom() {
+    return awaitingRoom;
   }
 
   /** Starts a round, unless one is under way. */

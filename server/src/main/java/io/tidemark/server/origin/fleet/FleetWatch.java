@@ -1,6 +1,7 @@
 package io.tidemark.server.origin.fleet;
 
 import io.tidemark.core.Health;
+import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest report of each node, and knows how far to trust them. Safe on any thread. */
@@ -24,6 +26,7 @@ public final class FleetWatch {
 
   private final Clock clock;
   private final int capacity;
+  private final Supplier<Map<String, Node>> enrolled;
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
   private final HeadTimes headTimes = new HeadTimes();
   private volatile @Nullable Contact contact;
@@ -31,26 +34,44 @@ public final class FleetWatch {
   /** An unbroken run of this origin's own ticks. */
   private record Contact(long firstNanos, long lastNanos) {}
 
-  /** Reports from more than {@code capacity} nodes are dropped. */
-  public FleetWatch(Clock clock, int capacity) {
+  /**
+   * @param capacity reports from more nodes than this are dropped
+   * @param enrolled the nodes that count, by name
+   */
+  public FleetWatch(Clock clock, int capacity, Supplier<Map<String, Node>> enrolled) {
     this.clock = clock;
     this.capacity = capacity;
+    this.enrolled = enrolled;
   }
 
+  /**
+   * Keeps what is new. Credentials prove a role but may be shared, so a name belongs to the highest
+   * role that claims it: no subscriber can speak for a relay, nor either for an origin.
+   */
   public void hear(List<Report> reports) {
     long now = clock.nanos();
+    Map<String, Node> counted = enrolled.get();
     for (Report report : reports) {
-      if (report.node().role() != Role.ORIGIN) {
-        sightings.compute(
-            report.node().name(),
-            (_, old) -> {
-              if (old != null) {
-                return old.then(report, now);
-              }
-              return sightings.size() < capacity ? new Sighting(report, now, 0) : null;
-            });
+      Node node = report.node();
+      if (node.role() != Role.ORIGIN && !outranks(counted.get(node.name()), node)) {
+        sightings.compute(node.name(), (_, old) -> after(old, report, now));
       }
     }
+  }
+
+  private @Nullable Sighting after(@Nullable Sighting old, Report report, long now) {
+    if (old == null) {
+      return sightings.size() < capacity ? new Sighting(report, now, 0) : null;
+    }
+    Node known = old.report().node();
+    if (known.role() == report.node().role()) {
+      return old.then(report, now);
+    }
+    return outranks(known, report.node()) && !old.silent(now) ? old : new Sighting(report, now, 0);
+  }
+
+  private static boolean outranks(@Nullable Node holder, Node claimant) {
+    return holder != null && holder.role().compareTo(claimant.role()) < 0;
   }
 
   /** Takes this origin's newest applied tick. For one thread. */

@@ -216,6 +216,7 @@ public final class Peers {
             !gossip.from().equals(self)
                 && local.origins().stream().anyMatch(origin -> origin.name().equals(gossip.from())),
             "not a member of this cluster");
+        Decoder.require(link.peerMayBeNamed(gossip.from()), "its credentials are for another node");
         Link replaced = incoming.put(gossip.from(), link);
         if (replaced != null && !replaced.equals(link)) {
           replaced.close();

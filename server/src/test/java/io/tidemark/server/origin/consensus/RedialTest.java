@@ -37,6 +37,7 @@ class RedialTest implements Clock {
             Set.of("ticking", "silent"),
             name ->
                 new Proposal.Beat(node, 1, name.equals("ticking") ? nanos : 0, false, List.of()),
+            () -> 0,
             dialled::add);
 
     soon()

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +43,9 @@ final class TestCluster implements AutoCloseable {
       return List.of(json.get("first").asLong(), json.get("last").asLong());
     }
   }
+
+  /** For Raft's port alone, by member. */
+  final Map<String, Credentials> credentials = new TreeMap<>();
 
   private final Path root;
   private final long snapshotBytes;
@@ -128,7 +132,7 @@ final class TestCluster implements AutoCloseable {
                 peers,
                 "127.0.0.1",
                 folder(name).resolve("raft"),
-                null,
+                credentials.get(name),
                 Set.of(without),
                 3,
                 1 << 20,

@@ -52,6 +52,28 @@ class RosterTest {
   }
 
   @Test
+  void aSubscriberUnderARelaysNameNeitherReplacesNorRemovesIt() {
+    var story = new Story(0);
+    var impostor = new Story.Actor(new Node("relay-1", Role.SUBSCRIBER, "z1", "elsewhere:1", ""));
+    story.actors.put("impostor", impostor);
+    story.run(Duration.ofSeconds(1));
+    Story.Actor relay = story.add("relay-1", Role.RELAY);
+    story.run(Duration.ofSeconds(1));
+    assertThat(story.control().roster().nodes())
+        .as("though it came second")
+        .containsValue(relay.node);
+
+    relay.silent = true;
+    story.newLeader();
+    for (boolean leaving : List.of(false, true)) {
+      impostor.leaving = leaving;
+      story.run(Duration.ofSeconds(10));
+      assertThat(story.control().roster().nodes()).containsValue(relay.node);
+      assertThat(story.watch.survey().sightings()).isEmpty();
+    }
+  }
+
+  @Test
   void aSilentRelayLeavesTheTreeButStillCounts() {
     var story = new Story(0);
     story.add("relay-1", Role.RELAY);

@@ -55,14 +55,14 @@ public final class Story implements Clock {
     public final Set<Long> served = new TreeSet<>();
     private long rejected = Health.NONE;
 
-    private Actor(Node node) {
+    public Actor(Node node) {
       this.node = node;
     }
   }
 
   public final ControlState state = new ControlState();
   public final Map<String, Actor> actors = new TreeMap<>();
-  public FleetWatch watch = new FleetWatch(this, Roster.MAX_NODES);
+  public FleetWatch watch = newWatch();
   public long head;
   public long changesPerStep = 10;
   public final List<FleetStatus.Source> sources = new ArrayList<>();
@@ -98,7 +98,7 @@ public final class Story implements Clock {
 
   /** A leader that has just started, and so has heard nothing. */
   public void newLeader() {
-    watch = new FleetWatch(this, Roster.MAX_NODES);
+    watch = newWatch();
     deciders = Decider.all(SETTINGS, () -> millis, at -> headByMillis.floorEntry(at).getValue());
   }
 
@@ -198,6 +198,10 @@ public final class Story implements Clock {
         .filter(actor -> actor.served.contains(version))
         .map(actor -> actor.node.name())
         .toList();
+  }
+
+  public FleetWatch newWatch() {
+    return new FleetWatch(this, Roster.MAX_NODES, () -> control().roster().nodes());
   }
 
   private void step() {

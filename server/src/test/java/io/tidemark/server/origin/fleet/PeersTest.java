@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,7 @@ class PeersTest {
       host = sim.host(name);
       nodes.add(new Node(name, Role.ORIGIN, "z1", host.address(), ""));
       Env env = host.env();
-      watch = new FleetWatch(env.clock(), 10);
+      watch = new FleetWatch(env.clock(), 10, Map::of);
       peers = new Peers(env, name, 3, watch, this);
       peers.start();
     }
@@ -69,7 +70,8 @@ class PeersTest {
   }
 
   private static Report report(String name) {
-    var health = new Health(Health.State.LIVE, null, 1, 50, 20, 50, false, 1, Health.NONE, "");
+    var health =
+        new Health(Health.State.LIVE, null, 1, 50, 20, 50, false, 1, Health.NONE, "", Health.NONE);
     return new Report(new Node(name, Role.SUBSCRIBER, "z1", "", ""), 1, 1, health, "", 0, false);
   }
 

@@ -3,22 +3,16 @@ package io.tidemark.server.origin.publish;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
-import io.tidemark.server.origin.consensus.ReplicatedState;
 import io.tidemark.server.origin.consensus.ledger.Claim;
-import io.tidemark.server.origin.consensus.ledger.Entry;
-import io.tidemark.server.origin.consensus.ledger.Ledger;
 import io.tidemark.server.origin.consensus.ledger.Proposal;
+import io.tidemark.server.origin.consensus.ledger.TestLedger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -26,10 +20,10 @@ import org.junit.jupiter.api.Test;
 class RetentionEdgeTest {
   private static final List<String> SOURCES = List.of("a", "b");
 
-  private static final class Origin implements Ledger.Output, ReplicatedState {
+  private static final class Origin {
     final MemoryLog log = new MemoryLog();
     final List<Long> ends = new ArrayList<>(List.of(0L));
-    Ledger ledger = new Ledger(1, this, this);
+    TestLedger member = newMember();
     long seq;
 
     /** Saves up to two changes, with unused offsets around them, and restarts from a snapshot. */
@@ -54,39 +48,20 @@ class RetentionEdgeTest {
       }
       var save =
           new Proposal.Save(claim, List.of(new Write(changes, source, offsets)), false, List.of());
-      ledger.apply(ledger.index() + 1, new Entry(new UUID(1, 2), 0, 1, List.of(save)));
-      byte[] snapshot = ledger.snapshot();
-      ledger = new Ledger(1, this, this);
-      ledger.restore(snapshot);
+      member.apply(save);
+      member.batches.forEach(batch -> ends.add(log.append(batch.writes()).through()));
+      byte[] snapshot = member.ledger.snapshot();
+      member = newMember();
+      member.ledger.restore(snapshot);
     }
 
-    @Override
-    public void batch(Batch batch) {
-      ends.add(log.append(batch.writes()).through());
-    }
-
-    @Override
-    public void tick(Proposal.Beat beat, Tick tick) {}
-
-    @Override
-    public void agreed(StateDigest digest) {}
-
-    @Override
-    public byte[] apply(byte[] command, Context context) {
-      return command;
-    }
-
-    @Override
-    public byte[] snapshot() {
-      return new byte[0];
-    }
-
-    @Override
-    public void restore(byte[] snapshot) {}
-
-    @Override
-    public long logAfter() {
-      return log.after;
+    private TestLedger newMember() {
+      return new TestLedger() {
+        @Override
+        public long logAfter() {
+          return log.after;
+        }
+      };
     }
   }
 
@@ -110,7 +85,7 @@ class RetentionEdgeTest {
       log.sources.forEach((source, stands) -> offsets.put(source, random.nextLong(-1, stands + 1)));
       var stamp = new Stamp(random.nextBoolean() ? 0 : random.nextLong(log.head() + 1), offsets);
       Seam.check(stamp, log.after, log.head(), log.sources);
-      var known = new Seam.Known(log.head(), origin.ledger.lastChanges());
+      var known = new Seam.Known(log.head(), origin.member.ledger.lastChanges());
       write.run(); // During the upload.
       long first =
           log.changes.stream()

@@ -7,7 +7,6 @@ import io.tidemark.core.Health;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.origin.control.Story;
 import io.tidemark.server.origin.control.Terms;
-import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.status.FleetStatus.Level;
 import io.tidemark.server.origin.status.FleetStatus.Member;
 import io.tidemark.stream.Report;
@@ -87,7 +86,7 @@ class FleetStatusTest {
   @Test
   void anOriginThatHasJustStartedKnowsNothingAndSaysSo() {
     story.refresh();
-    story.watch = new FleetWatch(story, 100);
+    story.watch = story.newWatch();
     assertThat(status().subscribers())
         .hasSize(4)
         .allMatch(one -> one.state().equals("silent") && one.stalenessMs() == null);

@@ -98,7 +98,9 @@ public final class PeerLinks {
 
     @Override
     public void onFrame(byte[] frame) {
-      Decoder.require(link.peerMayBe(Role.ORIGIN), "the peer is not an origin");
+      Decoder.require(
+          link.peerMayBe(Role.ORIGIN) && link.peerMayBeNamed(peer),
+          "its credentials are for another node");
       heardNanos = env.clock().nanos();
       var in = new Decoder(frame).format("consensus message", FORMAT);
       long id = in.varint();

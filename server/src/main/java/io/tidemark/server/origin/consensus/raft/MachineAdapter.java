@@ -48,6 +48,7 @@ final class MachineAdapter extends BaseStateMachine {
   private long purgeThrough = -1;
   private boolean closed;
   private volatile @Nullable String logFailure;
+  private volatile Runnable onClose = () -> {};
 
   MachineAdapter(Machine machine, Executor workers, long snapshotBytes) {
     this.machine = machine;
@@ -170,8 +171,16 @@ final class MachineAdapter extends BaseStateMachine {
     return logFailure;
   }
 
+  void runOnClose(Runnable action) {
+    onClose = action;
+  }
+
+  /** Ratis calls this before it closes its log, whether it was asked to or has given up. */
   @Override
-  public synchronized void close() {
-    closed = true;
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    onClose.run();
   }
 }

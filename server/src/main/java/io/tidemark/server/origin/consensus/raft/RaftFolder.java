@@ -7,12 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -41,19 +43,18 @@ final class RaftFolder {
   }
 
   /**
-   * Checks every file and returns what they amount to.
+   * Checks every file and returns what they amount to. Reading takes no room, so that a member with
+   * a full disk can still tell its peers how far it is.
    *
    * @param mayDiscard whether a damaged folder is set aside, to count as an empty disk
    */
   Standing inspect(boolean mayDiscard) throws IOException {
-    mendTerm();
-    try (RaftStorage storage = open()) {
-      return read(storage);
+    try {
+      return read();
     } catch (IOException | IllegalStateException e) {
       if (!mayDiscard) {
         throw new IOException("the Raft log in " + root + " cannot be read: " + e.getMessage(), e);
       }
-      requireRoom();
       Path aside = root.resolve("damaged");
       LOG.warn(
           "The Raft log is damaged ({}): moving it to {} and starting empty",
@@ -61,18 +62,17 @@ final class RaftFolder {
           aside);
       FileUtils.deleteFully(aside);
       Files.move(group, aside);
-    }
-    try (RaftStorage storage = open()) {
-      return read(storage);
+      return read();
     }
   }
 
   /** Gives up this member's vote in the term, since it may have cast it and forgotten. */
   void abstainIn(long term) throws IOException {
-    try (RaftStorage storage = open()) {
-      long own = storage.getMetadataFile().getMetadata().getTerm();
-      writeTerm(Math.max(own, term));
-    }
+    reached(Math.max(term, savedTerm()));
+    Files.createDirectories(group.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME));
+    Files.createDirectories(termFile.getParent());
+    WholeFiles.write(
+        termFile, ("term=" + knownTerm + "\nvotedFor=" + NOBODY + "\n").getBytes(UTF_8));
   }
 
   /** Notes a term that this member has been in, as the file may not have kept it. */
@@ -80,43 +80,34 @@ final class RaftFolder {
     knownTerm = Math.max(knownTerm, term);
   }
 
-  private void writeTerm(long term) throws IOException {
-    reached(term);
-    WholeFiles.write(
-        termFile, ("term=" + knownTerm + "\nvotedFor=" + NOBODY + "\n").getBytes(UTF_8));
-  }
-
   /**
    * Ratis empties the term file when it changes terms on a full disk. The entries are unharmed. A
    * new process knows no term, and learns it from its peers, as with an old copy of the disk.
    */
-  private void mendTerm() throws IOException {
-    if (Files.exists(termFile) && Files.size(termFile) == 0) {
-      writeTerm(knownTerm);
-      LOG.warn("The Raft term file was empty, as a full disk leaves it, and was written again");
+  private long savedTerm() throws IOException {
+    if (!Files.exists(termFile) || Files.size(termFile) == 0) {
+      return 0;
+    }
+    var saved = new Properties();
+    try (var in = Files.newInputStream(termFile)) {
+      saved.load(in);
+      return Long.parseLong(saved.getProperty("term"));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(termFile.getFileName() + " holds no term", e);
     }
   }
 
-  /** Opening the folder writes a lock file, so a full disk would otherwise pass for damage. */
-  private void requireRoom() throws IOException {
-    Path probe = root.resolve("probe");
-    WholeFiles.write(probe, new byte[1]);
-    Files.delete(probe);
-  }
-
-  private RaftStorage open() throws IOException {
-    Files.createDirectories(group);
+  private Standing read() throws IOException {
+    if (!Files.exists(termFile.getParent())) {
+      return new Standing(knownTerm, EntryId.NONE);
+    }
+    // It is not initialized, which would write a lock file. The node's own lock covers the folder.
     RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(group.toFile())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStorageFreeSpaceMin(SizeInBytes.ZERO)
             .build();
-    storage.initialize();
-    return storage;
-  }
-
-  private static Standing read(RaftStorage storage) throws IOException {
     var snapshots = new SimpleStateMachineStorage();
     snapshots.init(storage);
     var snapshot = snapshots.getLatestSnapshot();
@@ -137,7 +128,7 @@ final class RaftFolder {
         last = last.max(entries.getLast());
       }
     }
-    long term = storage.getMetadataFile().getMetadata().getTerm();
+    long term = Math.max(knownTerm, savedTerm());
     return new Standing(Math.max(term, last.term()), last);
   }
 

@@ -1,9 +1,11 @@
 package io.tidemark.server.origin.consensus.raft;
 
+import io.tidemark.net.tls.Grant;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -39,8 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftMember {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long HAND_OVER_MILLIS = 300;
-
-  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
   private final CompletableFuture<Void> stuck = new CompletableFuture<>();
   private final RaftSettings settings;
@@ -100,10 +100,13 @@ public final class RaftMember {
     onDisk = null;
     opened = true;
 
-    RaftServer server = build();
+    var adapter = new MachineAdapter(machine, workers, settings.snapshotBytes());
+    RaftServer server = build(adapter);
     try {
       server.start();
-      running = server.getDivision(RaftFolder.GROUP);
+      var division = server.getDivision(RaftFolder.GROUP);
+      adapter.runOnClose(Evictor.of(division.getRaftLog())::close);
+      running = division;
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException("Raft did not start on " + settings.listen() + ": " + e, e);
@@ -125,15 +128,22 @@ public final class RaftMember {
     }
   }
 
-  private RaftServer build() throws IOException {
+  private RaftServer build(MachineAdapter adapter) throws IOException {
     var parameters = new Parameters();
-    var guard = new VoteGuard(hasPeers(), floor);
-    GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (builder, _) -> builder.intercept(guard));
+    var guards = new ArrayList<Guard>(List.of(new VoteGuard(hasPeers(), floor)));
     var tls = settings.credentials();
     if (tls != null) {
-      GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(tls.keys(), tls.trust(), true));
+      guards.add(new CallerGuard(tls));
+      GrpcConfigKeys.TLS.setConf(
+          parameters,
+          new GrpcTlsConfig(tls.keyManager(), tls.trustManager(Set.of(Grant.ORIGIN)), true));
     }
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters,
+        (builder, _) -> {
+          guards.forEach(builder::intercept);
+          return builder;
+        });
     List<RaftPeer> peers =
         settings.members().entrySet().stream()
             .map(peer ->
@@ -148,7 +158,7 @@ public final class RaftMember {
         .setOption(RaftStorage.StartupOption.RECOVER)
         .setProperties(RatisProperties.of(settings))
         .setParameters(parameters)
-        .setStateMachine(new MachineAdapter(machine, workers, settings.snapshotBytes()))
+        .setStateMachine(adapter)
         .build();
   }
 
@@ -271,7 +281,7 @@ public final class RaftMember {
     }
   }
 
-  /** Ratis can deadlock as it closes. It then keeps its folder locked, so only an exit helps. */
+  /** A close that hangs, as on a dead disk, keeps the folder locked, so only an exit helps. */
   private void closeInTime(RaftServer server) throws IOException {
     var closing =
         new FutureTask<>(() -> {
@@ -280,7 +290,7 @@ public final class RaftMember {
         });
     Thread.ofPlatform().name("raft-close").daemon().start(closing);
     try {
-      closing.get(CLOSE_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+      closing.get(settings.closeLimit().toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while Raft was closing", e);
@@ -294,6 +304,10 @@ public final class RaftMember {
   /** Fails if Ratis could not be closed; never completes otherwise. */
   public CompletableFuture<Void> stuck() {
     return stuck;
+  }
+
+  RaftServer.@Nullable Division division() {
+    return running;
   }
 
   public synchronized void close() throws IOException {

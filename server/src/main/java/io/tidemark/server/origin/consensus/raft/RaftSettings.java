@@ -1,17 +1,19 @@
 package io.tidemark.server.origin.consensus.raft;
 
 import io.tidemark.net.Address;
+import io.tidemark.net.tls.Credentials;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one Ratis server needs.
  *
  * @param members each member's address for Raft, this one's included
+ * @param credentials for mutual TLS, among origins only
  * @param snapshotBytes how many bytes of entries are applied between snapshots
+ * @param closeLimit how long Ratis may take to close before it counts as stuck
  */
 public record RaftSettings(
     Path folder,
@@ -19,7 +21,5 @@ public record RaftSettings(
     Map<String, Address> members,
     Address listen,
     @Nullable Credentials credentials,
-    long snapshotBytes) {
-  /** Mutual TLS. The trust manager must admit origins only. */
-  public record Credentials(KeyManager keys, TrustManager trust) {}
-}
+    long snapshotBytes,
+    Duration closeLimit) {}

@@ -57,14 +57,15 @@ final class RatisProperties {
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ENTRY_LIMIT.getSize() + 1024));
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms,1000000000");
+    // A follower would otherwise queue its appends. In that queue they can change places, a resent
+    // one is acknowledged without being stored, and one failure fails all later ones.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     // These would add a synced entry for every commit.
     Log.setLogMetadataEnabled(properties, false);
     long segmentBytes = snapshotBytes / 4;
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, 1 << 20)));
-    // Bounded by bytes alone. Each term starts a segment, so a small count would start an eviction
-    // at
-    // every handing over, and Ratis can deadlock if it is closed during one.
+    // Bounded by bytes alone, as each term starts a segment, however small.
     Log.setSegmentCacheNumMax(properties, 10_000);
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("64MB"));
     // A dead member must not fill the disks of the living.

@@ -3,18 +3,14 @@ package io.tidemark.server.origin.consensus.raft;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Stands in front of Ratis's port. It refuses votes and pre-votes to candidates whose log ends
- * below the floor, and shuts out Ratis's own client and admin services, which nothing here uses.
+ * Refuses votes and pre-votes to candidates whose log ends below the floor, and shuts out Ratis's
+ * own client and admin services, which nothing here uses.
  */
-final class VoteGuard implements ServerInterceptor {
+final class VoteGuard extends Guard {
   private final boolean hasPeers;
   private final Supplier<EntryId> floor;
 
@@ -24,34 +20,16 @@ final class VoteGuard implements ServerInterceptor {
   }
 
   @Override
-  public <Q, A> ServerCall.Listener<Q> interceptCall(
-      ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+  Judge judgeOf(ServerCall<?, ?> call) {
     String service = call.getMethodDescriptor().getServiceName();
     if (!hasPeers || !RaftServerProtocolServiceGrpc.SERVICE_NAME.equals(service)) {
-      call.close(Status.PERMISSION_DENIED.withDescription("for members only"), new Metadata());
-      return new ServerCall.Listener<>() {};
+      return _ -> Status.PERMISSION_DENIED.withDescription("for members only");
     }
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-      private boolean refused;
-
-      @Override
-      public void onMessage(Q message) {
-        refused = message instanceof RequestVoteRequestProto request && isBelowFloor(request);
-        if (refused) {
-          String reason = "the candidate's log ends before " + floor.get();
-          call.close(Status.FAILED_PRECONDITION.withDescription(reason), new Metadata());
-        } else {
-          super.onMessage(message);
-        }
-      }
-
-      @Override
-      public void onHalfClose() {
-        if (!refused) {
-          super.onHalfClose();
-        }
-      }
-    };
+    return message ->
+        message instanceof RequestVoteRequestProto request && isBelowFloor(request)
+            ? Status.FAILED_PRECONDITION.withDescription(
+                "the candidate's log ends before " + floor.get())
+            : Status.OK;
   }
 
   private boolean isBelowFloor(RequestVoteRequestProto request) {

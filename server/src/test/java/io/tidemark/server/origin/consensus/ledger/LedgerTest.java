@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.consensus.ledger;
 
+import static io.tidemark.server.origin.consensus.ledger.TestLedger.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,6 @@ import io.tidemark.core.RowEditor;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
-import io.tidemark.server.origin.consensus.ReplicatedState;
 import io.tidemark.server.origin.consensus.ledger.Outcome.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,70 +27,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
-  private static final UUID LOG = new UUID(1, 2);
-
-  /** A ledger with what it has put out. */
-  private static final class Member implements Ledger.Output, ReplicatedState {
-    final Ledger ledger = new Ledger(3, this, this);
-    final List<Batch> batches = new ArrayList<>();
-    final List<Tick> ticks = new ArrayList<>();
-    final List<StateDigest> agreed = new ArrayList<>();
-    long nowMillis = 1_000_000;
-
-    List<Outcome> apply(Proposal... proposals) {
-      return apply(new Entry(LOG, nowMillis, 5, List.of(proposals)));
-    }
-
-    List<Outcome> apply(Entry entry) {
-      var out = new Encoder();
-      entry.encode(out);
-      return ledger.apply(ledger.index() + 1, Decoder.whole(out.toBytes(), Entry::decode));
-    }
-
-    String open() {
-      return new String(
-          ((Outcome.Answered) apply(new Proposal.OpenWriter()).getFirst()).answer(), UTF_8);
-    }
-
-    Reason refusal(Proposal proposal) {
-      return apply(proposal).getFirst() instanceof Outcome.Refused refused
-          ? refused.reason()
-          : null;
-    }
-
-    @Override
-    public void batch(Batch batch) {
-      batches.add(batch);
-    }
-
-    @Override
-    public void tick(Proposal.Beat beat, Tick tick) {
-      ticks.add(tick);
-    }
-
-    @Override
-    public void agreed(StateDigest digest) {
-      agreed.add(digest);
-    }
-
-    @Override
-    public byte[] apply(byte[] command, Context context) {
-      return new byte[] {(byte) context.head()};
-    }
-
-    @Override
-    public byte[] snapshot() {
-      return new byte[0];
-    }
-
-    @Override
-    public void restore(byte[] snapshot) {}
-
-    @Override
-    public long logAfter() {
-      return 0;
-    }
-  }
 
   private static Proposal.Save write(String writer, long seq, int count) {
     var changes = Collections.nCopies(count, Change.delete(writer + seq));
@@ -113,8 +49,8 @@ class LedgerTest {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     var random = new Random(seed);
-    var steady = new Member();
-    var restarted = new Member();
+    var steady = new TestLedger();
+    var restarted = new TestLedger();
     var receipts = new HashMap<String, List<Receipt>>();
     var keys = new ArrayList<String>();
     for (int round = 0; round < 3000; round++) {
@@ -143,7 +79,7 @@ class LedgerTest {
       if (random.nextInt(50) == 0) {
         byte[] snapshot = restarted.ledger.snapshot();
         assertThat(snapshot).isEqualTo(steady.ledger.snapshot());
-        restarted = new Member();
+        restarted = new TestLedger();
         restarted.ledger.restore(snapshot);
       }
     }
@@ -173,7 +109,7 @@ class LedgerTest {
 
   @Test
   void aRetryOfASavedWriteIsNotRefusedByTheLeadersCheck() {
-    var member = new Member();
+    var member = new TestLedger();
     var overflow = new Outcome.Refused(Reason.OVERFLOW, "");
 
     assertThat(
@@ -187,11 +123,11 @@ class LedgerTest {
 
   @Test
   void aRetryLearnsWhichOfItsPartsWereLeftOut() {
-    var member = new Member();
+    var member = new TestLedger();
     var faults = List.of(new Receipt.Fault(1, 0, RowEditor.Outcome.OVERFLOW));
     Proposal.Save whole = write(member.open(), 1, 1);
     var first = member.apply(new Proposal.Save(whole.claim(), whole.parts(), true, faults));
-    var restored = new Member();
+    var restored = new TestLedger();
     restored.ledger.restore(member.ledger.snapshot());
 
     assertThat(restored.apply(whole))
@@ -201,7 +137,7 @@ class LedgerTest {
 
   @Test
   void anIdleGeneratedIdExpiresAndIsNeverTakenForNewButNamesStay() {
-    var member = new Member();
+    var member = new TestLedger();
     String idle = member.open();
     String busy = member.open();
     member.apply(write(idle, 1, 1), write("named", 1, 1));
@@ -217,7 +153,7 @@ class LedgerTest {
 
   @Test
   void theCapsRefuseNewNamesAndPushOutTheIdlestGeneratedId() {
-    var member = new Member();
+    var member = new TestLedger();
     String oldest = member.open();
     member.apply(
         Collections.nCopies(Writers.GENERATED_CAP, new Proposal.OpenWriter())
@@ -233,7 +169,7 @@ class LedgerTest {
 
   @Test
   void ticksAndCommandsSeeOnlyTheEndOfTheirEntrysBatch() {
-    var member = new Member();
+    var member = new TestLedger();
     var outcomes =
         member.apply(
             write("w", 1, 2), beat("a", 1), new Proposal.Command(new byte[0]), write("w", 2, 3));
@@ -246,7 +182,7 @@ class LedgerTest {
 
   @Test
   void aDigestNeedsTwoMembersAndIsRepeatedWhileIdle() {
-    var member = new Member();
+    var member = new TestLedger();
     member.apply(beat("a", 7), beat("a", 7), beat("b", 8));
     assertThat(member.agreed).isEmpty();
     member.apply(beat("c", 7), beat("a", 7));
@@ -261,7 +197,7 @@ class LedgerTest {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     var random = new Random(seed);
-    var member = new Member();
+    var member = new TestLedger();
     var source =
         new Proposal.Save(
             new Claim.Offsets("s", -1, 3, 1, "id"),
@@ -286,7 +222,7 @@ class LedgerTest {
         if (round % 2 == 0) {
           Decoder.whole(bytes, Entry::decode);
         } else {
-          new Member().ledger.restore(bytes);
+          new TestLedger().ledger.restore(bytes);
         }
       } catch (MalformedException expected) {
         refused++;

@@ -1,0 +1,167 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.net.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ratis's known ways of going wrong, provoked on one member whose leader is the test. */
+class RaftMemberTest implements Machine {
+  private static final long TERM = 5;
+
+  @TempDir Path folder;
+  private RaftMember member;
+  private volatile Runnable onApply = () -> {};
+
+  private void open(boolean alone, Duration closeLimit) throws IOException {
+    Address own = Address.ANY_LOOPBACK_PORT;
+    var members = alone ? Map.of("a", own) : Map.of("a", own, "b", own, "c", own);
+    var settings = new RaftSettings(folder, "a", members, own, null, 1L << 30, closeLimit);
+    member = new RaftMember(settings, this, Runnable::run, () -> EntryId.NONE);
+    member.open(1);
+    soon().until(() -> !alone || member.isLeader());
+  }
+
+  private static ConditionFactory soon() {
+    return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(30));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    member.close();
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> append(long term, long first, long last) {
+    var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(TERM).setLeaderCommit(-1);
+    var header = request.getServerRequestBuilder();
+    header.setRequestorId(ByteString.copyFromUtf8("b")).setReplyId(ByteString.copyFromUtf8("a"));
+    header.getRaftGroupIdBuilder().setId(RaftFolder.GROUP.toByteString());
+    if (first > 0) {
+      request.getPreviousLogBuilder().setTerm(TERM).setIndex(first - 1);
+    }
+    for (long index = first; index <= last; index++) {
+      LogEntryProto.Builder entry = request.addEntriesBuilder().setTerm(term).setIndex(index);
+      entry.getStateMachineLogEntryBuilder().setClientId(RaftFolder.GROUP.toByteString());
+    }
+    try {
+      return member.division().getRaftServer().appendEntriesAsync(request.build());
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Test
+  void anAppendThatIsSentAgainWithMoreEntriesIsStoredBeforeItIsAcknowledged() throws Exception {
+    open(false, Duration.ofSeconds(30));
+    for (long first = 0; first < 200; first += 10) {
+      append(TERM, first, first);
+      assertThat(append(TERM, first, first + 9).get().getMatchIndex()).isEqualTo(first + 9);
+      assertThat(member.division().getRaftLog().getFlushIndex()).isEqualTo(first + 9);
+    }
+  }
+
+  @Test
+  void anAppendThatFailsDoesNotFailTheNext() throws Exception {
+    open(false, Duration.ofSeconds(30));
+    append(TERM, 0, 9).get();
+    assertThat(append(TERM - 1, 10, 19)).failsWithin(Duration.ofSeconds(30));
+
+    assertThat(append(TERM, 10, 19).get().getMatchIndex()).isEqualTo(19);
+  }
+
+  @Test
+  void itClosesWhileItsCacheIsDueToBeTrimmed() throws Exception {
+    open(true, Duration.ofSeconds(30));
+    byte[] entry = new byte[1 << 20];
+    for (int megabytes = 0; megabytes <= 64; megabytes++) {
+      member.commit(entry, entry.length).get();
+    }
+    var log = (RaftLogBase) member.division().getRaftLog();
+
+    // While the lock is held, first the close and then the trimming line up for it.
+    var closing =
+        new FutureTask<>(() -> {
+          member.stop();
+          return true;
+        });
+    try (var _ = log.writeLock()) {
+      Thread.ofPlatform().start(closing);
+      soon().until(RaftMemberTest::isALogClosing);
+      Evictor.of(log).signal();
+      Thread.sleep(100); // If the thread is gone, as it should be, there is nothing to wait for.
+    }
+    closing.get(60, TimeUnit.SECONDS);
+  }
+
+  private static boolean isALogClosing() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.toString().contains("SegmentedRaftLog.close("));
+  }
+
+  @Test
+  void aCloseThatHangsIsGivenUpSoThatTheProcessCanExit() throws Exception {
+    open(true, Duration.ofMillis(200));
+    var applying = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    onApply =
+        () -> {
+          applying.complete(null);
+          released.join();
+        };
+    var server = member.division().getRaftServer();
+    member.commit(new byte[1], 1);
+    applying.get();
+
+    assertThatThrownBy(member::stop).hasMessage("Raft did not close");
+    assertThat(member.stuck()).isCompletedExceptionally();
+    released.complete(null);
+    soon().until(() -> server.getLifeCycleState() == LifeCycle.State.CLOSED);
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    onApply.run();
+    return new byte[0];
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return new byte[0];
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {}
+
+  @Override
+  public boolean maySnapshot() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void onLeaderChange() {}
+}

@@ -48,7 +48,7 @@ final class MachineAdapter extends BaseStateMachine {
   private long purgeThrough = -1;
   private boolean closed;
   private volatile @Nullable String logFailure;
-  private volatile Runnable onClose = () -> {};
+  private volatile Runnable beforeLogCloses = () -> {};
 
   MachineAdapter(Machine machine, Executor workers, long snapshotBytes) {
     this.machine = machine;
@@ -165,14 +165,15 @@ final class MachineAdapter extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     logFailure = Failures.describe(cause);
+    beforeLogCloses.run(); // A leader closes its log straight after this.
   }
 
   @Nullable String logFailure() {
     return logFailure;
   }
 
-  void runOnClose(Runnable action) {
-    onClose = action;
+  void beforeLogCloses(Runnable action) {
+    beforeLogCloses = action;
   }
 
   /** Ratis calls this before it closes its log, whether it was asked to or has given up. */
@@ -181,6 +182,6 @@ final class MachineAdapter extends BaseStateMachine {
     synchronized (this) {
       closed = true;
     }
-    onClose.run();
+    beforeLogCloses.run();
   }
 }

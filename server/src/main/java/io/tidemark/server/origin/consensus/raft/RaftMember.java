@@ -42,6 +42,15 @@ public final class RaftMember {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long HAND_OVER_MILLIS = 300;
 
+  /** A failed log takes some of Ratis's threads with it. Opening it again starts new ones. */
+  private static final ThreadGroup THREADS =
+      new ThreadGroup("raft") {
+        @Override
+        public void uncaughtException(Thread thread, Throwable failure) {
+          LOG.warn("The Raft thread {} has ended: {}", thread.getName(), failure.toString());
+        }
+      };
+
   private final CompletableFuture<Void> stuck = new CompletableFuture<>();
   private final RaftSettings settings;
   private final Machine machine;
@@ -105,7 +114,7 @@ public final class RaftMember {
     try {
       server.start();
       var division = server.getDivision(RaftFolder.GROUP);
-      adapter.runOnClose(Evictor.of(division.getRaftLog())::close);
+      adapter.beforeLogCloses(Evictor.of(division.getRaftLog())::close);
       running = division;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -158,6 +167,7 @@ public final class RaftMember {
         .setOption(RaftStorage.StartupOption.RECOVER)
         .setProperties(RatisProperties.of(settings))
         .setParameters(parameters)
+        .setThreadGroup(THREADS)
         .setStateMachine(adapter)
         .build();
   }

@@ -56,20 +56,16 @@ class SeamAuditRatesTest {
           var line =
               new StringBuilder(
                   "feed=%s seed=%d churn=%s whole=%s right=%s"
-                      .formatted(
-                          feed,
-                          seed,
-                          churn.share(),
-                          churn.whole(),
-                          verdict.wrong()
-                              ? "refused"
-                              : verdict.confirmed() ? "confirmed" : "unsure"));
+                      .formatted(feed, seed, churn.share(), churn.whole(), word(verdict)));
+          // Only counters are left, and the audit cannot use one that several sources add to.
+          boolean blind = feed == Night.Feed.SCATTERED && churn.whole() && churn.share() > 0.5;
           boolean sound = verdict.confirmed();
           for (var wrong : wrongStamps(night, feed).entrySet()) {
             Stamp stamp = wrong.getValue();
-            Long off = error(audit(night, rows, stamp, workers), stamp, right);
-            line.append(" %s_off_by=%s".formatted(wrong.getKey(), off));
-            sound &= off != null && off <= TOLERANCE;
+            Verdict found = audit(night, rows, stamp, workers);
+            Long off = error(found, stamp, right);
+            line.append(" %s=%s/%s".formatted(wrong.getKey(), word(found), off));
+            sound &= blind ? !found.confirmed() : off != null && off <= TOLERANCE;
           }
           System.out.println(line);
           if (!sound) {
@@ -79,6 +75,10 @@ class SeamAuditRatesTest {
       }
     }
     assertThat(errors).isEmpty();
+  }
+
+  private static String word(Verdict verdict) {
+    return verdict.wrong() ? "refused" : verdict.confirmed() ? "confirmed" : "unsure";
   }
 
   private static Map<String, Stamp> wrongStamps(Night night, Night.Feed feed) {

@@ -89,7 +89,7 @@ final class Evidence {
             .filter(row -> row.stream().anyMatch(cell -> cell.changesIn(Cell.BEFORE, stamp)))
             .count();
     boolean claimsNothing = claimed < 2 * FEW && (sawAll || stamp <= 0);
-    return !claimsNothing || !isNear(fit);
+    return !claimsNothing || rowsBetween(fit) >= FEW;
   }
 
   /** The place at which the log agrees best with the build; the stamp, unless another is better. */
@@ -165,12 +165,14 @@ final class Evidence {
    * Whether the build holds the changes before the stamp, and the best fit is too near to differ.
    */
   boolean confirmsStamp(long fit) {
-    return isNear(fit) && tally(Cell.BEFORE, stamp, stamp).beatsChance(least);
+    Tally before = tally(Cell.BEFORE, stamp, stamp);
+    // Where few rows tell at all, a few between the two can be a long stretch of the log.
+    return rowsBetween(fit) < Math.min(4 * FEW, before.rows() / 10.0) && before.beatsChance(least);
   }
 
-  private boolean isNear(long fit) {
+  private int rowsBetween(long fit) {
     long end = Math.max(fit, stamp);
-    return tally(Math.min(fit, stamp), end, end).rows() < 4 * FEW;
+    return tally(Math.min(fit, stamp), end, end).rows();
   }
 
   /** Compares the cells that change in a stretch with the build, as they stood at some place. */

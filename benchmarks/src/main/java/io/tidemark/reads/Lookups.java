@@ -43,7 +43,6 @@ public class Lookups {
   private Contender.Reader reader;
   private Requests requests;
   private String[] strings;
-  private byte[] key;
   private long count;
   private long countBefore;
   private long bytesBefore;
@@ -56,7 +55,6 @@ public class Lookups {
     reader = store.reader();
     requests = given.requests;
     strings = given.strings;
-    key = requests.newKeyBuffer();
     count = (long) Requests.COUNT * thread.getThreadIndex() / thread.getThreadCount();
   }
 
@@ -85,15 +83,14 @@ public class Lookups {
   @Benchmark
   public void find() throws Exception {
     int request = next();
-    Requests.checkPresent(requests.rowPrints[request], reader.has(requests.key(request, key)));
+    Requests.checkPresent(requests.rowPrints[request], reader.has(requests.keys[request]));
   }
 
   /** Copies a whole row. */
   @Benchmark
   public void row() throws Exception {
     int request = next();
-    Requests.check(
-        requests.rowPrints[request], buffer, reader.row(requests.key(request, key), buffer));
+    Requests.check(requests.rowPrints[request], buffer, reader.row(requests.keys[request], buffer));
   }
 
   /** Copies one tag. */
@@ -101,7 +98,7 @@ public class Lookups {
   public void tag() throws Exception {
     int request = next();
     Requests.check(
-        requests.tagPrints[request], buffer, reader.tag(requests.key(request, key), TAG, buffer));
+        requests.tagPrints[request], buffer, reader.tag(requests.keys[request], TAG, buffer));
   }
 
   @Benchmark

@@ -48,6 +48,8 @@ final class LookupsCommand extends Measurement {
   @Override
   List<String> defaultJvmFlags() {
     var flags = new ArrayList<>(super.defaultJvmFlags());
+    // Or else the stores that allocate would pay for the first touch of each page.
+    flags.add("-XX:+AlwaysPreTouch");
     // What JMH would pass to a JVM that it forked itself.
     flags.add("-XX:CompileCommand=quiet");
     flags.add("-XX:CompileCommand=dontinline,*::*_jmhStub");
@@ -99,7 +101,7 @@ final class LookupsCommand extends Measurement {
 
   private static String[] strings(Requests requests) {
     var strings = new String[Requests.COUNT];
-    Arrays.setAll(strings, i -> MapStore.text(requests.key(i, requests.newKeyBuffer())));
+    Arrays.setAll(strings, i -> MapStore.text(requests.keys[i]));
     // Makes each string cache its hash.
     int _ = Arrays.hashCode(strings);
     return strings;

@@ -38,7 +38,6 @@ final class OpenLoop {
       int first,
       long gapNanos,
       SingleWriterRecorder recorder) {
-    byte[] key = requests.newKeyBuffer();
     var buffer = new byte[Requests.BUFFER_BYTES];
     long due = System.nanoTime();
     try {
@@ -47,7 +46,7 @@ final class OpenLoop {
         for (due += gapNanos; System.nanoTime() < due; ) {
           Thread.onSpinWait();
         }
-        int length = reader.row(requests.key(request, key), buffer);
+        int length = reader.row(requests.keys[request], buffer);
         recorder.recordValue(System.nanoTime() - due);
         boolean switched =
             reader instanceof TidemarkStore.ViewReader viewer && viewer.version() > 1;

@@ -14,34 +14,27 @@ final class Requests {
   /** The answer for a row that changes are flowing into, which is checked at the end instead. */
   private static final int ANY = 0;
 
-  private final int keyBytes;
-  private final byte[] keys;
+  /**
+   * An array for each request. A copy into one buffer just before each lookup would have the
+   * processor finish the lookup before it, in any store.
+   */
+  final byte[][] keys = new byte[COUNT][];
+
   final int[] rowPrints = new int[COUNT];
   final int[] tagPrints = new int[COUNT];
   final int[] nextRowPrints = new int[COUNT];
 
   Requests(Dataset data, boolean hot, BitSet changing) {
-    keyBytes = data.key(0).length;
-    keys = new byte[COUNT * keyBytes];
     var random = new SplittableRandom(data.workload.seed());
     for (int i = 0; i < COUNT; i++) {
       int key = hot ? data.workload.hotKey(random) : random.nextInt(data.workload.rows());
-      System.arraycopy(data.key(key), 0, keys, i * keyBytes, keyBytes);
+      keys[i] = data.key(key);
       if (!changing.get(key)) {
         rowPrints[i] = data.rowPrints[key];
         tagPrints[i] = data.tagPrints[key];
         nextRowPrints[i] = data.nextRowPrints[key];
       }
     }
-  }
-
-  byte[] newKeyBuffer() {
-    return new byte[keyBytes];
-  }
-
-  byte[] key(int request, byte[] into) {
-    System.arraycopy(keys, request * keyBytes, into, 0, keyBytes);
-    return into;
   }
 
   static void check(int expected, byte[] answer, int length) {

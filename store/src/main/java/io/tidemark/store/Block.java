@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Limits;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -45,16 +44,15 @@ final class Block {
     return (half ^ half >>> 16) & 0xFFFF;
   }
 
+  /** Whether the address has a header that passes its check. */
+  private static boolean intact(long block) {
+    long shape = word(block + 16);
+    return fold(born(block) ^ previous(block) ^ shape) == CHECK_SEED && shape >= 0;
+  }
+
   /** Whether there is a header of this shard's at the address, with a body that can be read. */
   static boolean sound(long block, int shard) {
-    long room = MEMORY.byteSize() - body(block);
-    if (room <= Limits.KEY_BYTES + Long.BYTES) {
-      return false;
-    }
-    long shape = word(block + 16);
-    return fold(born(block) ^ previous(block) ^ shape) == CHECK_SEED
-        && (int) shape >>> 16 == shard
-        && shape >>> 32 <= Math.min(room, Integer.MAX_VALUE);
+    return intact(block) && shard(block) == shard;
   }
 
   /** Whether a slot leads to a sound header that was written for the slot's hash. */
@@ -101,11 +99,18 @@ final class Block {
     return block + HEADER_BYTES;
   }
 
-  static boolean hasKey(long block, byte[] key, int offset, int length) {
+  /**
+   * Whether the block is an intact image of this key's row. An equal key vouches for the shard and
+   * the hash, so this checks less than {@link #soundImage}.
+   */
+  static boolean isImageOf(long block, byte[] key, int offset, int length) {
     long at = body(block);
     int first = MEMORY.get(JAVA_BYTE, at);
     int stored = first >= 0 ? first : (first & 0x7F) | MEMORY.get(JAVA_BYTE, at + 1) << 7;
-    return stored == length && equal(at + prefixBytes(length), key, offset, length);
+    return stored == length
+        && equal(at + prefixBytes(length), key, offset, length)
+        && intact(block)
+        && previous(block) != NOT_AN_IMAGE;
   }
 
   /** How many bytes a length takes in an encoded row. */
@@ -113,11 +118,29 @@ final class Block {
     return length < 0x80 ? 1 : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);
   }
 
-  /** Compares a word at a time: for short keys and names, faster than wrapping the array. */
+  /**
+   * Compares a word at a time, with words that overlap in place of a tail. Most keys and names need
+   * no loop, which the compiler would wrap in more instructions than the comparison has.
+   */
   static boolean equal(long address, byte[] bytes, int offset, int length) {
+    if (length < Long.BYTES || length > 3 * Long.BYTES) {
+      return equalInLoop(address, bytes, offset, length);
+    }
+    // The mask changes nothing, but shows the compiler that the words are in bounds.
+    int last = (length - Long.BYTES) & 31;
+    return difference(address, bytes, offset, 0) == 0
+        && difference(address, bytes, offset, last >>> 1) == 0
+        && difference(address, bytes, offset, last) == 0;
+  }
+
+  private static long difference(long address, byte[] bytes, int offset, int at) {
+    return word(address + at) ^ (long) WORDS.get(bytes, offset + at);
+  }
+
+  private static boolean equalInLoop(long address, byte[] bytes, int offset, int length) {
     int i = 0;
     for (; i + Long.BYTES <= length; i += Long.BYTES) {
-      if (word(address + i) != (long) WORDS.get(bytes, offset + i)) {
+      if (difference(address, bytes, offset, i) != 0) {
         return false;
       }
     }

@@ -53,18 +53,26 @@ final class Index {
   static long find(long index, long keyHash, byte[] key, int offset, int length) {
     long wanted = Slot.ofHash(keyHash);
     int capacity = capacity(index);
-    int position = home(wanted, capacity);
-    for (int left = capacity; left > 0; left--) {
+    if (capacity == 0) {
+      return 0;
+    }
+    int home = home(wanted, capacity);
+    int position = home;
+    // Not a counted loop, which the compiler would prepare for thousands of turns.
+    do {
       long slot = get(index, position);
       if (slot == 0) {
         break;
       }
-      if (Slot.hash(slot) == Slot.hash(wanted)
-          && Block.hasKey(Block.image(slot, Shards.of(keyHash)), key, offset, length)) {
-        return slot;
+      if (Slot.hash(slot ^ wanted) == 0) {
+        if (Block.isImageOf(Slot.address(slot), key, offset, length)) {
+          return slot;
+        }
+        // Either another key has the same hash bits, or this is damage and throws.
+        Block.image(slot, Shards.of(keyHash));
       }
       position = position + 1 == capacity ? 0 : position + 1;
-    }
+    } while (position != home);
     return 0;
   }
 

@@ -13,45 +13,48 @@ import java.util.concurrent.ThreadLocalRandom;
  * reused.
  */
 final class Pins {
+  /** In a place, says that it is free. Steps count from 1. */
+  static final long NO_STEP = 0;
+
   private static final VarHandle PLACES = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** Two cache lines, since processors fetch them in pairs. */
-  private static final int STRIDE = 16;
+  /** A place is an array of two cache lines, of which only this word in the middle is used. */
+  private static final int CELL = 8;
 
-  private static final int GROUP_PLACES = 64;
+  private static final int FIRST_PLACES = 64;
 
   /** After this many taken places in a row, most must be taken, and their number is doubled. */
   private static final int TRIES = 32;
 
-  private volatile long[][] groups = {newGroup()};
+  private volatile long[][] places = extended(new long[0][], FIRST_PLACES);
   private volatile long expiredBelow;
 
-  private static long[] newGroup() {
-    return new long[(GROUP_PLACES + 1) * STRIDE];
+  private static long[][] extended(long[][] known, int count) {
+    long[][] more = Arrays.copyOf(known, count);
+    for (int i = known.length; i < count; i++) {
+      more[i] = new long[2 * CELL];
+    }
+    return more;
   }
 
-  private static int cell(int place) {
-    return (place % GROUP_PLACES + 1) * STRIDE;
+  /** The place that this thread's new views try first. */
+  long[] firstPlace() {
+    long[][] known = places;
+    return known[(int) Thread.currentThread().threadId() & (known.length - 1)];
   }
 
-  /** Pins a step at the hinted place or else at any free one, and returns the place. */
-  int pin(int hint, long step) {
-    long[][] known = groups;
-    int group = hint / GROUP_PLACES;
-    return group < known.length && PLACES.compareAndSet(known[group], cell(hint), 0L, step)
-        ? hint
-        : pinElsewhere(step);
+  /** Pins a step at a place, if the place is free. */
+  static boolean pin(long[] place, long step) {
+    return PLACES.compareAndSet(place, CELL, NO_STEP, step);
   }
 
-  private int pinElsewhere(long step) {
+  /** Pins a step at any free place, and returns the place. */
+  long[] pinAnywhere(long step) {
     while (true) {
-      long[][] known = groups;
-      int places = known.length * GROUP_PLACES;
+      long[][] known = places;
       for (int i = 0; i < TRIES; i++) {
-        int place = ThreadLocalRandom.current().nextInt(places);
-        long[] group = known[place / GROUP_PLACES];
-        if ((long) PLACES.getOpaque(group, cell(place)) == 0
-            && PLACES.compareAndSet(group, cell(place), 0L, step)) {
+        long[] place = known[ThreadLocalRandom.current().nextInt(known.length)];
+        if ((long) PLACES.getOpaque(place, CELL) == NO_STEP && pin(place, step)) {
           return place;
         }
       }
@@ -60,22 +63,14 @@ final class Pins {
   }
 
   private synchronized void grow(int seen) {
-    if (groups.length == seen) {
-      long[][] more = Arrays.copyOf(groups, seen * 2);
-      for (int i = seen; i < more.length; i++) {
-        more[i] = newGroup();
-      }
-      groups = more;
+    if (places.length == seen) {
+      places = extended(places, 2 * seen);
     }
   }
 
-  static int firstPlace() {
-    return (int) (Thread.currentThread().threadId() % GROUP_PLACES);
-  }
-
   /** Leaves a place, unless expiry has already passed it on to another view. */
-  void unpin(int place, long step) {
-    PLACES.compareAndSet(groups[place / GROUP_PLACES], cell(place), step, 0L);
+  static void unpin(long[] place, long step) {
+    PLACES.compareAndSet(place, CELL, step, NO_STEP);
   }
 
   /** Whether everything that this thread has read from the step so far was still the step's. */
@@ -87,14 +82,12 @@ final class Pins {
   /** The oldest step that a valid view may be reading, given the newest that is published. */
   long oldest(long published) {
     long oldest = published;
-    for (long[] group : groups) {
-      for (int cell = STRIDE; cell < group.length; cell += STRIDE) {
-        long step = (long) PLACES.getVolatile(group, cell);
-        if (step != 0 && step < expiredBelow) {
-          PLACES.compareAndSet(group, cell, step, 0L);
-        } else if (step != 0) {
-          oldest = Math.min(oldest, step);
-        }
+    for (long[] place : places) {
+      long step = (long) PLACES.getVolatile(place, CELL);
+      if (step != NO_STEP && step < expiredBelow) {
+        unpin(place, step);
+      } else if (step != NO_STEP) {
+        oldest = Math.min(oldest, step);
       }
     }
     return oldest;

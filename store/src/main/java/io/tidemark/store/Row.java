@@ -27,6 +27,9 @@ public final class Row {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCHED_BYTES = 2048;
 
+  /** In place of an opening, says that the last lookup found no row. */
+  private static final long NOWHERE = -1;
+
   private @Nullable TableView view;
   private long opening;
   private long body;
@@ -40,8 +43,12 @@ public final class Row {
   /** A row that points nowhere, for {@link TableView#get(byte[], int, int, Row)} to fill. */
   public Row() {}
 
+  @SuppressWarnings("ReferenceEquality")
   Row point(TableView owner, long ownerOpening, long block, int keyLength) {
-    view = owner;
+    // Spares a reused row the collector's write barrier.
+    if (view != owner) {
+      view = owner;
+    }
     opening = ownerOpening;
     body = Block.body(block);
     length = Block.length(block);
@@ -50,11 +57,11 @@ public final class Row {
   }
 
   void clear() {
-    view = null;
+    opening = NOWHERE;
   }
 
   private TableView validView() {
-    if (view == null) {
+    if (view == null || opening == NOWHERE) {
       throw new ViewExpiredException("the row was not found");
     }
     view.requireValid(opening);

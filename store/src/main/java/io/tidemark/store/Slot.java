@@ -12,6 +12,9 @@ final class Slot {
 
   private static final long TOMBSTONE = 1L << ADDRESS_BITS;
 
+  /** Keeps even a rotted address inside the space, which lets the compiler drop bounds checks. */
+  private static final long ADDRESS_MASK = (Space.BYTES - 1) >>> ALIGNMENT_BITS;
+
   private Slot() {}
 
   /** A word with a key's hash and no image. */
@@ -28,7 +31,7 @@ final class Slot {
   }
 
   static long address(long slot) {
-    return (slot & (TOMBSTONE - 1)) << ALIGNMENT_BITS;
+    return (slot & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 
   static boolean tombstone(long slot) {

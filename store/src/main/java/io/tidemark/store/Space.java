@@ -37,6 +37,16 @@ final class Space {
   private static final MethodHandle MEMSET =
       libc("memset", JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG);
 
+  /**
+   * Addresses are below this power of two. It is far more than the memory, as a small table leaves
+   * most of each unit untouched.
+   */
+  static final long BYTES =
+      Long.highestOneBit(Math.clamp(16 * machineBytes(), 1L << 38, Slot.ADDRESS_LIMIT));
+
+  /** Readable zeros after the last address, so that no length that a header can hold leads out. */
+  private static final long MARGIN_BYTES = 1L << 32;
+
   /** A constant, so that the compiler folds its base and bounds into each access. */
   static final MemorySegment MEMORY = reserve();
 
@@ -60,7 +70,7 @@ final class Space {
     int end = first + units;
     if (end > writableUnits) {
       // Only writable memory counts against a host that does not overcommit.
-      if (bytes(end) > MEMORY.byteSize()
+      if (bytes(end) > BYTES
           || call(MPROTECT, base(bytes(writableUnits)), bytes(end - writableUnits), PROT_READ_WRITE)
               != 0) {
         throw new OutOfMemoryError("the system gives the table no more memory");
@@ -107,8 +117,7 @@ final class Space {
   }
 
   private static MemorySegment reserve() {
-    // Far more than the memory, as a small table leaves most of each unit untouched.
-    long size = Math.clamp(8 * machineBytes(), 1L << 38, Slot.ADDRESS_LIMIT) & -UNIT_BYTES;
+    long size = BYTES + MARGIN_BYTES;
     var mmap =
         libc("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
     long start;

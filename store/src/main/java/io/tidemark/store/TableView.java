@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class TableView implements AutoCloseable {
   private final Engine engine;
   private final State.Source source;
-  private int place = Pins.firstPlace();
+  private long[] place;
+
+  /**
+   * The state that it last opened. It stays after closing, so that reopening stores no reference.
+   */
   private @Nullable State state;
+
+  /** The step that it has pinned, while it is open. */
+  private long step = Pins.NO_STEP;
 
   /** Counts openings and closings, so that a row can tell whether its own opening still lasts. */
   private long opening;
@@ -25,6 +32,7 @@ public final class TableView implements AutoCloseable {
   TableView(Engine engine, State.Source source) {
     this.engine = engine;
     this.source = source;
+    place = engine.pins.firstPlace();
   }
 
   /**
@@ -40,27 +48,34 @@ public final class TableView implements AutoCloseable {
       if (newest == null) {
         throw new NotReadyException("no version of the table is loaded");
       }
-      place = engine.pins.pin(place, newest.step());
+      long newestStep = newest.step();
+      if (!Pins.pin(place, newestStep)) {
+        place = engine.pins.pinAnywhere(newestStep);
+      }
       // The writer publishes and then looks for pins, so it has seen this one or not moved on.
       if (source.current == newest) {
-        state = newest;
+        // Storing a reference costs the collector's write barrier, which under G1 has a fence.
+        if (state != newest) {
+          state = newest;
+        }
+        step = newestStep;
         return this;
       }
-      engine.pins.unpin(place, newest.step());
+      Pins.unpin(place, newestStep);
     }
   }
 
   @Override
   public void close() {
-    if (state != null) {
-      engine.pins.unpin(place, state.step());
-      state = null;
+    if (isOpen()) {
+      Pins.unpin(place, step);
+      step = Pins.NO_STEP;
       opening++;
     }
   }
 
   public boolean isOpen() {
-    return state != null;
+    return step != Pins.NO_STEP;
   }
 
   public long version() {
@@ -115,8 +130,8 @@ public final class TableView implements AutoCloseable {
     int shard = Shards.of(keyHash);
     try {
       long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
-      if (slot != 0 && Block.born(Slot.address(slot)) > pinned.step()) {
-        slot = imageAt(pinned.step(), slot, shard);
+      if (slot != 0 && Block.born(Slot.address(slot)) > step) {
+        slot = imageAt(step, slot, shard);
       }
       return Slot.live(slot) ? Slot.address(slot) : 0;
     } finally {
@@ -143,7 +158,7 @@ public final class TableView implements AutoCloseable {
   }
 
   private State state() {
-    if (state == null) {
+    if (state == null || !isOpen()) {
       throw new ViewExpiredException("the view is closed");
     }
     return state;
@@ -154,7 +169,7 @@ public final class TableView implements AutoCloseable {
     if (rowOpening != opening) {
       throw new ViewExpiredException("the row's view is closed");
     }
-    if (!engine.pins.stillValid(state().step())) {
+    if (!engine.pins.stillValid(step)) {
       throw new ViewExpiredException("the view was held too long, or its table was closed");
     }
   }

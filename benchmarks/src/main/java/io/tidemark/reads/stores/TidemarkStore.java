@@ -1,7 +1,9 @@
 package io.tidemark.reads.stores;
 
+import io.tidemark.client.View;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.io.Clock;
 import io.tidemark.net.SystemClock;
 import io.tidemark.store.Row;
 import io.tidemark.store.Stage;
@@ -43,7 +45,18 @@ public final class TidemarkStore implements Contender {
 
   @Override
   public ViewReader reader() {
-    return new ViewReader(table.newView());
+    return new ViewReader(publicView());
+  }
+
+  /** The view that a subscriber hands out, without the fleet that a subscriber needs. */
+  private View publicView() {
+    try {
+      var constructor = View.class.getDeclaredConstructor(TableView.class, Clock.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(table.newView(), SystemClock.INSTANCE);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @Override
@@ -53,11 +66,11 @@ public final class TidemarkStore implements Contender {
 
   /** Also tells which version it last read from. */
   public static final class ViewReader extends Reader {
-    private final TableView view;
+    private final View view;
     private final Row row = new Row();
     private long version;
 
-    ViewReader(TableView view) {
+    ViewReader(View view) {
       this.view = view;
     }
 
@@ -67,14 +80,14 @@ public final class TidemarkStore implements Contender {
 
     @Override
     public boolean has(byte[] key) {
-      try (TableView open = view.open()) {
+      try (View open = view.reopen()) {
         return open.get(key, 0, key.length, row);
       }
     }
 
     @Override
     public int row(byte[] key, byte[] into) {
-      try (TableView open = view.open()) {
+      try (View open = view.reopen()) {
         version = open.version();
         return open.get(key, 0, key.length, row) ? row.copyTags(into) : -1;
       }
@@ -82,7 +95,7 @@ public final class TidemarkStore implements Contender {
 
     @Override
     public int tag(byte[] key, byte[] name, byte[] into) {
-      try (TableView open = view.open()) {
+      try (View open = view.reopen()) {
         return open.get(key, 0, key.length, row) ? row.tag(name, into) : -1;
       }
     }

@@ -28,10 +28,12 @@ final class NettyLoop implements Loop, AutoCloseable {
   private final Runnable turn = this::takeTurn;
   private volatile boolean closed;
 
-  NettyLoop(String name, Consumer<Throwable> onFailure) {
+  NettyLoop(String name, Urgency urgency, Consumer<Throwable> onFailure) {
     this.group = Sockets.loops(name, 1);
     this.thread = group.next();
     this.onFailure = onFailure;
+    // This starts the thread now, before a less urgent one could.
+    thread.execute(urgency::adopt);
   }
 
   EventLoop thread() {

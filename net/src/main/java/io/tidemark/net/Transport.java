@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,10 +50,10 @@ public final class Transport implements AutoCloseable {
     this.credentials = credentials;
     this.onFailure = onFailure;
     // Look-ups and handshakes, apart from workers that may be waiting for a disk.
-    this.helpers = workers("connect", 4);
+    this.helpers = workers("connect", 4, () -> {});
     this.acceptor = new Acceptor(credentials, helpers);
     this.streamEnv = newEnv("stream");
-    this.bulkEnv = newEnv("bulk");
+    this.bulkEnv = newEnv("bulk", Urgency.BULK);
     if (listen == null) {
       this.listener = null;
       this.address = "";
@@ -81,7 +82,11 @@ public final class Transport implements AutoCloseable {
    * Another loop, with workers of its own, so that one loop's work never queues behind another's.
    */
   public Env newEnv(String name) {
-    var loop = new NettyLoop(name, onFailure);
+    return newEnv(name, Urgency.LIVE);
+  }
+
+  private Env newEnv(String name, Urgency urgency) {
+    var loop = new NettyLoop(name, urgency, onFailure);
     loops.add(loop);
     var dialer = new Dialer(loop, credentials, helpers);
     var network =
@@ -99,7 +104,8 @@ public final class Transport implements AutoCloseable {
     int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
     // Unlike the default seed, this differs between processes that start in the same instant.
     var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
-    return new Env(SystemClock.INSTANCE, loop, workers(name, threads), network, random);
+    return new Env(
+        SystemClock.INSTANCE, loop, workers(name, threads, Urgency.BULK::adopt), network, random);
   }
 
   /** The address that is listened on, with its real port; empty if none. */
@@ -108,12 +114,18 @@ public final class Transport implements AutoCloseable {
   }
 
   /** This kind of pool starts a thread only when all of its others are busy. */
-  private Executor workers(String name, int threads) {
+  private Executor workers(String name, int threads, Runnable atStart) {
     var pool =
         new ForkJoinPool(
             threads,
             owner -> {
-              var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(owner);
+              var thread =
+                  new ForkJoinWorkerThread(owner) {
+                    @Override
+                    protected void onStart() {
+                      atStart.run();
+                    }
+                  };
               thread.setName("tidemark-" + name + "-worker");
               return thread;
             },

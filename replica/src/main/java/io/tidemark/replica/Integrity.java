@@ -28,7 +28,7 @@ final class Integrity {
   private static final int MAX_SEARCHES = 4;
 
   /** Keeps the scrub of a tiny table from spinning. */
-  private static final int MIN_SHARD_BYTES = 32 << 10;
+  private static final int MIN_SHARD_BYTES = 8 << 10;
 
   private final Env env;
   private final Feed feed;

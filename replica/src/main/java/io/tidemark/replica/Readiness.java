@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class Readiness {
   /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
-  private static final long CAUGHT_UP_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CAUGHT_UP_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Parts parts;
   private long sourceSeenAtNanos;

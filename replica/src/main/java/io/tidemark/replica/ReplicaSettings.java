@@ -48,6 +48,6 @@ public record ReplicaSettings(
 
   public static ReplicaSettings defaults() {
     return new ReplicaSettings(
-        Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 32L << 20, 256L << 20);
+        Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 4L << 20, 32L << 20, 256L << 20);
   }
 }

@@ -80,6 +80,31 @@ class FailoverTest {
   }
 
   @Test
+  void aStandbyCoversARelaysShortPauseAndNobodyMoves() {
+    var tree = new Tree(3, 30);
+    tree.sim.runFor(seconds(1));
+    int moves = tree.moves();
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(0.07));
+    tree.sim.host("relay-0").resume();
+    tree.sim.runFor(seconds(1));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(60));
+    assertThat(tree.moves()).isEqualTo(moves);
+  }
+
+  @Test
+  void losingAPrimaryAndAStandbyTogetherCostsAFewFrames() {
+    var tree = new Tree(6, 60);
+    tree.sim.runFor(seconds(1));
+    tree.sim.host("relay-0").pause();
+    tree.sim.host("relay-1").pause();
+    tree.sim.runFor(seconds(3));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
   void halfTheRelaysLosePowerAtOnce() {
     var tree = new Tree(12, 60);
     tree.hosts("relay").subList(0, 6).forEach(SimHost::powerLoss);

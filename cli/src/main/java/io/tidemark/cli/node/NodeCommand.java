@@ -4,6 +4,7 @@ import io.tidemark.cli.Action;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.Address;
+import io.tidemark.net.Urgency;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.NodeHost;
 import io.tidemark.server.NodeOptions;
@@ -103,6 +104,7 @@ abstract class NodeCommand extends Action {
   @Override
   public final Integer call() throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeHost.exit(failure));
+    Urgency.arrangeProcess();
     RunningNode running = start();
     Thread waiting = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(running), "tidemark-leave"));

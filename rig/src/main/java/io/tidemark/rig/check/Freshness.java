@@ -16,12 +16,16 @@ public final class Freshness {
   /**
    * The worst of the changes that were due in one second of the run.
    *
+   * @param savedMicros until the writer had its answer
    * @param live the fewest subscribers that counted
    */
-  public record Window(long second, long p99Micros, long p100Micros, int live) {
+  public record Window(
+      long second, long savedMicros, long p50Micros, long p99Micros, long p100Micros, int live) {
     Window worse(Window other) {
       return new Window(
           second,
+          Math.max(savedMicros, other.savedMicros),
+          Math.max(p50Micros, other.p50Micros),
           Math.max(p99Micros, other.p99Micros),
           Math.max(p100Micros, other.p100Micros),
           Math.min(live, other.live));
@@ -54,7 +58,12 @@ public final class Freshness {
         Arrays.sort(shown, 0, live);
         var window =
             new Window(
-                second, shown[rank99(live)] - due[position], shown[live - 1] - due[position], live);
+                second,
+                log.savedByMicros(position) - due[position],
+                shown[(live - 1) / 2] - due[position],
+                shown[rank99(live)] - due[position],
+                shown[live - 1] - due[position],
+                live);
         windows.merge(second, window, Window::worse);
       }
     }

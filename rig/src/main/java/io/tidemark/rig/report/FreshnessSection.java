@@ -13,15 +13,17 @@ import java.util.function.ToLongFunction;
 
 /** Fleet freshness over the whole run and in each phase. */
 final class FreshnessSection {
+  private static final List<ToLongFunction<Window>> COLUMNS =
+      List.of(Window::savedMicros, Window::p50Micros, Window::p99Micros, Window::p100Micros);
+
   private FreshnessSection() {}
 
   static Chart print(Evidence evidence, PrintStream out, Figures figures) {
     History history = evidence.history();
     NavigableMap<Long, Window> windows = evidence.freshness().windows();
     out.printf(
-        "%n%-46s %7s %21s %21s%n", "Fleet freshness, ms", "", "worst second", "median second");
-    out.printf(
-        "  %-44s %7s %10s %10s %10s %10s%n", "phase", "from s", "99%", "100%", "99%", "100%");
+        "%n%-46s %7s %31s %31s%n", "Fleet freshness, ms", "", "worst second", "median second");
+    out.printf("  %-44s %7s%s%n", "phase", "from s", "   saved     50%     99%    100%".repeat(2));
     List<Phase> phases = history.all(Phase.class);
     long start = history.run().micros();
     for (int i = 0; i < phases.size(); i++) {
@@ -60,14 +62,11 @@ final class FreshnessSection {
   private static void printRow(
       String name, long from, Collection<Window> windows, PrintStream out) {
     if (!windows.isEmpty()) {
-      out.printf(
-          "  %-44s %7d %10.1f %10.1f %10.1f %10.1f%n",
-          name,
-          from,
-          millis(windows, Window::p99Micros, 1),
-          millis(windows, Window::p100Micros, 1),
-          millis(windows, Window::p99Micros, 0.5),
-          millis(windows, Window::p100Micros, 0.5));
+      out.printf("  %-44s %7d", name, from);
+      for (double quantile : new double[] {1, 0.5}) {
+        COLUMNS.forEach(column -> out.printf(" %7.1f", millis(windows, column, quantile)));
+      }
+      out.println();
     }
   }
 

@@ -29,13 +29,10 @@ public record Target(List<String> urls, @Nullable Path credentialsFolder) {
     var all = new ArrayList<>(arguments);
     all.addAll(flags());
     all.add("--json");
-    return Json.mapper()
-        .readTree(
-            Commands.run(
-                Commands.tidemark(
-                    Commands.jvmFlags(
-                        arguments.getFirst().equals("publish") ? "transfer" : "command"),
-                    all),
-                ""));
+    String kind = arguments.getFirst().equals("publish") ? "transfer" : "command";
+    // It stands for a pipeline on another machine.
+    var command = new ArrayList<>(List.of("nice"));
+    command.addAll(Commands.tidemark(Commands.jvmFlags(kind), all));
+    return Json.mapper().readTree(Commands.run(command, ""));
   }
 }

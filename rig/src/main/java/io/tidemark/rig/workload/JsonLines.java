@@ -1,5 +1,6 @@
 package io.tidemark.rig.workload;
 
+import io.tidemark.net.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +29,15 @@ public final class JsonLines {
     Files.createDirectories(folder);
     var files =
         IntStream.range(0, parts).mapToObj(i -> folder.resolve("part-" + i + ".jsonl")).toList();
-    IntStream.range(0, parts)
-        .parallel()
-        .forEach(part -> writePart(workload, rows, files.get(part), part, parts));
+    // A real pipeline runs elsewhere, so this one must not delay the traffic that is measured.
+    try (var pool = Executors.newThreadPerTaskExecutor(Urgency.BULK.threads("build-"))) {
+      IntStream.range(0, parts)
+          .mapToObj(part ->
+              CompletableFuture.runAsync(
+                  () -> writePart(workload, rows, files.get(part), part, parts), pool))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
     return files;
   }
 

@@ -84,6 +84,15 @@ public final class Window {
   }
 
   /**
+   * How much follows a position below the head; {@link Long#MAX_VALUE} if the window lacks some.
+   */
+  public long bytesAfter(long position) {
+    return position < after()
+        ? Long.MAX_VALUE
+        : totalBytes - arrivals.get(indexAfter(position)).bytesBefore();
+  }
+
+  /**
    * Whether a reader here has lost the window, or trails the head by both a second and so many
    * bytes.
    */
@@ -91,8 +100,8 @@ public final class Window {
     if (position >= head || position < after()) {
       return position < head;
     }
-    Arrival next = arrivals.get(indexAfter(position));
-    return totalBytes - next.bytesBefore() > bytes && clock.nanos() - next.nanos() > YOUNG_NANOS;
+    return bytesAfter(position) > bytes
+        && clock.nanos() - arrivals.get(indexAfter(position)).nanos() > YOUNG_NANOS;
   }
 
   private List<Batch> held() {

@@ -95,6 +95,13 @@ record Candidates(List<Node> usual, List<Node> lastResort) {
     return best;
   }
 
+  /** A standby, and the next choice in case that fails with the primary; fewer if few will do. */
+  List<Node> standbys(Node primary, Predicate<Node> willDo) {
+    Node first = standby(primary, willDo);
+    Node second = standby(primary, node -> !node.equals(first) && willDo.test(node));
+    return first == null ? List.of() : second == null ? List.of(first) : List.of(first, second);
+  }
+
   private static int distance(Node one, Node other) {
     if (!one.zone().equals(other.zone())) {
       return 2;

@@ -120,6 +120,10 @@ final class Child implements Link.Receiver {
         owner.serveNow(this);
       }
       case Up.Standby _ -> owner.assign(this, false);
+      case Up.Ask ask -> {
+        cursor = Math.max(cursor, ask.after());
+        owner.answerSoon(this);
+      }
       case Up.Reports up -> {
         for (Report report : up.reports()) {
           Decoder.require(

@@ -33,6 +33,9 @@ public final class Children {
    */
   private static final long CATCH_UP_BYTES = 2 << 20;
 
+  /** A child that lacks more has a full link, and a second copy would only add to its load. */
+  private static final long MOST_ASKED_BYTES = 256 << 10;
+
   private static final int MOST_CONNECTIONS = 10_000;
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
@@ -55,6 +58,9 @@ public final class Children {
   private final Lane subscribers;
   private final Lane standbys;
 
+  /** The standby children that wait for an answer to an {@link Up.Ask}. */
+  private final Set<Child> asking = new LinkedHashSet<>();
+
   /** The frames made for the children being served, by the cursor they are for. */
   private final Map<Long, Encoded> frames = new HashMap<>();
 
@@ -62,6 +68,7 @@ public final class Children {
   private List<byte[]> catalogWire = List.of();
   private volatile int following;
   private boolean draining;
+  private boolean answerDue;
 
   /** {@code rooted} tells whether this node is, or hears from, an origin that is in service. */
   public Children(
@@ -80,10 +87,9 @@ public final class Children {
     // A primary's longest interval stays under its children's patience with it.
     Duration longest = settings.patience().multipliedBy(5).dividedBy(8);
     Duration perChild = settings.frameTimePerChild();
-    relays = new Lane(env, settings.frameInterval().dividedBy(5), longest, perChild, this::serve);
+    relays = new Lane(env, settings.frameInterval().dividedBy(10), longest, perChild, this::serve);
     subscribers = new Lane(env, settings.frameInterval(), longest, perChild, this::serve);
-    standbys =
-        new Lane(env, longest, longest.multipliedBy(2), perChild.multipliedBy(2), this::serve);
+    standbys = new Lane(env, Lane.HEARTBEAT, Lane.HEARTBEAT, Duration.ZERO, this::serve);
   }
 
   /** Starts to take children. */
@@ -104,6 +110,7 @@ public final class Children {
     relays.wake();
     subscribers.wake();
     standbys.wake();
+    answerSoon();
   }
 
   /** How many children this node is the primary of. Safe on any thread. */
@@ -148,6 +155,36 @@ public final class Children {
     following = relays.size() + subscribers.size();
   }
 
+  void answerSoon(Child child) {
+    if (!child.following) {
+      asking.add(child);
+      answerSoon();
+    }
+  }
+
+  private void answerSoon() {
+    if (!answerDue && !asking.isEmpty()) {
+      answerDue = true;
+      env.loop().execute(this::answer);
+    }
+  }
+
+  private void answer() {
+    answerDue = false;
+    Window window = live.window();
+    for (Child child : List.copyOf(asking)) {
+      if (child.cursor < window.head() && child.hasRoom()) {
+        asking.remove(child);
+        if (window.bytesAfter(child.cursor) <= MOST_ASKED_BYTES) {
+          sendBatches(child);
+        } else {
+          child.send(frame(HEAD_ONLY).wire());
+        }
+      }
+    }
+    frames.clear();
+  }
+
   void serveNow(Child child) {
     serve(List.of(child));
   }
@@ -162,7 +199,8 @@ public final class Children {
     following = relays.size() + subscribers.size();
   }
 
-  private static void leaveLane(Child child) {
+  private void leaveLane(Child child) {
+    asking.remove(child);
     if (child.lane != null) {
       child.lane.remove(child);
     }
@@ -191,13 +229,17 @@ public final class Children {
         child.cursor = window.head();
         child.send(new Down.Jump(window.head(), window.chain()).toWire());
       }
-      do {
-        Encoded frame = frame(child.cursor);
-        child.send(frame.wire());
-        child.cursor = frame.cursor();
-      } while (child.cursor < window.head() && child.hasRoom());
+      sendBatches(child);
     }
     frames.clear();
+  }
+
+  private void sendBatches(Child child) {
+    do {
+      Encoded frame = frame(child.cursor);
+      child.send(frame.wire());
+      child.cursor = frame.cursor();
+    } while (child.cursor < live.head() && child.hasRoom());
   }
 
   private Encoded frame(long cursor) {

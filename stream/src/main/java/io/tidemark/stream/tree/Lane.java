@@ -16,7 +16,7 @@ final class Lane {
   /**
    * A child gets a frame at least this often, so that it can tell a quiet log from a dead parent.
    */
-  private static final Duration HEARTBEAT = Duration.ofMillis(150);
+  static final Duration HEARTBEAT = Duration.ofMillis(150);
 
   private final Env env;
   private final long leastNanos;

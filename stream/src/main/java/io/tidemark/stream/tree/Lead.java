@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when a standby is ahead of the primary for long enough to replace it.
@@ -20,8 +21,10 @@ final class Lead {
   /**
    * Notes a frame from the standby. Returns for how long it has shown something that has not come.
    */
-  long onFrame(Parent standby, Live live, long now) {
-    if (live.head() >= head && live.newestTickNanos() >= tickNanos - TICK_SLACK_NANOS) {
+  long onFrame(Parent standby, @Nullable Parent primary, Live live, long now) {
+    // What a standby was asked for says nothing good of the primary.
+    long delivered = primary == null ? live.head() : Math.min(live.head(), primary.head());
+    if (delivered >= head && live.newestTickNanos() >= tickNanos - TICK_SLACK_NANOS) {
       head = standby.head();
       tickNanos = standby.tickNanos();
       sinceNanos = now;

@@ -55,6 +55,7 @@ final class Parent implements Link.Receiver {
   private long heardNanos;
   private long pingDueNanos;
   private long pingGapNanos = SILENT_NANOS;
+  private long askedAfter = -1;
   private boolean closed;
 
   Parent(Env env, Node self, Node node, Owner owner) {
@@ -132,6 +133,16 @@ final class Parent implements Link.Receiver {
       pingGapNanos = Math.min(2 * pingGapNanos, PING_EVERY_NANOS);
       send(new Up.Ping(now));
     }
+  }
+
+  /** Asks for the batches after a position, and returns false if it was asked just that before. */
+  boolean ask(long after) {
+    if (askedAfter == after) {
+      return false;
+    }
+    askedAfter = after;
+    send(new Up.Ask(after));
+    return true;
   }
 
   void send(Up message) {

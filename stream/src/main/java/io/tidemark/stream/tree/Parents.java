@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Parents implements Parent.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
-  private static final int MOST_CONNECTIONS = 5;
+  private static final int MOST_CONNECTIONS = 6;
   private static final long LAGGING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long DEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long UNANSWERED_NANOS = Duration.ofSeconds(10).toNanos();
@@ -41,13 +41,14 @@ final class Parents implements Parent.Owner {
   private final Shunned shunned;
   private final Scouting scouting;
   private final Return homing;
+  private final Hedge hedge;
   private final Map<Node, Parent> connected = new LinkedHashMap<>();
   private final Map<Node, Lead> leads = new HashMap<>();
 
   private Candidates candidates = Candidates.NONE;
   private @Nullable Parent primary;
   private @Nullable Node wantedPrimary;
-  private @Nullable Node wantedStandby;
+  private List<Node> wantedStandbys = List.of();
   private @Nullable Node scout;
   private volatile @Nullable String upstream;
 
@@ -68,6 +69,7 @@ final class Parents implements Parent.Owner {
     this.patience = new Patience(live, settings.patience());
     this.shunned = new Shunned(env);
     this.homing = new Return(env);
+    this.hedge = new Hedge(env, live, this::askable, settings.patience());
     this.scouting = new Scouting(env, self.role());
   }
 
@@ -130,12 +132,21 @@ final class Parents implements Parent.Owner {
 
   @Override
   public void onFrame(Parent parent, Down.Frame frame) {
+    long before = live.head();
     if (!intake.take(parent, frame, isPrimary(parent))) {
       // Unless this node gave up its own log for the parent's, which closed every connection.
       if (parent.equals(connected.get(parent.node))) {
         onLost(parent, "it follows another history of the log", Duration.ZERO);
       }
       return;
+    }
+    if (isPrimary(parent) && !frame.batches().isEmpty()) {
+      hedge.onPrimaryBatches(frame.sentNanos());
+    }
+    if (live.head() > before) {
+      hedge.restart();
+    } else if (frame.head() > before) {
+      hedge.start();
     }
     if (isPrimary(parent) || !parent.equals(connected.get(parent.node))) {
       return;
@@ -147,7 +158,9 @@ final class Parents implements Parent.Owner {
     } else if (parent.node.equals(wantedPrimary)
         && (current == null || homing.isDue(parent, live.head(), now))) {
       promote(parent, "it is the first choice");
-    } else if (leads.computeIfAbsent(parent.node, _ -> new Lead()).onFrame(parent, live, now)
+    } else if (leads
+            .computeIfAbsent(parent.node, _ -> new Lead())
+            .onFrame(parent, current, live, now)
         >= patience.nanos(current, now)) {
       patience.onSwitch(now);
       if (current != null) {
@@ -171,6 +184,18 @@ final class Parents implements Parent.Owner {
       promoteAny(now, "the primary was lost");
     }
     replan(now);
+  }
+
+  /** The parents to ask for late batches, the furthest first. */
+  private List<Parent> askable() {
+    if (primary != null && primary.isMidFrame()) {
+      return List.of();
+    }
+    long now = env.clock().nanos();
+    return connected.values().stream()
+        .filter(parent -> !isPrimary(parent) && isSound(parent, now))
+        .sorted(Comparator.comparingLong(Parent::head).reversed())
+        .toList();
   }
 
   private void inspect(Parent parent, long now) {
@@ -204,15 +229,15 @@ final class Parents implements Parent.Owner {
               : !parent.isSilent(now) && (!parent.hasAnswered() || isSound(parent, now));
         };
     Node first = candidates.primary(willDo);
-    Node second = first == null ? null : candidates.standby(first, willDo);
+
     wantedPrimary = first;
-    wantedStandby = second;
+    wantedStandbys = first == null ? List.of() : candidates.standbys(first, willDo);
     dial(first);
-    dial(second);
+    wantedStandbys.forEach(this::dial);
     scout(now, rooted, inNeed);
     planReturn(connected.get(first), now);
     if (isSound(connected.get(first), now)
-        && (second == null || isSound(connected.get(second), now))) {
+        && wantedStandbys.stream().allMatch(node -> isSound(connected.get(node), now))) {
       closeSpares(now);
     }
   }
@@ -342,7 +367,7 @@ final class Parents implements Parent.Owner {
     Node node = parent.node;
     return !isPrimary(parent)
         && !node.equals(wantedPrimary)
-        && !node.equals(wantedStandby)
+        && !wantedStandbys.contains(node)
         && !node.equals(scout);
   }
 

@@ -23,6 +23,9 @@ public sealed interface Up {
   /** Makes this parent a standby again. */
   record Standby() implements Up {}
 
+  /** Asks a standby for the batches after this position, once, as soon as it has any. */
+  record Ask(long after) implements Up {}
+
   record Reports(List<Report> reports) implements Up {}
 
   default byte[] toBytes() {
@@ -33,6 +36,7 @@ public sealed interface Up {
       case Follow follow -> out.u8(2).varint(follow.after);
       case Standby _ -> out.u8(3);
       case Reports reports -> out.u8(4).list(reports.reports, Report::encode);
+      case Ask ask -> out.u8(5).varint(ask.after);
     }
     return out.toBytes();
   }
@@ -47,6 +51,7 @@ public sealed interface Up {
               case 2 -> new Follow(in.varint());
               case 3 -> new Standby();
               case 4 -> new Reports(in.list(Report::decode));
+              case 5 -> new Ask(in.varint());
               default -> throw new MalformedException("unknown message");
             });
   }

@@ -33,6 +33,7 @@ class MessagesTest {
                 new Up.Hello(NODE),
                 new Up.Ping(1),
                 new Up.Follow(2),
+                new Up.Ask(3),
                 new Up.Standby(),
                 new Up.Reports(List.of(new Report(NODE, 1, 2, health, "relay-1", 0, false))))
             .map(Up::toBytes)

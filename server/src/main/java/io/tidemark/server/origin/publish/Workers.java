@@ -1,6 +1,7 @@
 package io.tidemark.server.origin.publish;
 
 import io.tidemark.core.Batch;
+import io.tidemark.net.Urgency;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,9 +27,7 @@ final class Workers implements AutoCloseable {
 
   Workers(int threads) {
     this.threads = threads;
-    pool =
-        Executors.newFixedThreadPool(
-            threads, Thread.ofPlatform().name("publish-", 1).daemon().factory());
+    pool = Executors.newFixedThreadPool(threads, Urgency.BULK.threads("publish-"));
   }
 
   /** Leaves a quarter of the cores, and at least one, to saving and streaming changes. */

@@ -1,0 +1,73 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a standby for the next batches when they are late, and then the other. That is harmless if
+ * the log is only idle, so it need not wait until the primary is known to be at fault.
+ */
+final class Hedge {
+  private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
+
+  private final Env env;
+  private final Live live;
+  private final Supplier<List<Parent>> standbys;
+  private final long mostNanos;
+  private final Runnable ask = this::ask;
+  private long usualGapNanos;
+  private long lastSentNanos;
+  private Loop.@Nullable Timer timer;
+
+  /** {@code standbys} gives those that may be asked, the best first. */
+  Hedge(Env env, Live live, Supplier<List<Parent>> standbys, Duration longestWait) {
+    this.env = env;
+    this.live = live;
+    this.standbys = standbys;
+    this.mostNanos = longestWait.toNanos();
+    this.usualGapNanos = mostNanos;
+  }
+
+  /** Learns the primary's rhythm from a frame with batches, by the primary's clock. */
+  void onPrimaryBatches(long sentNanos) {
+    long gap = sentNanos - lastSentNanos;
+    lastSentNanos = sentNanos;
+    // A longer gap is a pause, or a change of parent, and counts for no more than the longest wait.
+    usualGapNanos += ((gap < 0 ? mostNanos : Math.min(gap, mostNanos)) - usualGapNanos) / 16;
+  }
+
+  /** Starts the wait afresh, as the head has moved. */
+  void restart() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    arm();
+  }
+
+  /** Starts a wait unless one is running, as some parent has more. */
+  void start() {
+    if (timer == null) {
+      arm();
+    }
+  }
+
+  private void arm() {
+    long wait = Math.min(mostNanos, usualGapNanos * 3 / 2 + SLACK_NANOS);
+    timer = env.loop().schedule(Duration.ofNanos(wait), ask);
+  }
+
+  private void ask() {
+    timer = null;
+    for (Parent standby : standbys.get()) {
+      if (standby.ask(live.head())) {
+        arm();
+        return;
+      }
+    }
+  }
+}

@@ -21,6 +21,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -166,6 +167,23 @@ final class MachineAdapter extends BaseStateMachine {
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     logFailure = Failures.describe(cause);
     beforeLogCloses.run(); // A leader closes its log straight after this.
+  }
+
+  /**
+   * The group for Ratis's threads. One of them can die of a log that has just failed, which would
+   * end the process. Whatever the cause, Ratis is short of a thread and must be opened again.
+   */
+  ThreadGroup threads() {
+    return new ThreadGroup("raft") {
+      @Override
+      public void uncaughtException(Thread thread, Throwable failure) {
+        if (!(thread instanceof Daemon)) {
+          super.uncaughtException(thread, failure); // Not Ratis's, though started from one that is.
+        } else if (logFailure == null) {
+          logFailure = thread.getName() + " ended: " + Failures.describe(failure);
+        }
+      }
+    };
   }
 
   @Nullable String logFailure() {

@@ -42,15 +42,6 @@ public final class RaftMember {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long HAND_OVER_MILLIS = 300;
 
-  /** A failed log takes some of Ratis's threads with it. Opening it again starts new ones. */
-  private static final ThreadGroup THREADS =
-      new ThreadGroup("raft") {
-        @Override
-        public void uncaughtException(Thread thread, Throwable failure) {
-          LOG.warn("The Raft thread {} has ended: {}", thread.getName(), failure.toString());
-        }
-      };
-
   private final CompletableFuture<Void> stuck = new CompletableFuture<>();
   private final RaftSettings settings;
   private final Machine machine;
@@ -167,7 +158,7 @@ public final class RaftMember {
         .setOption(RaftStorage.StartupOption.RECOVER)
         .setProperties(RatisProperties.of(settings))
         .setParameters(parameters)
-        .setThreadGroup(THREADS)
+        .setThreadGroup(adapter.threads())
         .setStateMachine(adapter)
         .build();
   }

@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.LifeCycle;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -86,6 +87,21 @@ class RaftMemberTest implements Machine {
     assertThat(append(TERM - 1, 10, 19)).failsWithin(Duration.ofSeconds(30));
 
     assertThat(append(TERM, 10, 19).get().getMatchIndex()).isEqualTo(19);
+  }
+
+  @Test
+  void aRatisThreadThatDiesStopsTheMemberAndNotTheProcess() throws Exception {
+    open(true, Duration.ofSeconds(30));
+    Runnable dies =
+        () -> {
+          throw new IllegalStateException("the log is closed");
+        };
+    var group = member.division().getThreadGroup();
+    Daemon.newBuilder().setName("events").setThreadGroup(group).setRunnable(dies).build().start();
+
+    soon().until(() -> !member.isRunning());
+    member.reopen();
+    soon().until(member::isLeader);
   }
 
   @Test

@@ -1,14 +1,24 @@
 package io.tidemark.client.write;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** The writes that wait to be sent, in order, with a bound on all that are not yet answered. */
+/**
+ * The writes that wait to be sent, in order, with a bound on all that are not yet answered. A full
+ * request is due at once, and a smaller one when all before it are answered.
+ */
 final class Outbox {
   private static final int REQUEST_BYTES = 256 << 10;
+
+  /**
+   * The least time between small requests while several callers write. A request costs each origin
+   * most of a millisecond of CPU, whatever it holds, and every subscriber something too.
+   */
+  private static final long GAP_NANOS = Duration.ofMillis(5).toNanos();
 
   private final long capacityBytes;
   private final ReentrantLock lock = new ReentrantLock();
@@ -16,6 +26,8 @@ final class Outbox {
   private final Condition hasWrites = lock.newCondition();
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long heldBytes;
+  private long queuedBytes;
+  private long notBeforeNanos = System.nanoTime();
   private boolean woken;
   private boolean closed;
 
@@ -36,29 +48,43 @@ final class Outbox {
         throw new IllegalStateException("the writer is closed");
       }
       heldBytes += write.bytes();
+      queuedBytes += write.bytes();
       queue.add(write);
-      hasWrites.signal();
+      if (queue.size() == 1 || queuedBytes >= REQUEST_BYTES) {
+        hasWrites.signal();
+      }
       return true;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Waits for writes or a {@link #wake}. Returns false once closed with every write answered. */
+  /** Waits for a request to be due, or a {@link #wake}. Returns false once closed and drained. */
   boolean awaitWork() {
     lock.lock();
     try {
-      while (queue.isEmpty() && !woken) {
+      for (long waitNanos; !woken && (waitNanos = nanosUntilDue()) > 0; ) {
         if (closed && heldBytes == 0) {
           return false;
         }
-        hasWrites.awaitUninterruptibly();
+        hasWrites.awaitNanos(waitNanos);
       }
       woken = false;
+      return true;
+    } catch (InterruptedException e) {
+      // Only the writer's own thread waits here, and it must live to answer every write.
       return true;
     } finally {
       lock.unlock();
     }
+  }
+
+  private long nanosUntilDue() {
+    if (queuedBytes >= REQUEST_BYTES) {
+      return 0;
+    }
+    boolean inFlight = heldBytes > queuedBytes;
+    return queue.isEmpty() || inFlight ? Long.MAX_VALUE : notBeforeNanos - System.nanoTime();
   }
 
   /** As many writes as fit in one request. */
@@ -74,6 +100,9 @@ final class Outbox {
         taken.add(queue.remove());
         bytes += taken.getLast().bytes();
       }
+      queuedBytes -= bytes;
+      // A lone caller that waits for each answer would gain nothing from the gap.
+      notBeforeNanos = System.nanoTime() + (taken.size() > 1 ? GAP_NANOS : 0);
       return taken;
     } finally {
       lock.unlock();
@@ -82,13 +111,20 @@ final class Outbox {
 
   /** Puts writes that were taken back at the front. */
   void putBack(List<Pending> writes) {
-    change(() -> writes.reversed().forEach(queue::addFirst));
+    change(() -> {
+      writes.reversed().forEach(queue::addFirst);
+      queuedBytes += bytes(writes);
+    });
   }
 
   /** Frees the room of writes that have their answer. */
   void release(List<Pending> writes) {
-    long bytes = writes.stream().mapToLong(Pending::bytes).sum();
+    long bytes = bytes(writes);
     change(() -> heldBytes -= bytes);
+  }
+
+  private static long bytes(List<Pending> writes) {
+    return writes.stream().mapToLong(Pending::bytes).sum();
   }
 
   void wake() {

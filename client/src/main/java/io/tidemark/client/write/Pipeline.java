@@ -16,18 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gathers callers' writes into requests and keeps a few in flight. A write leaves at once when
- * there is room in flight, and otherwise with all that arrived meanwhile.
- */
+/** Sends the outbox's requests, keeps a few full ones in flight, and answers the callers. */
 public final class Pipeline {
   private static final int IN_FLIGHT = 6;
-
-  /** The least time between requests while one is in flight. Each costs the origin the same. */
-  private static final long GAP_NANOS = Duration.ofMillis(3).toNanos();
 
   /** What a write costs in memory beyond its changes. */
   private static final int WRITE_OVERHEAD_BYTES = 64;
@@ -47,7 +40,6 @@ public final class Pipeline {
       Thread.ofPlatform().name("tidemark-writer").daemon().unstarted(this::run);
   private @Nullable Session session;
   private long requests;
-  private long sentNanos = System.nanoTime();
 
   public Pipeline(Courier courier, long queueBytes, Duration timeout) {
     this.courier = courier;
@@ -80,16 +72,9 @@ public final class Pipeline {
   }
 
   private void run() {
-    while (true) {
+    while (outbox.awaitWork()) {
       room.acquireUninterruptibly();
-      if (!outbox.awaitWork()) {
-        return;
-      }
-      if (room.availablePermits() < IN_FLIGHT - 1) {
-        LockSupport.parkNanos(sentNanos + GAP_NANOS - System.nanoTime());
-      }
       List<Pending> writes = outbox.take();
-
       if (writes.isEmpty() || (session != null && session.hasEnded())) {
         restart(writes);
       } else {
@@ -110,7 +95,6 @@ public final class Pipeline {
 
   private void send(List<Pending> writes) {
     long order = ++requests;
-    sentNanos = System.nanoTime();
     CompletableFuture<Receipt> receipt;
     try {
       long deadlineNanos = writes.getLast().deadlineNanos();

@@ -25,6 +25,7 @@ final class Session {
   private CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
   private long seq;
   private volatile boolean ended;
+  private volatile boolean disordered;
 
   /** Blocks until the origins have given an id. */
   Session(Courier courier, long deadlineNanos) {
@@ -44,6 +45,11 @@ final class Session {
   /** Sends the writes under the next number, on a thread of their own. For one calling thread. */
   CompletableFuture<Receipt> send(List<Pending> writes) {
     CompletableFuture<?> before = previous;
+    if (disordered) {
+      // Behind a request that must be sent again, each new one would be refused in its turn.
+      before.exceptionally(_ -> null).join();
+      disordered = false;
+    }
     var body =
         new Submission(
             writer, ++seq, !before.isDone(), writes.stream().map(Pending::changes).toList());
@@ -73,6 +79,7 @@ final class Session {
       } catch (RefusedException refusal) {
         boolean skipped = refusal.code().equals("skipped_number");
         if (skipped && !inTurn) {
+          disordered = true;
           before.exceptionally(_ -> null).join();
         } else if (doubtful.get() || skipped) {
           throw new UnavailableException(

@@ -32,7 +32,7 @@ import org.awaitility.core.ConditionFactory;
 import tools.jackson.databind.JsonNode;
 
 /** Members named a, b and c (or a alone) that tests stop, start and tamper with. */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   record Answer(int status, JsonNode json) {
     String error() {
       return json.path("error").asString("");
@@ -73,7 +73,7 @@ final class TestCluster implements AutoCloseable {
    * Three in a row, below the ports that the system hands out, as members return to them. The next
    * one stays bound, so that no test in this process or another takes the same three.
    */
-  private static int freePorts() {
+  public static int freePorts() {
     while (true) {
       int port = 30_000 + 4 * new Random().nextInt(675);
       try {

@@ -48,6 +48,7 @@ final class MachineAdapter extends BaseStateMachine {
   private long bytesUntilSnapshot;
   private long purgeThrough = -1;
   private boolean closed;
+  private volatile boolean hasSnapshot;
   private volatile @Nullable String logFailure;
   private volatile Runnable beforeLogCloses = () -> {};
 
@@ -78,6 +79,7 @@ final class MachineAdapter extends BaseStateMachine {
     written.set(null);
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
+      hasSnapshot = true;
       machine.restore(Snapshots.read(snapshot));
       setLastAppliedTermIndex(snapshot.getTermIndex());
       purgeThrough = snapshot.getIndex();
@@ -142,9 +144,16 @@ final class MachineAdapter extends BaseStateMachine {
       return -1;
     }
     storage.updateLatestSnapshot(snapshot);
+    hasSnapshot = true;
     long previous = purgeThrough;
     purgeThrough = snapshot.getIndex();
     return previous;
+  }
+
+  /** Ratis asks at every append, and a storage that has none lists its folder each time. */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return hasSnapshot ? storage.getLatestSnapshot() : null;
   }
 
   @Override

@@ -107,6 +107,7 @@ public final class RaftMember {
       var division = server.getDivision(RaftFolder.GROUP);
       adapter.beforeLogCloses(Evictor.of(division.getRaftLog())::close);
       running = division;
+      LeaderWatch.start(division);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException("Raft did not start on " + settings.listen() + ": " + e, e);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -44,9 +45,13 @@ final class RatisProperties {
   }
 
   private static void elections(RaftProperties properties) {
-    // A follower checks once in each timeout, so it may take two to notice that the leader is gone.
-    Rpc.setTimeoutMin(properties, millis(250));
-    Rpc.setTimeoutMax(properties, millis(450));
+    // A follower gives pre-votes after this much silence, and an idle leader beats twice as often.
+    Rpc.setTimeoutMin(properties, millis(Suspicion.LEAST_PATIENCE - 2 * Suspicion.LOOK_EVERY));
+    // LeaderWatch starts most elections. Ratis's own timer is drawn from a wide range, so that it
+    // seldom fires in a short stall and a round of voting can outlast a slow disk.
+    Rpc.setTimeoutMax(properties, millis(1000));
+    Rpc.setFirstElectionTimeoutMin(properties, millis(250));
+    Rpc.setFirstElectionTimeoutMax(properties, millis(450));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1000));
     // A pause costs time and nothing else, so it is no reason to shut down.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
@@ -77,6 +82,7 @@ final class RatisProperties {
   }
 
   private static void network(RaftProperties properties, RaftSettings settings) {
+    RaftConfigKeys.Rpc.setType(properties, new PromptGrpc());
     GrpcConfigKeys.Server.setHost(properties, settings.listen().host());
     GrpcConfigKeys.Server.setPort(properties, settings.listen().port());
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));

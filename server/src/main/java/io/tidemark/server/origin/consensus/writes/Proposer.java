@@ -37,14 +37,15 @@ public final class Proposer {
   private static final long QUEUE_BYTES = 64L << 20;
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
 
-  /** How long after a commit the followers may be left without news of it. */
-  private static final Duration NUDGE = Duration.ofMillis(2);
-
   /**
-   * The least time between entries while several callers write. An entry costs each member most of
-   * a millisecond of CPU, whatever it holds, and each batch costs every subscriber something too.
+   * The least mean time between entries while several callers write. An entry costs each member
+   * most of a millisecond of CPU, whatever it holds, and each batch costs every subscriber
+   * something too.
    */
-  private static final Duration BUSY_GAP = Duration.ofMillis(5);
+  private static final Duration BUSY_GAP = Duration.ofMillis(4);
+
+  /** Time that went unused counts up to this, so that a writer with its own pace never waits. */
+  private static final Duration SAVED_GAP = Duration.ofMillis(12);
 
   private static final Outcome NOT_LEADER =
       new Outcome.Refused(Reason.NO_LEADER, "there is no leader; send the same again");
@@ -106,19 +107,8 @@ public final class Proposer {
 
   private void run() {
     try {
-      CompletableFuture<?> last = propose(take(queue.take()));
       while (true) {
-        // Ratis tells followers of a commit only with the next entry or heartbeat, and until then
-        // their children wait. So an empty entry follows the last of a burst.
-        boolean committed = last.isDone();
-        Waiting first = queue.poll(NUDGE.toNanos(), TimeUnit.NANOSECONDS);
-        if (first == null && committed) {
-          propose(take(null));
-          first = queue.take();
-        }
-        if (first != null) {
-          last = propose(take(first));
-        }
+        propose(take(queue.take()));
       }
     } catch (InterruptedException e) {
       queue.forEach(waiting -> waiting.result.complete(NOT_LEADER));
@@ -126,23 +116,23 @@ public final class Proposer {
   }
 
   /** Waits for room in flight, and takes what then fits in one entry. */
-  private List<Waiting> take(@Nullable Waiting first) throws InterruptedException {
+  private List<Waiting> take(Waiting first) throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(notBeforeNanos - System.nanoTime());
     room.acquire();
     var batch = new ArrayList<Waiting>();
-    if (first != null) {
-      batch.add(first);
-      long bytes = first.weight;
-      while (!queue.isEmpty() && bytes + queue.element().weight <= ENTRY_BYTES) {
-        batch.add(queue.remove());
-        bytes += batch.getLast().weight;
-      }
-      queuedBytes.addAndGet(-bytes);
+    batch.add(first);
+    long bytes = first.weight;
+    while (!queue.isEmpty() && bytes + queue.element().weight <= ENTRY_BYTES) {
+      batch.add(queue.remove());
+      bytes += batch.getLast().weight;
     }
+    queuedBytes.addAndGet(-bytes);
     // A lone caller that waits for each answer would gain nothing from the gap, nor would a
     // full entry.
-    boolean busy = queue.isEmpty() && batch.stream().mapToInt(Proposer::callers).sum() > 1;
-    notBeforeNanos = System.nanoTime() + (busy ? BUSY_GAP.toNanos() : 0);
+    if (queue.isEmpty() && batch.stream().mapToInt(Proposer::callers).sum() > 1) {
+      notBeforeNanos =
+          Math.max(notBeforeNanos, System.nanoTime() - SAVED_GAP.toNanos()) + BUSY_GAP.toNanos();
+    }
     return batch;
   }
 
@@ -150,8 +140,8 @@ public final class Proposer {
     return waiting.proposal instanceof Proposal.Save save ? save.parts().size() : 0;
   }
 
-  private CompletableFuture<?> propose(List<Waiting> batch) {
-    return commit(batch)
+  private void propose(List<Waiting> batch) {
+    commit(batch)
         .orTimeout(COMMIT_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(answer -> Decoder.whole(answer, in -> in.list(Outcome::decode)))
         .whenComplete((outcomes, failure) -> {
@@ -169,9 +159,7 @@ public final class Proposer {
   private CompletableFuture<byte[]> commit(List<Waiting> batch) {
     try {
       List<Proposal> proposals =
-          vetting.vet(
-              batch.stream().map(Waiting::proposal).toList(),
-              batch.isEmpty() ? 0 : batch.getLast().head);
+          vetting.vet(batch.stream().map(Waiting::proposal).toList(), batch.getLast().head);
       UUID offer = applied.logId() == null ? UUID.randomUUID() : null;
       var out = new Encoder(64 + batch.stream().mapToInt(Waiting::weight).sum());
       new Entry(offer, clock.millis(applied.wallMillis()), maxWriters, proposals).encode(out);

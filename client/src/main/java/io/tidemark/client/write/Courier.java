@@ -42,9 +42,7 @@ public final class Courier {
   /** Allows for the size of a body, at 10 MB/s. */
   private static final long NANOS_PER_BYTE = 100;
 
-  private sealed interface Result {
-    URI origin();
-  }
+  private sealed interface Result {}
 
   private record Answered(URI origin, byte[] body, @Nullable String leader) implements Result {}
 

@@ -7,6 +7,7 @@ import io.tidemark.net.Address;
 import io.tidemark.server.origin.consensus.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -91,7 +92,13 @@ class PromptnessTest {
       var properties =
           RatisProperties.of(
               new RaftSettings(
-                  root.resolve(name), name, addresses, addresses.get(name), null, 1 << 20));
+                  root.resolve(name),
+                  name,
+                  addresses,
+                  addresses.get(name),
+                  null,
+                  1 << 20,
+                  Duration.ofSeconds(30)));
       Rpc.setTimeoutMin(properties, leastTimeout);
       Rpc.setTimeoutMax(properties, NEVER);
       Rpc.setFirstElectionTimeoutMin(properties, NEVER);

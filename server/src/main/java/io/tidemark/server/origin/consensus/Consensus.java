@@ -6,6 +6,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.net.Urgency;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.origin.consensus.ledger.Outcome;
 import io.tidemark.server.origin.consensus.ledger.Proposal;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +73,12 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   /**
    * Blocks on the disk.
    *
-   * @param env a loop of its own
+   * @param host a loop of its own
    * @param disk a folder on the same volume as the logs
    */
   public Consensus(
       ConsensusOptions given,
-      Env env,
+      Env host,
       Disk disk,
       OriginFeed feed,
       ReplicatedState control,
@@ -84,7 +86,9 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
       throws IOException {
     this.options =
         given.fittedTo(Files.getFileStore(Files.createDirectories(given.folder())).getTotalSpace());
-    this.env = env;
+    // Ratis is opened on a worker, and all its threads inherit that worker's urgency.
+    var workers = Executors.newCachedThreadPool(Urgency.LIVE.threads("raft-worker-"));
+    this.env = new Env(host.clock(), host.loop(), workers, host.network(), host.random());
     this.tables = tables;
     Map<String, String> others = options.others();
     identity = new Identity(disk, options);

@@ -6,7 +6,6 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
-import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.BitSet;
@@ -24,8 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>{@code NAME.manifest} holds the manifest, which its name checks.
- *   <li>{@code NAME.chunks} holds chunks in the order they came. After each block comes a checksum
- *       of its bytes, its chunk's hash and its place in that chunk.
+ *   <li>{@code NAME.chunks} holds chunks in the order they came. After each block comes its {@link
+ *       Checksum}.
  *   <li>{@code NAME.index} holds a format byte, then a hash and an offset for each chunk.
  * </ul>
  *
@@ -37,25 +36,27 @@ final class ChunkFile {
   private static final String INDEX = ".index";
   private static final String MANIFEST = ".manifest";
   static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
-  private static final int FORMAT = 1;
   private static final int ENTRY_BYTES = 40;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
 
-  private record Handles(Disk.File chunks, Disk.File index) {}
+  private record Handles(Disk.File chunks, Disk.File index, Checksum checksum) {}
 
   private final Disk disk;
   private final String name;
+  private final long flushEveryBytes;
   private final Map<ChunkId, Long> offsets = new HashMap<>();
   private final Set<Manifest.Chunk> unreadable = ConcurrentHashMap.newKeySet();
   private final Object syncing = new Object();
   private @Nullable Handles handles;
   private long chunksEnd;
   private long syncedEnd;
+  private long unflushedBytes;
   private long indexEnd;
   private boolean hasManifest;
   private boolean closed;
 
-  ChunkFile(Disk disk, String name) {
+  ChunkFile(Disk disk, String name, long flushEveryBytes) {
+    this.flushEveryBytes = flushEveryBytes;
     this.disk = disk;
     this.name = name;
   }
@@ -113,22 +114,37 @@ final class ChunkFile {
 
   /** Appends a chunk whose hash has been checked. */
   void add(ChunkId id, byte[] bytes) throws IOException {
+    Handles files = open();
     int blocks = Blocks.count(bytes.length);
     var out = new Encoder(bytes.length + blocks * Long.BYTES);
     for (int block = 0; block < blocks; block++) {
       int start = block * Blocks.BYTES;
       int length = Blocks.length(bytes.length, block);
-      out.raw(bytes, start, length).i64(checksum(id, block, bytes, start, length));
+      out.raw(bytes, start, length).i64(files.checksum.of(id, block, bytes, start, length));
     }
-    append(id, out);
+    if (append(id, out)) {
+      flush(files);
+    }
   }
 
-  private synchronized void append(ChunkId id, Encoder blocks) throws IOException {
+  private void flush(Handles files) throws IOException {
+    synchronized (syncing) {
+      try {
+        files.chunks.sync();
+      } catch (IOException e) {
+        forgetUnsynced();
+        throw e;
+      }
+    }
+  }
+
+  /** Says whether a flush is due. */
+  private synchronized boolean append(ChunkId id, Encoder blocks) throws IOException {
     Handles files = open();
     files.chunks.write(chunksEnd, blocks.array(), 0, blocks.length());
     var entry = new Encoder();
     if (indexEnd == 0) {
-      entry.u8(FORMAT);
+      entry.u8(files.checksum.format);
     }
     id.encode(entry);
     entry.i64(chunksEnd);
@@ -136,6 +152,10 @@ final class ChunkFile {
     offsets.put(id, chunksEnd);
     chunksEnd += blocks.length();
     indexEnd += entry.length();
+    unflushedBytes += blocks.length();
+    boolean due = unflushedBytes >= flushEveryBytes;
+    unflushedBytes = due ? 0 : unflushedBytes;
+    return due;
   }
 
   /** A whole chunk; null if it is missing or damaged. */
@@ -151,24 +171,24 @@ final class ChunkFile {
 
   /** Adds one block to {@code out}, or forgets the chunk and returns false if it is damaged. */
   boolean read(Manifest.Chunk chunk, int block, Encoder out) throws IOException {
-    Disk.File file;
+    Handles files;
     long offset;
     synchronized (this) {
-      file = open().chunks;
+      files = open();
       offset = offsetOf(chunk);
     }
     int length = Blocks.length(chunk.bytes(), block);
     long position = offset + (long) block * STORED_BLOCK_BYTES;
-    if (offset >= 0 && position + length + Long.BYTES <= file.size()) {
+    if (offset >= 0 && position + length + Long.BYTES <= files.chunks.size()) {
       byte[] stored;
       try {
-        stored = file.read(position, length + Long.BYTES);
+        stored = files.chunks.read(position, length + Long.BYTES);
       } catch (IOException e) {
         unreadable.add(chunk);
         throw e;
       }
       long expected = new Decoder(stored, length, Long.BYTES).i64();
-      if (checksum(chunk.id(), block, stored, 0, length) == expected) {
+      if (files.checksum.of(chunk.id(), block, stored, 0, length) == expected) {
         out.raw(stored, 0, length);
         return true;
       }
@@ -229,15 +249,15 @@ final class ChunkFile {
     return offset <= chunksEnd - chunk.bytes() ? offset : -1;
   }
 
-  private Handles open() throws IOException {
+  private synchronized Handles open() throws IOException {
     if (closed) {
       throw new IOException("the files of " + name + " are closed");
     }
     if (handles == null) {
       Disk.File index = disk.open(name + INDEX);
       try {
-        readIndex(index);
-        handles = new Handles(disk.open(name + CHUNKS), index);
+        Checksum checksum = readIndex(index);
+        handles = new Handles(disk.open(name + CHUNKS), index, checksum);
       } catch (IOException e) {
         index.close();
         throw e;
@@ -251,12 +271,15 @@ final class ChunkFile {
     return handles;
   }
 
-  private void readIndex(Disk.File index) throws IOException {
-    var in = new Decoder(index.read(0, (int) Math.min(index.size(), Limits.CHUNK_BYTES)));
+  private Checksum readIndex(Disk.File index) throws IOException {
+    byte[] bytes = index.read(0, (int) Math.min(index.size(), Limits.CHUNK_BYTES));
+    var in = new Decoder(bytes);
+    var checksum = Checksum.CRCS;
     indexEnd = 0;
     try {
       if (in.hasMore()) {
-        in.format("chunk index", FORMAT);
+        checksum = Checksum.namedBy(bytes);
+        in.skip(1);
         indexEnd = 1;
       }
     } catch (MalformedException e) {
@@ -267,9 +290,6 @@ final class ChunkFile {
       offsets.put(ChunkId.decode(in), in.i64());
       indexEnd += ENTRY_BYTES;
     }
-  }
-
-  private static long checksum(ChunkId id, int block, byte[] bytes, int offset, int length) {
-    return Shards.hash(bytes, offset, length) ^ (id.a() + block);
+    return checksum;
   }
 }

@@ -180,7 +180,7 @@ final class Peers {
 
   private @Nullable Neighbour named(Node node) {
     for (Neighbour peer : peers.keySet()) {
-      if (peer.node.name().equals(node.name())) {
+      if (peer.node.role() == node.role() && peer.node.name().equals(node.name())) {
         return peer;
       }
     }

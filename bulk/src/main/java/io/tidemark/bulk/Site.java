@@ -91,14 +91,19 @@ final class Site {
   }
 
   void ban(Node node, Duration time) {
-    bannedUntil.put(node.name(), now() + time.toNanos());
+    bannedUntil.put(banKey(node), now() + time.toNanos());
     if (bannedUntil.size() > MOST_BANS) {
       bannedUntil.remove(bannedUntil.keySet().iterator().next());
     }
   }
 
   boolean isBanned(Node node) {
-    return bannedUntil.getOrDefault(node.name(), 0L) > now();
+    return bannedUntil.getOrDefault(banKey(node), 0L) > now();
+  }
+
+  /** Credentials vouch for a role but not a name, so a subscriber can take a relay's name. */
+  private static String banKey(Node node) {
+    return node.role().word() + " " + node.name();
   }
 
   boolean isClosed() {

@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uploader {
   private static final Duration HORIZON = Duration.ofMillis(30);
+
+  /** Raft crosses an origin's link several times for each write. */
+  private static final Duration ORIGIN_HORIZON = Duration.ofMillis(12);
 
   /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
@@ -57,7 +61,7 @@ final class Uploader {
   }
 
   private final Site site;
-  private final Window window = new Window(HORIZON, 4);
+  private final Window window;
   private final Pace budget;
   private final PriorityQueue<Job> queue = new PriorityQueue<>(BY_DUE_TIME);
   private final Deque<Job> sent = new ArrayDeque<>();
@@ -68,6 +72,7 @@ final class Uploader {
 
   Uploader(Site site) {
     this.site = site;
+    this.window = new Window(site.self.role() == Role.ORIGIN ? ORIGIN_HORIZON : HORIZON, 4);
     this.budget = new Pace(site.settings.budgetBytesPerSecond(), Swarms.TICK.multipliedBy(2));
   }
 

@@ -8,10 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.bulk.Fleet.Load;
 import io.tidemark.bulk.Fleet.Member;
 import io.tidemark.bulk.Fleet.Table;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +51,30 @@ class DiskTest {
     fleet.sim.runUntil(() -> subscriber.bulk.problem() == null, Fleet.LIMIT);
     await(load.download.stored());
     subscriber.host.powerLoss();
+    subscriber.restart();
+    fleet.finish(fleet.new Load(subscriber, table, local(subscriber, table), 100));
+  }
+
+  @Test
+  void filesOfTheFirstFormatAreReadAndAddedTo() throws IOException {
+    var chunks = new Encoder();
+    var index = new Encoder().u8(1);
+    for (byte[] chunk : table.chunks().subList(0, 80)) {
+      ChunkId id = ChunkId.of(chunk);
+      id.encode(index);
+      index.i64(chunks.length());
+      chunks.raw(chunk).i64(Shards.hash(chunk, 0, chunk.length) ^ id.a());
+    }
+    for (var file : Map.of(".chunks", chunks, ".index", index).entrySet()) {
+      try (Disk.File out = disk.open(table.id() + file.getKey())) {
+        out.write(0, file.getValue().array(), 0, file.getValue().length());
+      }
+    }
+    Load load = subscriber.load(table);
+    fleet.finish(load);
+    assertThat(subscriber.bulk.bytesReceived()).isLessThan(table.bytes() * 3 / 10);
+
+    await(load.download.stored());
     subscriber.restart();
     fleet.finish(fleet.new Load(subscriber, table, local(subscriber, table), 100));
   }

@@ -7,8 +7,11 @@ package io.tidemark.core;
  * @param length how much of {@code entries} counts: all, unless it was unpacked into a buffer
  */
 public record RowChunk(int firstShard, int endShard, byte[] entries, int length) {
-  /** Writers close a chunk at the first end of a shard past this size. */
-  public static final int TARGET_BYTES = 192 << 10;
+  /**
+   * Writers close a chunk at the first end of a shard past this size. Smaller chunks spread sooner,
+   * but each costs every subscriber several changes of thread.
+   */
+  public static final int TARGET_BYTES = 576 << 10;
 
   private static final int FORMAT = 1;
 

@@ -31,10 +31,10 @@ final class Shape {
   int zones = 1;
 
   @Option(names = "--chunks", description = "How many chunks.")
-  int chunks = 4096;
+  int chunks = 1365;
 
-  @Option(names = "--chunk-bytes", description = "The size of each.")
-  int chunkBytes = 100_000;
+  @Option(names = "--chunk-bytes", description = "The size of each. The default is a 1 GB table's.")
+  int chunkBytes = 327_000;
 
   @Option(names = "--slow", description = "The share of subscribers with a tenth of the link.")
   double slow;

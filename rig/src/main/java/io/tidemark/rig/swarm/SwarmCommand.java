@@ -102,8 +102,7 @@ public final class SwarmCommand implements Callable<Integer> {
 
   private List<String> program(Role role, List<String> arguments) throws IOException {
     if (!libtorrent) {
-      var flags = new ArrayList<>(List.of("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4"));
-      flags.addAll(role == Role.SUBSCRIBER ? List.of("-Xms96m", "-Xmx256m") : List.of("-Xmn64m"));
+      var flags = new ArrayList<>(Commands.jvmFlags(role.word()));
       flags.addAll(jvmFlags);
       flags.add("-D" + SwarmNode.MOVER + "=" + shape.mover);
       return Commands.java(flags, SwarmNode.class.getName(), arguments);

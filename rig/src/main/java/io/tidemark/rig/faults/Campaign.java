@@ -92,6 +92,7 @@ final class Campaign {
             workload,
             out,
             work,
+            work,
             Map.of(
                 Kind.ORIGIN,
                 originFlags,

@@ -1,6 +1,5 @@
 package io.tidemark.rig.fleet;
 
-import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.Rig;
 import io.tidemark.rig.cluster.Commands;
@@ -84,11 +83,7 @@ public final class Cluster implements AutoCloseable {
                     : Network.SERVER_MBIT);
         var place =
             new Place(
-                kind,
-                name,
-                "z" + (i % layout.zones() + 1),
-                host,
-                layout.work().resolve(name).resolve("data"));
+                kind, name, "z" + (i % layout.zones() + 1), host, layout.dataFolder(kind, name));
         members.add(new Member(place, this));
         if (kind != Kind.EMBEDDED) {
           apis.put(name, new NodeApi(url(place), credentials));
@@ -286,9 +281,9 @@ public final class Cluster implements AutoCloseable {
     abandoned = true;
     killAll();
     try {
-      FileTrees.delete(layout.work());
+      layout.deleteData();
     } catch (IOException e) {
-      System.err.println("could not delete all of " + layout.work() + ": " + e.getMessage());
+      System.err.println("could not delete all the data: " + e.getMessage());
     }
   }
 

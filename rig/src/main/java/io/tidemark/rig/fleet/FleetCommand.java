@@ -36,6 +36,11 @@ public final class FleetCommand implements Callable<Integer> {
   @Mixin private DriverOptions options;
   @Mixin private Folders folders;
 
+  @Option(
+      names = "--fleet-work",
+      description = "As --work, for all but the origins, so that their syncs wait for nobody else.")
+  private @Nullable Path fleetWorkParent;
+
   @Option(names = "--origins", description = "1 or 3.")
   private int origins = 3;
 
@@ -114,20 +119,24 @@ public final class FleetCommand implements Callable<Integer> {
     }
     Path out = folders.createOut();
     Path work = folders.createWork();
+    Path fleetWork = fleetWorkParent == null ? work : Folders.createIn(fleetWorkParent);
     try {
       run(
           options.settings(
               network == Network.Kind.REFERENCE ? Network.SUBSCRIBER_MBIT : 0,
-              work.resolve("build")),
+              fleetWork.resolve("build")),
           out,
-          work);
+          work,
+          fleetWork);
     } finally {
       FileTrees.delete(work);
+      FileTrees.delete(fleetWork);
     }
     return Report.print(out, System.out) ? 0 : 1;
   }
 
-  private void run(Driver.Settings settings, Path out, Path work) throws IOException {
+  private void run(Driver.Settings settings, Path out, Path work, Path fleetWork)
+      throws IOException {
     originFlags.add("--wave-interval=" + waveInterval);
     if (scenario == Scenario.DROPPED_OFFSETS || scenario == Scenario.SOAK) {
       originFlags.add("--log-retention=10s");
@@ -140,6 +149,7 @@ public final class FleetCommand implements Callable<Integer> {
             settings.workload(),
             out,
             work,
+            fleetWork,
             Map.of(Kind.ORIGIN, originFlags, Kind.EMBEDDED, subscriberFlags),
             Map.of(
                 Kind.ORIGIN,

@@ -35,6 +35,10 @@ public final class Folders {
 
   /** Makes a folder for data. */
   public Path createWork() throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(work).toAbsolutePath(), "rig-data-");
+    return createIn(work);
+  }
+
+  static Path createIn(Path parent) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(parent).toAbsolutePath(), "rig-data-");
   }
 }

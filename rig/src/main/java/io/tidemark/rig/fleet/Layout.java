@@ -1,6 +1,8 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.rig.workload.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The shape of a local cluster.
  *
  * @param out the folder for traces and logs
- * @param work the folder for the nodes' data
+ * @param work the folder for the origins' data and the credentials
+ * @param fleetWork the folder for the other nodes' data
  * @param flags more flags for each kind of member
  * @param jvmFlags the JVM flags for each kind of member
  */
@@ -21,11 +24,22 @@ public record Layout(
     Workload workload,
     Path out,
     Path work,
+    Path fleetWork,
     Map<Member.Kind, List<String>> flags,
     Map<Member.Kind, List<String>> jvmFlags) {
   /** The folder of credentials for a role, or null without TLS. */
   @Nullable Path credentials(String role) {
     return tls ? work.resolve("pki").resolve(role) : null;
+  }
+
+  Path dataFolder(Member.Kind kind, String name) {
+    return (kind == Member.Kind.ORIGIN ? work : fleetWork).resolve(name).resolve("data");
+  }
+
+  /** Deletes all the nodes' data. */
+  void deleteData() throws IOException {
+    FileTrees.delete(work);
+    FileTrees.delete(fleetWork);
   }
 
   int count(Member.Kind kind) {

@@ -62,6 +62,11 @@ public final class MonitorCommand implements Callable<Integer> {
       description = "Since 1970, on this machine's wall clock.")
   private long faultAt;
 
+  @Option(
+      names = "--fault-version",
+      description = "Strike once the node has heard of this version, and --fault-at seconds more.")
+  private long faultVersion;
+
   @Option(names = "--if-leader", description = "Inject the fault only if the node then leads.")
   private boolean ifLeader;
 
@@ -79,12 +84,17 @@ public final class MonitorCommand implements Callable<Integer> {
   }
 
   private void inject(Signal signal, NodeApi api, Recorder recorder) {
+    Instant from = Instant.EPOCH;
+    if (faultVersion > 0) {
+      Waits.until(Duration.ofDays(1), () -> api.knows(faultVersion));
+      from = Instant.now();
+    }
     // Leadership is read a moment early, or the monitor of the successor might strike as well.
-    Waits.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(faultAt - 1)));
+    Waits.sleep(Duration.between(Instant.now(), from.plusSeconds(faultAt - 1)));
     if (ifLeader && !api.leads()) {
       return;
     }
-    Waits.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(faultAt)));
+    Waits.sleep(Duration.between(Instant.now(), from.plusSeconds(faultAt)));
     recorder.add(new Fault(Event.now(), trace.name, signal.name().toLowerCase(Locale.ROOT)));
     try {
       Commands.signal(pid, signal == Signal.KILL ? "KILL" : "STOP");

@@ -3,6 +3,7 @@ package io.tidemark.rig.roles;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Catalog;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.server.http.Json;
@@ -38,6 +39,16 @@ public final class NodeApi implements AutoCloseable {
 
   public boolean leads() {
     return status().path("leader").asBoolean(false);
+  }
+
+  /** Whether its catalog has this version or a later one. */
+  public boolean knows(long version) {
+    try {
+      return Catalog.fromBytes(call(Call.get("/v1/catalog"))).versions().stream()
+          .anyMatch(known -> known.number() >= version);
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   public boolean ready() {

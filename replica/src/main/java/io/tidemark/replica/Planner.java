@@ -32,6 +32,7 @@ final class Planner {
 
   private volatile @Nullable Staging staging;
   private boolean released;
+  private boolean levelLogged;
   private @Nullable UUID plannedFor;
   private double progress;
   private long progressAtNanos;
@@ -105,6 +106,10 @@ final class Planner {
     }
     if (needed != null) {
       release(current);
+    }
+    if (!levelLogged && current.level() != null) {
+      levelLogged = true;
+      log.info("staged {} at position {}", describe(current.step()), table.position());
     }
   }
 
@@ -191,6 +196,7 @@ final class Planner {
     var started = new Staging(parts, step, end -> ended(step, end));
     staging = started;
     released = false;
+    levelLogged = false;
     progress = 0;
     progressAtNanos = parts.env().clock().nanos();
     keeper.fetching(step, started.download());

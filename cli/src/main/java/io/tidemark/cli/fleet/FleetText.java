@@ -146,7 +146,7 @@ final class FleetText {
       return line + "; " + rollout.note();
     }
     if (rollout.away() > 0) {
-      line += ", %s more are silent or cut off".formatted(Words.count(rollout.away()));
+      line += ", %s more silent or cut off".formatted(Words.count(rollout.away()));
     }
     if (rollout.serving() < rollout.subscribers()) {
       line += ", %s have downloaded it".formatted(Words.count(rollout.downloaded()));

@@ -147,6 +147,11 @@ class ClusterTest {
       await()
           .atMost(Cluster.PATIENCE)
           .until(() -> cluster.run("status").out().contains("tidemark adopt"));
+      String table = dir.resolve("new.jsonl").toString();
+      Cluster.Result unseen =
+          cluster.run("publish", table, "--at", "0", "--wait", "--timeout", "2s");
+      assertThat(unseen.code()).isEqualTo(1);
+      assertThat(unseen.err()).contains("version 2 is published", "1 more silent or cut off");
       assertThat(tag(subscriber, "user-0", "night")).isEqualTo("old");
       assertThat(cluster.json("adopt").path("subscribers").asInt()).isEqualTo(1);
       cluster.awaitCheck(0);

@@ -52,6 +52,12 @@ public interface Versions {
   CompletableFuture<Void> replicate(List<ChunkId> manifests);
 
   /**
+   * Completes once a replicated version, built at this position, can commit without holding up
+   * writes. The first one is live at once, and increments wait until the leader has it in memory.
+   */
+  CompletableFuture<?> preload(long number, long position);
+
+  /**
    * Publishes a replicated version. Gives the earlier one if its id has been used. Refused with the
    * code {@code version_moved} unless its number is {@link History#next()}.
    */

@@ -145,6 +145,8 @@ final class Draft implements AutoCloseable {
     }
     job.report("copying it to a majority", 0);
     job.await(site.versions().replicate(transfers.stream().map(Transfer::manifest).toList()));
+    job.report("loading it at the leader", 0);
+    job.await(site.versions().preload(number, position));
     job.report("committing", 0);
     List<Transfer> deltas = List.copyOf(transfers.subList(1, transfers.size()));
     return job.await(

@@ -160,8 +160,8 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<Published> commit(NewVersion version) {
-    return checkable(version)
-        .thenCompose(_ -> proposer.propose(new Command.Commit(version)))
+    return proposer
+        .propose(new Command.Commit(version))
         .thenApply(_ ->
             history()
                 .withId(version.terms().id())
@@ -169,11 +169,8 @@ public record OriginVersions(
                 .orElseThrow());
   }
 
-  /**
-   * The first version is live as it commits, and increments then wait until the leader has it in
-   * memory. So if writes are arriving, it is the commit that waits.
-   */
-  private CompletableFuture<?> checkable(NewVersion version) {
+  @Override
+  public CompletableFuture<?> preload(long number, long position) {
     if (history().live().isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -184,15 +181,15 @@ public record OriginVersions(
             poll(
                 "the leader to load the first table",
                 () -> {
-                  if (head == version.snapshot().position()
+                  if (head == position
                       || history().live().isPresent()
                       || clock.nanos() > deadline) {
-                    return Optional.of(version);
+                    return Optional.of(number);
                   }
                   Optional<ExactState> loaded =
-                      confirmedState(version.number(), Peers.Quorum.LEADER, attempts);
+                      confirmedState(number, Peers.Quorum.LEADER, attempts);
                   loaded.ifPresent(exact -> exact.scan().close());
-                  return loaded.map(_ -> version);
+                  return loaded.map(_ -> number);
                 }));
   }
 

@@ -1,6 +1,6 @@
 /**
- * An origin's copies of the published tables: their chunks on disk, and a replica in memory of each
- * version in service, from which come digests, look-ups and fresh snapshots.
+ * An origin's copies of the published tables: their chunks on disk, and each version in service in
+ * memory, from which come digests, look-ups and fresh snapshots.
  *
  * <p>One origin's memory is never trusted alone: a scan is handed out only once a majority has the
  * same digest for that state.

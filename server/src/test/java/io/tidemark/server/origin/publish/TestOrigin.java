@@ -185,6 +185,11 @@ final class TestOrigin implements Versions, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> preload(long number, long position) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Published> commit(NewVersion version) {
     if (version.number() != published.size() + 1) {
       return CompletableFuture.failedFuture(new RefusedException("version_moved", "moved"));

@@ -8,6 +8,7 @@ import io.tidemark.reads.stores.MapStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -50,19 +51,34 @@ public class Lookups {
 
   @Setup(Level.Trial)
   public void connect(ThreadParams thread) throws IOException {
+    connect(thread.getThreadIndex(), thread.getThreadCount());
+  }
+
+  Lookups connect(int thread, int threads) throws IOException {
     Subject given = Objects.requireNonNull(subject);
     store = given.store;
     reader = store.reader();
     requests = given.requests;
     strings = given.strings;
-    count = (long) Requests.COUNT * thread.getThreadIndex() / thread.getThreadCount();
+    count = (long) Requests.COUNT * thread / threads;
+    // Starts elsewhere each time, or a crowd's short turns would read the same rows again.
+    count += ThreadLocalRandom.current().nextInt(Requests.COUNT);
+    return this;
   }
 
   @Setup(Level.Iteration)
-  public void startCounting() {
+  public void startIteration() {
+    resetCounts();
+    startCounting();
+  }
+
+  static void resetCounts() {
     ALLOCATED_BYTES.reset();
     LOOKUPS.reset();
     CPU_NANOS.reset();
+  }
+
+  void startCounting() {
     cpuNanosBefore = THREADS.getCurrentThreadCpuTime();
     countBefore = count;
     bytesBefore = THREADS.getCurrentThreadAllocatedBytes();

@@ -15,6 +15,7 @@ import org.openjdk.jmh.runner.RunnerException;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
 import org.openjdk.jmh.runner.options.TimeValue;
 import org.openjdk.jmh.runner.options.VerboseMode;
+import org.openjdk.jmh.util.Statistics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -107,7 +108,7 @@ final class LookupsCommand extends Measurement {
     return strings;
   }
 
-  private String run(String benchmark, int threads) throws RunnerException {
+  private Statistics ratesUnderJmh(String benchmark, int threads) throws RunnerException {
     var time = TimeValue.milliseconds(iteration.toMillis());
     var options =
         new OptionsBuilder()
@@ -121,7 +122,14 @@ final class LookupsCommand extends Measurement {
             .shouldFailOnError(true)
             .verbosity(VerboseMode.SILENT)
             .build();
-    var rates = new Runner(options).runSingle().getPrimaryResult().getStatistics();
+    return new Runner(options).runSingle().getPrimaryResult().getStatistics();
+  }
+
+  private String run(String benchmark, int threads) throws Exception {
+    Statistics rates =
+        threads > Runtime.getRuntime().availableProcessors()
+            ? Crowd.rates(benchmark, threads, ITERATIONS, iteration)
+            : ratesUnderJmh(benchmark, threads);
     return String.format(
         Locale.ROOT,
         "%7.2f M/s (%.2f to %.2f)  %6.1f B allocated  %5.0f ns of CPU",

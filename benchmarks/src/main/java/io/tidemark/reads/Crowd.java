@@ -1,7 +1,7 @@
 package io.tidemark.reads;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -53,22 +53,19 @@ final class Crowd {
     Lookups.resetCounts();
     long start = System.nanoTime() + LEAD.toNanos();
     long end = start + length.toNanos();
-    var readers = new ArrayList<Callable<Long>>();
-    for (int thread = 0; thread < threads; thread++) {
-      int number = thread;
-      readers.add(() -> readBetween(start, end, read, new Lookups().connect(number, threads)));
-    }
+    Callable<Long> reader = () -> readBetween(start, end, read);
     long last = end;
     try (var pool = Executors.newFixedThreadPool(threads)) {
-      for (Future<Long> stopped : pool.invokeAll(readers)) {
+      for (Future<Long> stopped : pool.invokeAll(Collections.nCopies(threads, reader))) {
         last = Math.max(last, stopped.get());
       }
     }
     return Lookups.LOOKUPS.sum() * 1e9 / (last - start);
   }
 
-  private static long readBetween(long start, long end, Read read, Lookups lookups)
-      throws Exception {
+  private static long readBetween(long start, long end, Read read) throws Exception {
+    var lookups = new Lookups();
+    lookups.connect();
     Thread.sleep(Duration.ofNanos(start - System.nanoTime()));
     lookups.startCounting();
     long now = System.nanoTime();

@@ -17,7 +17,6 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
-import org.openjdk.jmh.infra.ThreadParams;
 
 /** The JMH benchmarks. They run in the JVM that loaded the store, as loading takes minutes. */
 @State(Scope.Thread)
@@ -50,20 +49,14 @@ public class Lookups {
   private long cpuNanosBefore;
 
   @Setup(Level.Trial)
-  public void connect(ThreadParams thread) throws IOException {
-    connect(thread.getThreadIndex(), thread.getThreadCount());
-  }
-
-  Lookups connect(int thread, int threads) throws IOException {
+  public void connect() throws IOException {
     Subject given = Objects.requireNonNull(subject);
     store = given.store;
     reader = store.reader();
     requests = given.requests;
     strings = given.strings;
-    count = (long) Requests.COUNT * thread / threads;
-    // Starts elsewhere each time, or a crowd's short turns would read the same rows again.
-    count += ThreadLocalRandom.current().nextInt(Requests.COUNT);
-    return this;
+    // Starts elsewhere each time, or threads would find each other's rows in the cache.
+    count = ThreadLocalRandom.current().nextInt(Requests.COUNT);
   }
 
   @Setup(Level.Iteration)

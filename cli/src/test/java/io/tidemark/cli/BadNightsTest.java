@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Held, vetoed and interrupted publishes, with every origin a process of its own. */
@@ -145,36 +147,37 @@ class BadNightsTest {
     }
   }
 
-  @Test
-  void aPublishOutlivesTheLeaderThatTookIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPublishOutlivesTheLeaderOrTheFollowerThatTookIt(boolean killLeader) throws Exception {
     try (var cluster = new LiveCluster(dir, 2)) {
       cluster.run("publish", cluster.file(table(1000, "old")), "--at", "0", "--wait");
       var next = table(400_000, "new");
       String file = cluster.file(next);
       long head = write(cluster, 0, next);
-      JsonNode leader =
+      JsonNode chosen =
           cluster
               .get("/v1/fleet")
               .get("origins")
               .valueStream()
-              .filter(each -> each.get("leader").asBoolean())
+              .filter(each -> each.get("leader").asBoolean() == killLeader)
               .findAny()
               .orElseThrow();
       LocalNode victim =
           cluster.nodes(Role.ORIGIN).stream()
-              .filter(node -> node.name().equals(leader.get("name").asString()))
+              .filter(node -> node.name().equals(chosen.get("name").asString()))
               .findAny()
               .orElseThrow();
-      var leaderFirst = new ArrayList<>(List.of(cluster.origins().split(",", -1)));
-      leaderFirst.remove(victim.http());
-      leaderFirst.addFirst(victim.http());
+      var victimFirst = new ArrayList<>(List.of(cluster.origins().split(",", -1)));
+      victimFirst.remove(victim.http());
+      victimFirst.addFirst(victim.http());
       var publish =
           CompletableFuture.supplyAsync(() ->
               cluster.run(
                   "publish",
                   file,
                   "--origin",
-                  String.join(",", leaderFirst),
+                  String.join(",", victimFirst),
                   "--at",
                   "0",
                   "--force=size",

@@ -1,7 +1,12 @@
 package io.tidemark.core;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 
 /** Packs bytes behind their length, compressed with zstd where that makes them smaller. */
 public final class Compression {
@@ -11,13 +16,31 @@ public final class Compression {
   /** Below this, zstd saves fewer bytes than a call costs each of thousands of subscribers. */
   private static final int WORTHWHILE_BYTES = 1024;
 
+  /**
+   * Contexts that are not in use. Making one takes as long as unpacking 10 KB, and the threads that
+   * call here are too many and too brief to keep one each.
+   */
+  private static final Queue<ZstdCompressCtx> PACKERS = new ArrayBlockingQueue<>(16);
+
+  private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(16);
+
   private Compression() {}
 
   public static void pack(byte[] raw, int length, Encoder out) {
     out.varint(length);
     if (length >= WORTHWHILE_BYTES) {
       var packed = new byte[(int) Zstd.compressBound(length)];
-      int size = (int) Zstd.compressByteArray(packed, 0, packed.length, raw, 0, length, LEVEL);
+      ZstdCompressCtx packer =
+          Objects.requireNonNullElseGet(
+              PACKERS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+      int size;
+      try {
+        size = packer.compressByteArray(packed, 0, packed.length, raw, 0, length);
+      } finally {
+        if (!PACKERS.offer(packer)) {
+          packer.close();
+        }
+      }
       if (size < length) {
         out.bytes(packed, 0, size);
         return;
@@ -39,15 +62,22 @@ public final class Compression {
     if (size == length) {
       return out.length(0).raw(packed, start, size);
     }
+    ZstdDecompressCtx unpacker =
+        Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
     try {
       Decoder.require(
           size > 0 && Zstd.getFrameContentSize(packed, start, size) == length, "wrong length");
       byte[] raw = out.length(0).reserve(length);
       Decoder.require(
-          Zstd.decompressByteArray(raw, 0, length, packed, start, size) == length, "wrong length");
+          unpacker.decompressByteArray(raw, 0, length, packed, start, size) == length,
+          "wrong length");
       return out.length(length);
     } catch (ZstdException e) {
       throw new MalformedException("does not decompress", e);
+    } finally {
+      if (!UNPACKERS.offer(unpacker)) {
+        unpacker.close();
+      }
     }
   }
 }

@@ -3,6 +3,9 @@ package io.tidemark.formats;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Tags;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -10,6 +13,12 @@ import java.util.Arrays;
  * refuses a name given twice, and reuses its buffers from row to row, so it belongs to one thread.
  */
 public final class RowBuilder {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Past this many tags, comparing every pair is slower than sorting. */
+  private static final int MOST_RANKED = 100;
+
   private final Encoder text = new Encoder(256);
 
   /** Tag i's name runs from bounds[2i] to bounds[2i + 1], and its value on to bounds[2i + 2]. */
@@ -18,8 +27,8 @@ public final class RowBuilder {
   private int[] order = new int[8];
   private int[] spare = new int[8];
 
-  /** At 2i, the first eight bytes of tag i's name, which settle most comparisons. */
-  private long[] prefixes = new long[16];
+  /** The first 63 bits of each tag's name, which settle most comparisons. */
+  private long[] prefixes = new long[8];
 
   private int marks;
 
@@ -40,7 +49,7 @@ public final class RowBuilder {
       bounds = Arrays.copyOf(bounds, 2 * marks + 1);
       order = new int[marks];
       spare = new int[marks];
-      prefixes = new long[2 * marks];
+      prefixes = new long[marks];
     }
     if (marks % 2 == 0) {
       Limits.check("a tag name", text.length() - bounds[marks], Limits.TAG_NAME_BYTES);
@@ -49,11 +58,15 @@ public final class RowBuilder {
     bounds[++marks] = text.length();
   }
 
+  /** Adds the next name or value. */
+  public void add(byte[] bytes, int offset, int length) {
+    text.raw(bytes, offset, length);
+    mark();
+  }
+
   public void put(byte[] name, byte[] value) {
-    text.raw(name);
-    mark();
-    text.raw(value);
-    mark();
+    add(name, 0, name.length);
+    add(value, 0, value.length);
   }
 
   /** Appends the encoded row. */
@@ -70,9 +83,15 @@ public final class RowBuilder {
 
   private void writeTags(Encoder out) {
     int count = marks / 2;
+    text.reserve(Long.BYTES);
+    boolean rising = true;
     for (int i = 0; i < count; i++) {
       order[i] = 2 * i;
-      prefixes[2 * i] = prefix(bounds[2 * i], bounds[2 * i + 1]);
+      prefixes[i] = prefix(bounds[2 * i], bounds[2 * i + 1]);
+      rising &= i == 0 || prefixes[i - 1] <= prefixes[i];
+    }
+    if (!rising && count <= MOST_RANKED) {
+      rank(count);
     }
     sort(0, count);
     int start = out.length();
@@ -85,12 +104,29 @@ public final class RowBuilder {
   }
 
   private long prefix(int from, int to) {
-    byte[] array = text.array();
-    long prefix = 0;
-    for (int i = from; i < from + Long.BYTES; i++) {
-      prefix = prefix << 8 | (i < to ? array[i] & 0xFF : 0);
+    long word = (long) WORDS.get(text.array(), from);
+    return (to - from < Long.BYTES ? word & ~(-1L >>> (Byte.SIZE * (to - from))) : word) >>> 1;
+  }
+
+  /**
+   * Orders the tags by their prefixes alone, which leaves little to the sort. This compares every
+   * pair, but has no branch for the processor to guess wrong.
+   */
+  private void rank(int count) {
+    Arrays.fill(spare, 0, count, 0);
+    for (int i = 0; i < count; i++) {
+      long own = prefixes[i];
+      int rank = i;
+      for (int j = 0; j < i; j++) {
+        int later = (int) ((own - prefixes[j]) >>> 63);
+        rank -= later;
+        spare[j] += later;
+      }
+      spare[i] = rank;
     }
-    return prefix;
+    for (int i = 0; i < count; i++) {
+      order[spare[i]] = 2 * i;
+    }
   }
 
   /** A merge sort, as the JDK sorts ints by a comparator only after boxing them. */
@@ -113,8 +149,8 @@ public final class RowBuilder {
 
   /** Any sort compares the tags that end up as neighbours, so this sees every repeated name. */
   private boolean before(int one, int other) {
-    if (prefixes[one] != prefixes[other]) {
-      return Long.compareUnsigned(prefixes[one], prefixes[other]) < 0;
+    if (prefixes[one / 2] != prefixes[other / 2]) {
+      return prefixes[one / 2] < prefixes[other / 2];
     }
     byte[] array = text.array();
     int sign =

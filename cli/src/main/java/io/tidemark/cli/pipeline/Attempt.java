@@ -22,10 +22,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -40,7 +40,7 @@ final class Attempt {
   /** Rides out an election, or a cluster that is still starting. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(20);
 
-  private static final Duration BLOCK_PATIENCE = Duration.ofMinutes(1);
+  private static final Duration SLICE_PATIENCE = Duration.ofMinutes(1);
 
   /** More than this outrun an origin's disk, and each holds a block in memory. */
   private static final int MOST_THREADS = 12;
@@ -54,7 +54,6 @@ final class Attempt {
   private final PublishRequest request;
   private final TableReader table;
   private final AtomicLong rows = new AtomicLong();
-  private volatile boolean ended;
   private @Nullable URI server;
 
   Attempt(Origins origins, PublishRequest request, TableReader table) {
@@ -71,37 +70,58 @@ final class Attempt {
   /**
    * Returns the last event, which has a "result" or an "earlier" version.
    *
+   * @param spareLeader whether to look for a follower first
    * @throws UnavailableException if another attempt may do better
    */
-  JsonNode run(Duration left, Watcher watcher) throws IOException {
-    Call start =
-        Call.post("/v1/publish")
-            .json(Json.bytes(request))
-            .patience(EVENT_PATIENCE)
-            .retryFor(Collections.min(List.of(left, START_PATIENCE)));
-    try (Reply reply = origins.open(start)) {
-      server = reply.server();
-      var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
-      JsonNode event = next(events);
-      if (!event.has("upload")) {
-        return event;
-      }
-      String path = "/v1/publish/" + event.path("upload").asString();
-      var upload =
-          CompletableFuture.runAsync(
-              () -> upload(reply.server(), path), Thread::startVirtualThread);
-      for (event = next(events); event.has("step"); event = next(events)) {
-        if (upload.isDone()) {
-          join(upload);
-          watcher.progress(event.path("step").asString(), event.path("share").asDouble());
-        } else {
-          watcher.progress("uploading", table.progress());
+  JsonNode run(Duration left, boolean spareLeader, Watcher watcher) throws IOException {
+    var rowsGo = new CompletableFuture<Consumer<byte[]>>();
+    try (var uplink = new Uplink(slice -> rowsGo.join().accept(slice), System::nanoTime)) {
+      // Reading starts at once, and so warms up while the origin is being reached.
+      var read = CompletableFuture.runAsync(() -> upload(uplink), Thread::startVirtualThread);
+      try (Reply reply = start(left, spareLeader)) {
+        server = reply.server();
+        var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
+        JsonNode event = next(events);
+        if (!event.has("upload")) {
+          return event;
         }
+        String path = "/v1/publish/" + event.path("upload").asString();
+        rowsGo.complete(slice -> send(reply, Call.post(path + "/rows").body(Call.BINARY, slice)));
+        Runnable end = () -> send(reply, Call.post(path + "/end").query("rows", rows.get()));
+        return follow(events, read.thenRunAsync(end, Thread::startVirtualThread), watcher);
       }
-      return outcome(event);
     } finally {
-      ended = true;
+      rowsGo.cancel(false);
     }
+  }
+
+  /**
+   * Every change waits for the leader, but for only one of two followers: so one of those works.
+   */
+  private Reply start(Duration left, boolean spareLeader) {
+    Call start = Call.post("/v1/publish").json(Json.bytes(request)).patience(EVENT_PATIENCE);
+    if (spareLeader && origins.urls().size() > 1) {
+      try {
+        return origins.open(start.query("follower", true).retryFor(Duration.ZERO));
+      } catch (UnavailableException e) {
+        // No follower can take it just now, so any origin will do.
+      }
+    }
+    return origins.open(start.retryFor(Collections.min(List.of(left, START_PATIENCE))));
+  }
+
+  private JsonNode follow(BufferedReader events, CompletableFuture<Void> upload, Watcher watcher)
+      throws IOException {
+    JsonNode event = next(events);
+    for (; event.has("step"); event = next(events)) {
+      if (upload.isDone()) {
+        join(upload);
+        watcher.progress(event.path("step").asString(), event.path("share").asDouble());
+      } else {
+        watcher.progress("uploading", table.progress());
+      }
+    }
+    return outcome(event);
   }
 
   private static void join(CompletableFuture<Void> upload) throws IOException {
@@ -137,34 +157,29 @@ final class Attempt {
         : new UnavailableException(server + ": " + refusal.getMessage(), refusal);
   }
 
-  private void upload(URI origin, String path) {
+  private void upload(Uplink uplink) {
     try {
       table.read(
           Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors()),
-          () -> new Sender(origin, path));
+          () -> new Sender(uplink));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    send(origin, Call.post(path + "/end").query("rows", rows.get()));
+    uplink.drain();
   }
 
   /** Never sent twice: rows that arrived twice would be taken for duplicate keys. */
-  private void send(URI origin, Call call) {
-    if (ended) {
-      throw new CancellationException();
-    }
-    origins.callAt(origin, call.patience(BLOCK_PATIENCE).retryFor(Duration.ZERO));
+  private void send(Reply started, Call call) {
+    origins.callAt(started.server(), call.patience(SLICE_PATIENCE).retryFor(Duration.ZERO));
   }
 
   private final class Sender implements RowSink {
     private final UploadBlock block = new UploadBlock();
-    private final URI origin;
-    private final String path;
+    private final Uplink uplink;
     private long count;
 
-    Sender(URI origin, String path) {
-      this.origin = origin;
-      this.path = path;
+    Sender(Uplink uplink) {
+      this.uplink = uplink;
     }
 
     @Override
@@ -177,14 +192,12 @@ final class Attempt {
     }
 
     private void flush() {
-      send(origin, Call.post(path + "/rows").body(Call.BINARY, block.pack()));
+      block.pack().forEach(uplink::add);
     }
 
     @Override
     public void finish() {
-      if (!block.isEmpty()) {
-        flush();
-      }
+      flush();
       rows.addAndGet(count);
     }
   }

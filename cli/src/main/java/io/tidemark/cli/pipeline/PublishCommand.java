@@ -200,7 +200,8 @@ public final class PublishCommand extends Action {
           new Attempt(
               origins, request, new TableReader(files, new TableOptions(keyColumn, tagsColumn)));
       try {
-        return attempt.run(left(), this::report);
+        // After a failure the leader may be the only origin that can do it.
+        return attempt.run(left(), number == 1, this::report);
       } catch (UnavailableException e) {
         URI failed = attempt.server();
         if (failed == null && number == 1) {

@@ -21,14 +21,16 @@ final class Summary {
                 result.position()));
     if (result.base() != 0) {
       lines.add(
-          "Against version %d: %,d rows added, %,d removed, %,d changed. The delta is %s, the snapshot %s."
+          "Against version %d: %,d rows added, %,d removed, %,d changed. The snapshot is %s, %s."
               .formatted(
                   result.base(),
                   result.added(),
                   result.removed(),
                   result.changed(),
-                  Words.bytes(result.deltaBytes()),
-                  Words.bytes(result.snapshotBytes())));
+                  Words.bytes(result.snapshotBytes()),
+                  result.deltaBytes() == 0
+                      ? "and a delta would save too little"
+                      : "the delta " + Words.bytes(result.deltaBytes())));
     }
     lines.add(
         "A subscriber needs about %s of memory for it, and %s during the refresh."

@@ -8,6 +8,7 @@ import io.tidemark.cli.pipeline.LocalOrigin.Outcome;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Reply;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -115,6 +117,28 @@ class PublishCommandTest {
   }
 
   @Test
+  void theLeaderTakesAPublishOnlyWhenNoOtherOriginDoes() throws IOException {
+    try (var other = new HttpServer()) {
+      var willing = new AtomicBoolean(true);
+      other.post(
+          "/v1/publish",
+          Permission.PUBLISH,
+          _ -> {
+            if (!willing.get()) {
+              throw ApiException.unavailable("catching up");
+            }
+            return Response.json(Map.of("earlier", 77));
+          });
+      other.start();
+      String both = origin.url + "," + other.url();
+      Object[] command = {"publish", table(10, "v"), "--at", 0, "--origin", both, "--dry-run"};
+      assertThat(origin.run(command).out()).contains("Version 77");
+      willing.set(false);
+      assertThat(origin.run(command).out()).contains("Dry run");
+    }
+  }
+
+  @Test
   void wrongUsageExitsWithTwo() throws IOException {
     assertThat(origin.run("publish", table(10, "v")).code()).isEqualTo(2);
     assertThat(origin.run("publish", table(10, "v"), "--at", 0, "--force=format").code())
@@ -134,7 +158,7 @@ class PublishCommandTest {
       block.add(0, 1, new byte[] {1, 'k'}, 2);
       String upload = Json.mapper().readTree(first).path("upload").asString();
       origin.http.call(
-          Call.post("/v1/publish/" + upload + "/rows").body(Call.BINARY, block.pack()));
+          Call.post("/v1/publish/" + upload + "/rows").body(Call.BINARY, block.pack().getFirst()));
       assertThat(folder.resolve("origin/scratch")).isNotEmptyDirectory();
     }
     assertNothingIsLeft();

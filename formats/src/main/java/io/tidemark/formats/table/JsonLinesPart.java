@@ -24,10 +24,14 @@ final class JsonLinesPart implements Part {
   }
 
   private static void read(Lines.Block block, Output out) {
-    block.forEach((number, bytes, offset, length) ->
-        out.row(
-            number,
-            JsonStreams.whole(bytes, offset, length, json -> RowJson.readRow(json, out.tags()))));
+    var plain = new PlainRow(block.bytes());
+    block.forEach((number, bytes, offset, length) -> {
+      byte[] key = plain.read(offset, length, out.tags());
+      if (key == null) {
+        key = JsonStreams.whole(bytes, offset, length, json -> RowJson.readRow(json, out.tags()));
+      }
+      out.row(number, key);
+    });
   }
 
   @Override

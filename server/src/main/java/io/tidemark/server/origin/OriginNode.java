@@ -166,7 +166,7 @@ public final class OriginNode implements RunningNode {
     var status = new OriginStatus(member, consensus, feed, bulk, tables);
 
     consensus.routes(http);
-    publisher.routes(http);
+    publisher.routes(http, consensus::isLeader);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
     http.post("/v1/read", Permission.READ, new Lookups(versions, tables, controlEnv.clock())::read);
     new StatusRoutes(observer, timeline, proposer).register(http);

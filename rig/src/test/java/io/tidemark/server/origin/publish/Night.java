@@ -112,7 +112,9 @@ final class Night implements Log, LiveRows {
         block.add(0, number, encoded.array(), encoded.length());
       }
       if (block.isFull() || number == workload.endKey()) {
-        spill.append(block.pack());
+        for (byte[] slice : block.pack()) {
+          spill.append(slice);
+        }
       }
     }
   }

@@ -20,10 +20,13 @@ final class Block {
   /** A full block that the largest row has then joined, with room for its framing. */
   static final int MAX_BYTES = FULL_BYTES + 2 * Limits.ROW_BYTES;
 
+  /** A packed block comes in slices of about this size, which take a link for 2 ms at 1 Gbit/s. */
+  private static final int SLICE_BYTES = 240 << 10;
+
   private static final int FORMAT = 1;
 
-  /** One partition's packed records. */
-  record Segment(int partition, int rawBytes, byte[] packed) {}
+  /** Where one partition's packed records lie in a slice. */
+  record Segment(int partition, int rawBytes, int offset, int length) {}
 
   private final Encoder[] records = new Encoder[Partitions.COUNT];
 
@@ -36,37 +39,46 @@ final class Block {
     return records[partition];
   }
 
-  /** Packs what has been appended, and starts again empty. */
-  byte[] pack() {
-    var out = new Encoder(1 << 16).u8(FORMAT);
+  /** Packs what has been appended into slices that each stand alone, and starts again empty. */
+  List<byte[]> pack() {
+    var slices = new ArrayList<byte[]>();
+    var out = new Encoder(SLICE_BYTES).u8(FORMAT);
     var segment = new Encoder();
     for (int partition = 0; partition < records.length; partition++) {
       Encoder raw = records[partition];
       if (raw.length() > 0) {
         segment.length(0).i64(Shards.hash(raw.array(), 0, raw.length()));
         Compression.pack(raw.array(), raw.length(), segment);
+        if (out.length() > 1 && out.length() + segment.length() > SLICE_BYTES) {
+          slices.add(out.toBytes());
+          out.length(1);
+        }
         out.varint(partition).varint(raw.length()).bytes(segment.array(), 0, segment.length());
         // Buffers that large rows have stretched would otherwise add up to gigabytes.
         boolean stretched = raw.length() > 4 * FULL_BYTES / Partitions.COUNT;
         records[partition] = stretched ? new Encoder() : raw.length(0);
       }
     }
-    return out.toBytes();
+    if (out.length() > 1) {
+      slices.add(out.toBytes());
+    }
+    return slices;
   }
 
-  static List<Segment> segments(byte[] block) {
-    var in = new Decoder(block).format("upload", FORMAT);
+  static List<Segment> segments(byte[] slice) {
+    var in = new Decoder(slice).format("upload", FORMAT);
     var segments = new ArrayList<Segment>();
     while (in.hasMore()) {
       Decoder.require(segments.size() < Partitions.COUNT, "too many segments");
-      segments.add(
-          new Segment(in.upTo(Partitions.COUNT - 1), in.upTo(Spill.SEGMENT_BYTES), in.bytes()));
+      int partition = in.upTo(Partitions.COUNT - 1);
+      int rawBytes = in.upTo(Spill.SEGMENT_BYTES);
+      int length = in.count();
+      segments.add(new Segment(partition, rawBytes, in.skip(length), length));
     }
     return segments;
   }
 
-  static byte[] unpack(byte[] segment) {
-    var in = new Decoder(segment);
+  static byte[] unpack(Decoder in) {
     long checksum = in.i64();
     byte[] raw = Compression.unpack(in, Spill.SEGMENT_BYTES);
     Decoder.require(Shards.hash(raw, 0, raw.length) == checksum, "a segment fails its checksum");

@@ -6,6 +6,8 @@ import io.tidemark.core.RowChunk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +16,31 @@ import org.jspecify.annotations.Nullable;
  * writes its snapshot and a delta from each base. Closing it deletes what was not finished.
  */
 final class Build implements AutoCloseable {
+  /** Relays fetch a delta beside the snapshot, so one above this share of it does not pay. */
+  private static final double MOST_DELTA = 2.0 / 3;
+
+  /** Partitions are random samples of the table, so this much of the snapshot shows the trend. */
+  private static final long TELLING_BYTES = 16 << 20;
+
   /** A table and the changes that it reflects. */
   record Input(RowSource rows, Stamp stamp) {}
 
   /** What one partition gave: the new version's first in each list, then each base's. */
   private record Part(
-      long given, List<Totals> totals, List<Difference> differences, List<RowChunk> rests) {}
+      int partition,
+      long given,
+      List<Totals> totals,
+      List<Difference> differences,
+      List<RowChunk> rests) {}
 
   private final List<Input> inputs;
   private final List<ChunkOutput> outputs = new ArrayList<>();
   private final List<Totals> totals;
   private final List<Difference> differences;
+
+  /** The indexes of the deltas that were given up on the way. */
+  private final Set<Integer> abandoned = ConcurrentHashMap.newKeySet();
+
   private long givenRows;
 
   /**
@@ -68,15 +84,19 @@ final class Build implements AutoCloseable {
       int index = i;
       Rows base = tables.get(i);
       List<List<Row>> olds = base.byShard();
+      boolean wanted = !abandoned.contains(i);
       ChunkOutput.ShardEntries delta =
           (shard, entries) -> {
-            var more = Difference.write(entries, base, olds.get(shard), next, news.get(shard));
+            var more =
+                Difference.write(
+                    wanted ? entries : null, base, olds.get(shard), next, news.get(shard));
             found.set(index, found.get(index).plus(more));
           };
       rests.add(outputs.get(i).write(partition, delta));
     }
-    return new Part(
-        given, tables.stream().map(rows -> Totals.of(rows.all())).toList(), found, rests);
+    var sums = new ArrayList<>(List.of(Totals.of(next.all())));
+    tables.stream().skip(1).forEach(base -> sums.add(Totals.sizeOf(base.all())));
+    return new Part(partition, given, sums, found, rests);
   }
 
   private static void addAll(Encoder entries, List<Row> rows) {
@@ -90,7 +110,17 @@ final class Build implements AutoCloseable {
       totals.set(i, totals.get(i).plus(part.totals().get(i)));
       differences.set(i, differences.get(i).plus(part.differences().get(i)));
       outputs.get(i).join(part.rests().get(i));
+      boolean telling =
+          part.partition() >= Partitions.COUNT / 16 && output(0).bytes() > TELLING_BYTES;
+      if (i > 0 && telling && output(i).bytes() > 1.2 * MOST_DELTA * output(0).bytes()) {
+        abandoned.add(i);
+      }
     }
+  }
+
+  /** Whether a delta is whole and small enough to publish, once its manifest has been made. */
+  boolean pays(int index) {
+    return !abandoned.contains(index) && output(index).bytes() <= MOST_DELTA * output(0).bytes();
   }
 
   /** The new version's rows before it was rolled forward. */
@@ -98,6 +128,7 @@ final class Build implements AutoCloseable {
     return givenRows;
   }
 
+  /** Only the new version's have a digest. */
   Totals totals(int index) {
     return totals.get(index);
   }

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a snapshot's or a delta's entries into chunks and stores them, from many workers. */
@@ -22,6 +23,7 @@ final class ChunkOutput implements AutoCloseable {
 
   private final Chunks.@Nullable Writer writer;
   private final ConcurrentLinkedQueue<Manifest.Chunk> stored = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
 
   /** Small partitions wait here to be joined, so that a small table is not hundreds of chunks. */
   private @Nullable RowChunk waiting;
@@ -44,7 +46,7 @@ final class ChunkOutput implements AutoCloseable {
     for (int shard = first; shard < end; shard++) {
       shards.write(shard - first, entries);
       if (entries.length() >= RowChunk.TARGET_BYTES / (shard + 1 == end ? 2 : 1)) {
-        store(new RowChunk(from, shard + 1, entries.toBytes()));
+        store(new RowChunk(from, shard + 1, entries.array(), entries.length()));
         entries.length(0);
         from = shard + 1;
       }
@@ -74,17 +76,19 @@ final class ChunkOutput implements AutoCloseable {
   }
 
   private void store(RowChunk chunk) {
-    Limits.check("one shard of the table", chunk.entries().length, Limits.CHUNK_BYTES);
-    byte[] packed = chunk.pack();
-    Manifest.Chunk described = chunk.describe(packed);
+    Limits.check("one shard of the table", chunk.length(), Limits.CHUNK_BYTES);
     try {
-      if (writer != null) {
-        writer.add(described, packed);
-      }
+      Manifest.Chunk described = writer == null ? chunk.describe(chunk.pack()) : writer.add(chunk);
+      stored.add(described);
+      bytes.addAndGet(described.bytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    stored.add(described);
+  }
+
+  /** The size of the chunks so far, as they travel. */
+  long bytes() {
+    return bytes.get();
   }
 
   /** The manifest, once every partition has been written and joined. */

@@ -122,8 +122,9 @@ final class Draft implements AutoCloseable {
     return manifests.getFirst().bytes();
   }
 
+  /** 0 if there is no delta from this base, as it would be too large. */
   long deltaBytes(long base) {
-    return manifests.get(indexOf(base)).bytes();
+    return build.pays(indexOf(base)) ? manifests.get(indexOf(base)).bytes() : 0;
   }
 
   private int indexOf(long base) {
@@ -136,8 +137,7 @@ final class Draft implements AutoCloseable {
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {
       Manifest manifest = manifests.get(i);
-      // Nobody would choose a delta that is no smaller than the snapshot.
-      if (i == 0 || manifest.bytes() < snapshotBytes()) {
+      if (i == 0 || build.pays(i)) {
         long base = Objects.requireNonNull(manifest.table()).base();
         transfers.add(
             new Transfer(build.output(i).finish(manifest), base, position, manifest.bytes()));

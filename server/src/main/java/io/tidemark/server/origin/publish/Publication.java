@@ -1,12 +1,12 @@
 package io.tidemark.server.origin.publish;
 
+import io.tidemark.net.Urgency;
 import io.tidemark.server.origin.control.History;
 import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.RefusedException;
 import io.tidemark.server.origin.control.Terms;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -49,13 +49,18 @@ final class Publication implements Closeable {
     }
   }
 
-  /** Takes one {@link UploadBlock}. Safe on any thread. */
-  void add(byte[] block) throws IOException {
-    long needed = 2 * uploadedBytes.addAndGet(block.length) + SPARE_DISK_BYTES;
-    if (Files.getFileStore(site.scratch()).getUsableSpace() < needed) {
+  /** Takes one slice of an {@link UploadBlock}. Safe on any thread. */
+  void add(byte[] slice) throws IOException {
+    long needed = 2 * uploadedBytes.addAndGet(slice.length) + SPARE_DISK_BYTES;
+    if (site.scratch().toFile().getUsableSpace() < needed) {
       throw new IOException("this origin's disk has too little room for the build");
     }
-    spill.append(block);
+    spill.append(slice);
+  }
+
+  /** For the leading thread to call often while the rows arrive. */
+  void flush() throws IOException {
+    spill.flush();
   }
 
   /** Checks the build, and unless this is a dry run, publishes it. */
@@ -76,7 +81,7 @@ final class Publication implements Closeable {
     CompletableFuture<String> audit =
         CompletableFuture.supplyAsync(
             () -> request.forceSeam() ? "forced" : audit(rows, seam, head, auditJob),
-            task -> Thread.ofPlatform().name("seam-audit").daemon().start(task));
+            task -> Urgency.BULK.threads("seam-audit-").newThread(task).start());
     try {
       for (int attempt = 1; ; attempt++) {
         try {

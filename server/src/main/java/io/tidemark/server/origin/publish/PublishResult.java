@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param position the position that it was rolled forward to
  * @param seam "confirmed", "could_not_tell" or "forced"
  * @param base the version that it is compared with; 0 if there is none
- * @param snapshotBytes as it travels, as is {@code deltaBytes}
+ * @param snapshotBytes as it travels
+ * @param deltaBytes likewise; 0 if there is no delta, as it would be too large
  * @param memoryBytes what a subscriber needs to serve it
  * @param refreshMemoryBytes what a subscriber needs while it stages it beside the base
  */

@@ -21,6 +21,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ final class PublishRoutes {
   private static final int OPEN_UPLOADS = 4;
   private static final int REQUEST_BYTES = 16 << 20;
   private static final Duration EVENT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
 
   private record Upload(
@@ -50,8 +53,8 @@ final class PublishRoutes {
     this.site = site;
   }
 
-  void register(HttpServer http) {
-    http.post("/v1/publish", Permission.PUBLISH, this::start);
+  void register(HttpServer http, BooleanSupplier leads) {
+    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads.getAsBoolean()));
     http.post("/v1/publish/{upload}/rows", Permission.PUBLISH, this::rows);
     http.post("/v1/publish/{upload}/end", Permission.PUBLISH, this::end);
   }
@@ -60,7 +63,10 @@ final class PublishRoutes {
     uploads.values().forEach(upload -> upload.job().cancel());
   }
 
-  private Response start(Request request) throws IOException {
+  private Response start(Request request, boolean leads) throws IOException {
+    if (leads && request.query("follower") != null) {
+      throw ApiException.unavailable("this origin leads, and a follower was asked for");
+    }
     PublishRequest asked =
         Json.mapper().readValue(request.stream(REQUEST_BYTES), PublishRequest.class);
     if (asked == null) {
@@ -94,7 +100,7 @@ final class PublishRoutes {
     job.report("uploading", 0);
     var last = new CompletableFuture<Object>();
     // Not a virtual thread: the audit computes for seconds, and would keep requests off a carrier.
-    Thread.ofPlatform().name("publish").daemon().start(() -> last.complete(work(name, upload)));
+    Thread.ofPlatform().name("publish").daemon().start(() -> work(name, upload, last::complete));
     try {
       send(out, Json.object("upload", name));
       while (request.isConnected()) {
@@ -117,8 +123,8 @@ final class PublishRoutes {
     out.flush();
   }
 
-  /** Does the publish, cleans up, and returns the last event. */
-  private Object work(String name, Upload upload) {
+  /** Does the publish, cleans up, and gives the last event. Only the first that it gives counts. */
+  private void work(String name, Upload upload, Consumer<Object> last) {
     try (Publication publication = upload.publication()) {
       long rows = awaitRows(upload);
       while (!turn.tryAcquire(EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
@@ -127,7 +133,8 @@ final class PublishRoutes {
       try {
         PublishResult result = publication.finish(rows);
         LOG.info("publish done: {}; {}", result, upload.job().times());
-        return Json.object("result", result);
+        // Deleting a large spill takes seconds, which the publisher need not wait for.
+        last.accept(Json.object("result", result));
       } finally {
         turn.release();
       }
@@ -141,7 +148,7 @@ final class PublishRoutes {
       if (e instanceof WrongStampException wrong) {
         event.putAll(wrong.fields());
       }
-      return event;
+      last.accept(event);
     } finally {
       uploads.remove(name);
       room.release();
@@ -149,12 +156,13 @@ final class PublishRoutes {
   }
 
   private static long awaitRows(Upload upload)
-      throws InterruptedException, ExecutionException, TimeoutException {
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
     while (true) {
       try {
-        return upload.sentRows().get(EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return upload.sentRows().get(FLUSH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         upload.job().check();
+        upload.publication().flush();
         if (System.nanoTime() - upload.heardNanos().get() > LONGEST_SILENCE.toNanos()) {
           throw e;
         }
@@ -164,10 +172,10 @@ final class PublishRoutes {
 
   private Response rows(Request request) throws IOException {
     Upload upload = upload(request);
-    byte[] block = request.bytes(Block.MAX_BYTES);
+    byte[] slice = request.bytes(Block.MAX_BYTES);
     upload.heardNanos().set(System.nanoTime());
     try {
-      upload.publication().add(block);
+      upload.publication().add(slice);
     } catch (MalformedException e) {
       throw ApiException.badRequest(
           "these are not rows as this release sends them: " + e.getMessage());

@@ -3,6 +3,7 @@ package io.tidemark.server.origin.publish;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.net.FileTrees;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.origin.control.History;
 import io.tidemark.server.origin.control.Published;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +59,12 @@ public final class Publisher implements Rebuilder, AutoCloseable {
   Publisher(Site site) throws IOException {
     this.site = site;
     publishes = new PublishRoutes(site);
-    Spill.clear(site.scratch());
+    FileTrees.delete(site.scratch());
   }
 
-  public void routes(HttpServer http) {
-    publishes.register(http);
+  /** Adds the routes. While this origin {@code leads}, it lets publishers prefer another. */
+  public void routes(HttpServer http, BooleanSupplier leads) {
+    publishes.register(http, leads);
     new CutRoutes(site.versions()).register(http);
     new ExportRoutes(site).register(http);
   }

@@ -46,20 +46,21 @@ final class RollForward implements Closeable {
               .encode(logged.source().isEmpty() ? records : records.varint(logged.offset()));
           bytes[0] += records.length() - before;
           if (bytes[0] >= Block.FULL_BYTES) {
-            packed.add(block.pack());
+            packed.addAll(block.pack());
             bytes[0] = 0;
           }
         };
     batches.forEach(batch -> Logged.forEach(batch, after, through, add));
-    packed.add(block.pack());
+    packed.addAll(block.pack());
     return packed;
   }
 
-  private void append(List<byte[]> blocks) {
+  private void append(List<byte[]> slices) {
     try {
-      for (byte[] block : blocks) {
-        spill.append(block);
+      for (byte[] slice : slices) {
+        spill.append(slice);
       }
+      spill.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,63 +1,85 @@
 package io.tidemark.server.origin.publish;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.net.FileTrees;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
- * Blocks kept on disk, a file for each partition. Nothing is synced, as no spill outlives its
+ * The slices of {@link Block}s in one file, to be read back by partition. No spill outlives its
  * process. Several threads may append; reading starts when they have finished.
  */
 final class Spill implements Closeable {
   /** Changes of a full block and then of the largest batch may all be for one key. */
   static final int SEGMENT_BYTES = Block.FULL_BYTES + 2 * Limits.BATCH_BYTES;
 
-  private final Path folder;
+  /** Enough for 256 GB of full blocks, whose index then takes about 150 MB of the heap. */
+  private static final int MOST_SEGMENTS = 1 << 24;
+
+  private static final int FLUSH_BYTES = 4 << 20;
+
+  private final Path path;
+  private final FileChannel file;
   private final ReentrantLock lock = new ReentrantLock();
-  private final int[] segments = new int[Partitions.COUNT];
+
+  /** For each partition, the position and the length of each of its segments. */
+  private final Encoder[] index = new Encoder[Partitions.COUNT];
+
+  private int segments;
   private long rawBytes;
-  private boolean closed;
+  private volatile long end;
+  private long flushedEnd;
 
-  /** Spills into a new folder inside this one. */
+  /** Spills into a new file in this folder. */
   Spill(Path scratch) throws IOException {
-    folder = Files.createTempDirectory(Files.createDirectories(scratch), "spill-");
+    path = Files.createTempFile(Files.createDirectories(scratch), "spill-", "");
+    file = FileChannel.open(path, READ, WRITE);
+    Arrays.setAll(index, _ -> new Encoder());
   }
 
-  /** Deletes the spills that an earlier process left. */
-  static void clear(Path scratch) throws IOException {
-    FileTrees.delete(scratch);
-  }
-
-  void append(byte[] block) throws IOException {
-    List<Block.Segment> parts = Block.segments(block);
+  void append(byte[] slice) throws IOException {
+    List<Block.Segment> parts = Block.segments(slice);
     lock.lock();
     try {
-      if (closed) {
-        throw new IOException("the spill is closed");
+      if (segments + parts.size() > MOST_SEGMENTS) {
+        throw new IOException("this is more than an origin can spill");
+      }
+      long start = end;
+      for (var bytes = ByteBuffer.wrap(slice); bytes.hasRemaining(); ) {
+        file.write(bytes, start + bytes.position());
       }
       for (Block.Segment part : parts) {
-        var framed = ByteBuffer.allocate(Integer.BYTES + part.packed().length);
-        framed.putInt(part.packed().length).put(part.packed());
-        Files.write(file(part.partition()), framed.array(), CREATE, APPEND);
-        segments[part.partition()]++;
+        index[part.partition()].varint(start + part.offset()).varint(part.length());
         rawBytes += part.rawBytes();
       }
+      segments += parts.size();
+      end = start + slice.length;
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * Writes out what has gathered, if that is much. Left alone, the kernel would write gigabytes at
+   * once, and the Raft log's syncs would wait behind them. For one thread, often.
+   */
+  void flush() throws IOException {
+    if (end - flushedEnd >= FLUSH_BYTES) {
+      flushedEnd = end;
+      file.force(false);
     }
   }
 
@@ -67,36 +89,26 @@ final class Spill implements Closeable {
 
   /** Gives a partition's records, a segment at a time, in the order they were appended. */
   void read(int partition, Consumer<byte[]> reader) {
-    if (segments[partition] == 0) {
-      return;
-    }
-    try (var in =
-        new DataInputStream(
-            new BufferedInputStream(Files.newInputStream(file(partition)), 1 << 16))) {
-      for (int i = 0; i < segments[partition]; i++) {
-        int length = in.readInt();
-        Decoder.require(length >= 0 && length <= 2 * SEGMENT_BYTES, "a spill is damaged");
-        var segment = new byte[length];
-        in.readFully(segment);
-        reader.accept(Block.unpack(segment));
+    var buffer = new Encoder();
+    var places = new Decoder(index[partition].array(), 0, index[partition].length());
+    try {
+      while (places.hasMore()) {
+        long start = places.varint();
+        int length = (int) places.varint();
+        for (var bytes = ByteBuffer.wrap(buffer.reserve(length), 0, length);
+            bytes.hasRemaining(); ) {
+          Decoder.require(file.read(bytes, start + bytes.position()) > 0, "a spill is cut off");
+        }
+        reader.accept(Block.unpack(new Decoder(buffer.array(), 0, length)));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Path file(int partition) {
-    return folder.resolve(Integer.toString(partition));
-  }
-
   @Override
   public void close() throws IOException {
-    lock.lock();
-    try {
-      closed = true;
-      clear(folder);
-    } finally {
-      lock.unlock();
-    }
+    file.close();
+    Files.deleteIfExists(path);
   }
 }

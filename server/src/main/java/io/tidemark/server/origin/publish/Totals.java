@@ -8,13 +8,16 @@ record Totals(long rows, long bytes, Digest digest) {
   static final Totals ZERO = new Totals(0, 0, Digest.ZERO);
 
   static Totals of(Collection<Row> rows) {
-    long bytes = 0;
     Digest digest = Digest.ZERO;
     for (Row row : rows) {
-      bytes += row.length();
       digest = digest.plus(Digest.ofRow(row.array(), row.offset(), row.length()));
     }
-    return new Totals(rows.size(), bytes, digest);
+    return new Totals(rows.size(), sizeOf(rows).bytes, digest);
+  }
+
+  /** Leaves the digest at zero, and so reads none of the rows. */
+  static Totals sizeOf(Collection<Row> rows) {
+    return new Totals(rows.size(), rows.stream().mapToLong(Row::length).sum(), Digest.ZERO);
   }
 
   Totals plus(Totals other) {

@@ -3,6 +3,7 @@ package io.tidemark.server.origin.publish;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
+import java.util.List;
 
 /** Collects rows, each with its place in the input, into the blocks of an upload. One thread. */
 public final class UploadBlock {
@@ -22,12 +23,8 @@ public final class UploadBlock {
     return bytes >= Block.FULL_BYTES;
   }
 
-  public boolean isEmpty() {
-    return bytes == 0;
-  }
-
-  /** Packs what has been added, and starts again empty. */
-  public byte[] pack() {
+  /** Packs what has been added into slices, one for each request, and starts again empty. */
+  public List<byte[]> pack() {
     bytes = 0;
     return block.pack();
   }

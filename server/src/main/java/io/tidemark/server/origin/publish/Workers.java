@@ -30,9 +30,9 @@ final class Workers implements AutoCloseable {
     pool = Executors.newFixedThreadPool(threads, Urgency.BULK.threads("publish-"));
   }
 
-  /** Leaves a quarter of the cores, and at least one, to saving and streaming changes. */
+  /** Leaves a core to saving and streaming changes, which also come first on the others. */
   static Workers forThisMachine() {
-    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 12));
+    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 12));
   }
 
   /**

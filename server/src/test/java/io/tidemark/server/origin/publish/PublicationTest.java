@@ -13,6 +13,7 @@ import io.tidemark.core.Write;
 import io.tidemark.server.origin.control.RefusedException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublicationTest {
   @TempDir Path scratch;
@@ -137,6 +140,28 @@ class PublicationTest {
     assertThat(origin.chunks.manifests).hasSize(1);
   }
 
+  /** The larger table's delta is given up on the way, and the smaller one's at the end. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5_000})
+  void aDeltaThatSavesLittleIsLeftOutButItsRowsAreCounted(int rows) throws IOException {
+    var random = new SplittableRandom(1);
+    var noise = new byte[6_000];
+    Model next = table(rows, 1);
+    PublishResult result = null;
+    for (int night = 0; night < 2; night++) {
+      for (Map<String, String> row : next.rows().values()) {
+        random.nextBytes(noise);
+        row.put("v", Base64.getEncoder().encodeToString(noise));
+      }
+      next.rows().remove("u100" + night);
+      result = publish(next, Stamp.at(0));
+    }
+    assertThat(List.of(result.changed(), result.removed(), result.deltaBytes()))
+        .containsExactly(rows - 2L, 1L, 0L);
+    assertThat(origin.history().live().orElseThrow().deltas()).isEmpty();
+    assertThat(origin.table(2).digest()).isEqualTo(next.digest());
+  }
+
   @Test
   void aDeltaHoldsAnEditOnlyWhereThatIsSmaller() throws IOException {
     Model next = table(2_000, 200);
@@ -212,10 +237,10 @@ class PublicationTest {
       byte[] row = Model.encode("u\n1", Map.of());
       for (int line : List.of(9, 3)) {
         block.add(1, line, row, row.length);
-        publication.add(block.pack());
+        publication.add(block.pack().getFirst());
       }
       block.add(0, 7, row, row.length);
-      publication.add(block.pack());
+      publication.add(block.pack().getFirst());
       assertThatThrownBy(() -> publication.finish(3))
           .hasMessageStartingWith(
               "duplicate key \"u\\n1\", at a.csv line 7 and at b.parquet row 3");
@@ -230,7 +255,7 @@ class PublicationTest {
         .rows()
         .forEach((key, tags) ->
             block.add(0, 1, Model.encode(key, tags), Model.encode(key, tags).length));
-    byte[] whole = block.pack();
+    byte[] whole = block.pack().getFirst();
     for (int i = 0; i < 200; i++) {
       byte[] damaged = whole.clone();
       damaged[random.nextInt(whole.length)] ^= (byte) random.nextInt(1, 256);

@@ -89,7 +89,9 @@ final class TestOrigin implements Versions, AutoCloseable {
         byte[] encoded = Model.encode(row.getKey(), row.getValue());
         block.add(0, ++line, encoded, encoded.length);
       }
-      publication.add(block.pack());
+      for (byte[] slice : block.pack()) {
+        publication.add(slice);
+      }
       return publication.finish(line);
     }
   }

@@ -24,19 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor {
   private static final int HELLO_SECONDS = 5;
 
-  private record Service(NettyLoop loop, Function<Link, Link.Receiver> accept) {}
+  private record Service(NettyLoop loop, Executor helpers, Function<Link, Link.Receiver> accept) {}
 
   private final Map<Plane, Service> services = new ConcurrentHashMap<>();
   private final @Nullable Credentials credentials;
-  private final Executor helpers;
 
-  Acceptor(@Nullable Credentials credentials, Executor helpers) {
+  Acceptor(@Nullable Credentials credentials) {
     this.credentials = credentials;
-    this.helpers = helpers;
   }
 
-  void serve(Plane plane, NettyLoop loop, Function<Link, Link.Receiver> accept) {
-    services.put(plane, new Service(loop, accept));
+  void serve(Plane plane, NettyLoop loop, Executor helpers, Function<Link, Link.Receiver> accept) {
+    services.put(plane, new Service(loop, helpers, accept));
   }
 
   void accepted(Channel channel) {
@@ -91,7 +89,7 @@ final class Acceptor {
     if (credentials == null) {
       open.accept(null);
     } else if (channel.isActive()) {
-      var tls = credentials.accepting(channel.alloc(), ClientAuth.REQUIRE, helpers);
+      var tls = credentials.accepting(channel.alloc(), ClientAuth.REQUIRE, service.helpers());
       Dialer.afterHandshake(tls, credentials, link, open);
       channel.pipeline().addFirst(tls);
     }

@@ -29,7 +29,6 @@ public final class Transport implements AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ForkJoinPool> pools = new CopyOnWriteArrayList<>();
-  private final Executor helpers;
   private final Acceptor acceptor;
   private final Env streamEnv;
   private final Env bulkEnv;
@@ -49,9 +48,7 @@ public final class Transport implements AutoCloseable {
       throws IOException {
     this.credentials = credentials;
     this.onFailure = onFailure;
-    // Look-ups and handshakes, apart from workers that may be waiting for a disk.
-    this.helpers = workers("connect", 4, () -> {});
-    this.acceptor = new Acceptor(credentials, helpers);
+    this.acceptor = new Acceptor(credentials);
     this.streamEnv = newEnv("stream");
     this.bulkEnv = newEnv("bulk", Urgency.BULK);
     if (listen == null) {
@@ -88,6 +85,8 @@ public final class Transport implements AutoCloseable {
   private Env newEnv(String name, Urgency urgency) {
     var loop = new NettyLoop(name, urgency, onFailure);
     loops.add(loop);
+    // Look-ups and handshakes are as urgent as their loop, and never wait behind a disk.
+    Executor helpers = workers(name + "-connect", 4, urgency);
     var dialer = new Dialer(loop, credentials, helpers);
     var network =
         new Network() {
@@ -98,14 +97,14 @@ public final class Transport implements AutoCloseable {
 
           @Override
           public void listen(Plane plane, Function<Link, Link.Receiver> accept) {
-            acceptor.serve(plane, loop, accept);
+            acceptor.serve(plane, loop, helpers, accept);
           }
         };
     int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
     // Unlike the default seed, this differs between processes that start in the same instant.
     var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
     return new Env(
-        SystemClock.INSTANCE, loop, workers(name, threads, Urgency.BULK::adopt), network, random);
+        SystemClock.INSTANCE, loop, workers(name, threads, Urgency.BULK), network, random);
   }
 
   /** The address that is listened on, with its real port; empty if none. */
@@ -114,7 +113,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** This kind of pool starts a thread only when all of its others are busy. */
-  private Executor workers(String name, int threads, Runnable atStart) {
+  private Executor workers(String name, int threads, Urgency urgency) {
     var pool =
         new ForkJoinPool(
             threads,
@@ -123,7 +122,7 @@ public final class Transport implements AutoCloseable {
                   new ForkJoinWorkerThread(owner) {
                     @Override
                     protected void onStart() {
-                      atStart.run();
+                      urgency.adopt();
                     }
                   };
               thread.setName("tidemark-" + name + "-worker");

@@ -39,6 +39,9 @@ final class ChunkFile {
   private static final int ENTRY_BYTES = 40;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
 
+  private static final ThreadLocal<Encoder> STORED_BLOCK =
+      ThreadLocal.withInitial(() -> new Encoder(STORED_BLOCK_BYTES));
+
   private record Handles(Disk.File chunks, Disk.File index, Checksum checksum) {}
 
   private final Disk disk;
@@ -114,16 +117,8 @@ final class ChunkFile {
 
   /** Appends a chunk whose hash has been checked. */
   void add(ChunkId id, byte[] bytes) throws IOException {
-    Handles files = open();
-    int blocks = Blocks.count(bytes.length);
-    var out = new Encoder(bytes.length + blocks * Long.BYTES);
-    for (int block = 0; block < blocks; block++) {
-      int start = block * Blocks.BYTES;
-      int length = Blocks.length(bytes.length, block);
-      out.raw(bytes, start, length).i64(files.checksum.of(id, block, bytes, start, length));
-    }
-    if (append(id, out)) {
-      flush(files);
+    if (append(id, bytes)) {
+      flush(open());
     }
   }
 
@@ -139,9 +134,18 @@ final class ChunkFile {
   }
 
   /** Says whether a flush is due. */
-  private synchronized boolean append(ChunkId id, Encoder blocks) throws IOException {
+  private synchronized boolean append(ChunkId id, byte[] bytes) throws IOException {
     Handles files = open();
-    files.chunks.write(chunksEnd, blocks.array(), 0, blocks.length());
+    long end = chunksEnd;
+    Encoder stored = STORED_BLOCK.get();
+    for (int block = 0; block < Blocks.count(bytes.length); block++) {
+      int start = block * Blocks.BYTES;
+      int length = Blocks.length(bytes.length, block);
+      long sum = files.checksum.of(id, block, bytes, start, length);
+      stored.length(0).raw(bytes, start, length).i64(sum);
+      files.chunks.write(end, stored.array(), 0, stored.length());
+      end += stored.length();
+    }
     var entry = new Encoder();
     if (indexEnd == 0) {
       entry.u8(files.checksum.format);
@@ -150,9 +154,9 @@ final class ChunkFile {
     entry.i64(chunksEnd);
     files.index.write(indexEnd, entry.array(), 0, entry.length());
     offsets.put(id, chunksEnd);
-    chunksEnd += blocks.length();
+    chunksEnd = end;
     indexEnd += entry.length();
-    unflushedBytes += blocks.length();
+    unflushedBytes += bytes.length;
     boolean due = unflushedBytes >= flushEveryBytes;
     unflushedBytes = due ? 0 : unflushedBytes;
     return due;
@@ -180,9 +184,9 @@ final class ChunkFile {
     int length = Blocks.length(chunk.bytes(), block);
     long position = offset + (long) block * STORED_BLOCK_BYTES;
     if (offset >= 0 && position + length + Long.BYTES <= files.chunks.size()) {
-      byte[] stored;
+      byte[] stored = STORED_BLOCK.get().array();
       try {
-        stored = files.chunks.read(position, length + Long.BYTES);
+        files.chunks.read(position, stored, length + Long.BYTES);
       } catch (IOException e) {
         unreadable.add(chunk);
         throw e;

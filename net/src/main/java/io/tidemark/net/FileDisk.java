@@ -99,15 +99,13 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) throws IOException {
-      byte[] bytes = new byte[length];
+    public void read(long position, byte[] bytes, int length) throws IOException {
       synchronized (file) {
         file.seek(position);
         for (int done = 0; done < length; done += SLICE_BYTES) {
           file.readFully(bytes, done, Math.min(SLICE_BYTES, length - done));
         }
       }
-      return bytes;
     }
 
     @Override

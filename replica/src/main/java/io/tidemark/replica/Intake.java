@@ -36,7 +36,7 @@ final class Intake {
     this.pacer = pacer;
     this.wake = wake;
     this.failed = failed;
-    for (int ahead = pacer.unlimited() ? 8 : 3; ahead > 0; ahead--) {
+    for (int ahead = pacer.unlimited() ? 6 : 3; ahead > 0; ahead--) {
       buffers.add(new Encoder(0));
     }
   }
@@ -61,7 +61,10 @@ final class Intake {
     return lent == null ? null : lent.chunk();
   }
 
-  private Unpacked unpack(Download.Piece piece, Encoder buffer) {
+  private Unpacked unpack(Download.Piece piece, Encoder spare) {
+    // Left to grow by itself, a buffer would double for the sake of a few bytes.
+    int bytes = piece.chunk().rawBytes();
+    Encoder buffer = spare.array().length < bytes ? new Encoder(bytes + bytes / 8) : spare;
     parts.table().prepareMemory();
     return new Unpacked(PreparedChunk.of(RowChunk.unpack(piece.bytes(), buffer)), buffer);
   }

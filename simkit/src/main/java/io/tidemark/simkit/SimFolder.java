@@ -94,7 +94,7 @@ class SimFolder implements Disk {
     }
 
     @Override
-    public byte[] read(long position, int length) throws IOException {
+    public void read(long position, byte[] into, int length) throws IOException {
       use(length);
       if (position + length > content.size()) {
         throw new EOFException("read past the end of the file");
@@ -102,7 +102,7 @@ class SimFolder implements Disk {
       if (content.isSpoiled(position, length)) {
         throw new IOException("Input/output error");
       }
-      return content.read((int) position, length);
+      System.arraycopy(content.read((int) position, length), 0, into, 0, length);
     }
 
     @Override

@@ -15,7 +15,14 @@ public interface Disk {
     long size() throws IOException;
 
     /** Reads exactly {@code length} bytes, or throws. */
-    byte[] read(long position, int length) throws IOException;
+    default byte[] read(long position, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      read(position, bytes, length);
+      return bytes;
+    }
+
+    /** The same, into the start of an array. */
+    void read(long position, byte[] into, int length) throws IOException;
 
     void write(long position, byte[] bytes, int offset, int length) throws IOException;
 

@@ -87,28 +87,32 @@ build() {
   done
 }
 
-# Sets $cache to the start-up cache of jar $1 for this JDK, and makes it if the jar's folder allows.
-# It is only a saving: the JVM passes over one that is missing or does not fit.
+# Sets $cache to the start-up cache of jar $1 for this JDK and for $2, nodes or commands. Makes both
+# if the jar's folder allows. They are only a saving: the JVM passes over one that does not fit.
 find_cache() {
-  local build
-  build=$(stat --dereference --format=%s-%Y "$JAVA_HOME/lib/modules")
-  cache=${1%/*}/start-$build.aot
+  local stem
+  stem=${1%/*}/start-$(stat --dereference --format=%s-%Y "$JAVA_HOME/lib/modules")
+  cache=$stem-$2.aot
   if [[ ! -e $cache && -w ${1%/*} ]]; then
     (
       flock 9
-      [[ -e $cache ]] || rehearse "$1" 9>&-
-    ) 9>"$cache.lock" </dev/null >&2
+      [[ -e $cache ]] || rehearse "$1" "$stem" 9>&-
+    ) 9>"$stem.lock" </dev/null >&2
   fi
 }
 
 rehearse() {
-  local work
+  local work kind java=("$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/command" -cp "$1")
   echo "tidemark: preparing for quick starts, once"
   work=$(mktemp -d) || return 0
-  # Linking ahead would load every role's classes into each process.
-  timeout 60 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/command" -XX:-AOTClassLinking \
-    "-XX:AOTCacheOutput=$cache.new" -cp "$1" io.tidemark.cli.Rehearsal "$work" >"$cache.log" 2>&1 || true
-  touch "$cache.new"
-  mv "$cache.new" "$cache"
+  # Linking ahead would load every role's classes into each node. The pipe waits for both JVMs.
+  timeout 90 "${java[@]}" -XX:-AOTClassLinking "-XX:AOTCacheOutput=$2-nodes.new" \
+    io.tidemark.cli.rehearsal.Nodes "$work" \
+    "${java[@]}" "-XX:AOTCacheOutput=$2-commands.new" io.tidemark.cli.rehearsal.Commands "$work" \
+    2>&1 | cat >"$2.log" || true
+  for kind in nodes commands; do
+    touch "$2-$kind.new"
+    mv "$2-$kind.new" "$2-$kind.aot"
+  done
   rm -rf "$work"
 }

@@ -52,6 +52,9 @@ import picocli.CommandLine.ScopeType;
       "Any flag can come from the environment: --origin is TIDEMARK_ORIGIN."
     })
 public final class Main {
+  private static final Set<String> CALL_NO_CLUSTER =
+      Set.of("origin", "relay", "subscriber", "credentials", "local", "demo");
+
   /** The commands, in the order of the help. */
   static Map<String, Class<?>> commands() {
     var commands = new LinkedHashMap<String, Class<?>>();
@@ -103,6 +106,8 @@ public final class Main {
 
   public static void main(String[] args) {
     LogLines.install();
+    // No flag has these types, and looking them up slows every start.
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     var out = new PrintWriter(System.out, true, UTF_8);
     var err = new PrintWriter(System.err, true, UTF_8);
     System.exit(run(System.getenv(), out, err, args));
@@ -111,11 +116,18 @@ public final class Main {
   /** Runs one command, and returns its exit code. */
   public static int run(
       Map<String, String> environment, PrintWriter out, PrintWriter err, String... args) {
-    var line = new CommandLine(new Main());
     Map<String, Class<?>> commands = commands();
-    if (args.length > 0 && commands.containsKey(args[0])) {
-      commands.keySet().retainAll(Set.of(args[0])); // Reflecting on them all slows every start.
+    String first = args.length > 0 ? args[0] : "";
+    var headStart = new HeadStart();
+    if (commands.containsKey(first) && !CALL_NO_CLUSTER.contains(first)) {
+      headStart.begin(
+          environment.containsKey("TIDEMARK_CREDENTIALS")
+              || List.of(args).contains("--credentials"));
     }
+    if (commands.containsKey(first) || first.equals("--version")) {
+      commands.keySet().retainAll(Set.of(first)); // Reflecting on them all slows every start.
+    }
+    var line = new CommandLine(new Main());
     commands.forEach(line::addSubcommand);
     line.getCommandSpec().version("tidemark " + Main.class.getPackage().getImplementationVersion());
     int code =
@@ -127,9 +139,14 @@ public final class Main {
             .setDefaultValueProvider(new EnvironmentDefaults(environment))
             .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
             .registerConverter(Address.class, Quantities.converter(Address::parse))
+            .setExecutionStrategy(parsed -> {
+              headStart.await();
+              return new CommandLine.RunLast().execute(parsed);
+            })
             .setParameterExceptionHandler(Main::wrongUsage)
             .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command))
             .execute(args);
+    headStart.await(); // After wrong usage, exiting could leave a half-unpacked library behind.
     out.flush();
     err.flush();
     return code;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A link on a socket: waiting, then open, then closed. Only its loop touches it. */
@@ -33,6 +34,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private @Nullable Channel channel;
   private @Nullable Peer peer;
   private Set<Grant> grants = Set.of();
+  private long retireAtMillis = Long.MAX_VALUE;
   private boolean open;
   private boolean closed;
   private boolean flushDue;
@@ -59,6 +61,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     peer = other;
     checkPeer(roles);
     open = !closed;
+    if (open && other != null) {
+      retireAtMillis = other.retireAtMillis(ThreadLocalRandom.current());
+    }
     flushSoon();
     return open;
   }
@@ -79,6 +84,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       grants = peer.grants();
       if (Collections.disjoint(grants, roles)) {
         fail("the peer has no valid credentials as " + Grant.words(roles, "or"));
+      } else if (System.currentTimeMillis() > retireAtMillis) {
+        fail("the certificate that it was opened with expires soon");
       } else {
         loop.schedule(RECHECK_PEER, () -> checkPeer(roles));
       }

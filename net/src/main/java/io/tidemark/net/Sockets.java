@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -31,6 +32,8 @@ public final class Sockets {
       new PooledByteBufAllocator(true, 1, 4, 8192, 6, 64, 8, false);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final String REFUSED_OURS = "it refused these credentials";
+  private static final String REFUSED_THEIRS = "its authority is not in ca.crt";
 
   private Sockets() {}
 
@@ -122,10 +125,13 @@ public final class Sockets {
     }
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
         .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
-        .replaceFirst(
-            "^error:.*_ALERT_(.*CERTIFICATE.*|UNKNOWN_CA)", "it refused these credentials")
-        .replaceFirst(
-            "^unable to find valid certification path.*", "its authority is not in ca.crt");
+        .replaceFirst("^error:.*_ALERT_(.*CERTIFICATE.*|UNKNOWN_CA)", REFUSED_OURS)
+        .replaceFirst("^unable to find valid certification path.*", REFUSED_THEIRS);
+  }
+
+  /** Whether one end does not trust the other's certificate, which trying again will not cure. */
+  public static boolean isDistrust(Throwable failure) {
+    return Set.of(REFUSED_OURS, REFUSED_THEIRS).contains(describe(failure));
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> then) {

@@ -12,6 +12,7 @@ import io.tidemark.rig.roles.SubscriberCommand;
 import io.tidemark.rig.sim.SimCommand;
 import io.tidemark.rig.swarm.SwarmCommand;
 import io.tidemark.rig.swarm.SwarmSimCommand;
+import io.tidemark.rig.timing.TimingsCommand;
 import io.tidemark.rig.tree.TreeCommand;
 import io.tidemark.rig.wire.WireCommand;
 import io.tidemark.rig.workload.TableCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       SwarmSimCommand.class,
       WireCommand.class,
       WritesCommand.class,
+      TimingsCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

@@ -106,7 +106,9 @@ public final class WriteCommand extends Action {
         new FilterInputStream(in) {
           @Override
           public int read(byte[] into, int offset, int length) throws IOException {
-            sender.flush(); // The read may wait for a long time.
+            if (available() == 0) {
+              sender.flush(); // The read may wait for a long time.
+            }
             return super.read(into, offset, length);
           }
         };

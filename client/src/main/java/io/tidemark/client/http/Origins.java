@@ -2,6 +2,7 @@ package io.tidemark.client.http;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.net.Sockets;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls whichever origin answers, starting with the last that did. No answer, 408, 429 and 5xx move
  * on to the next; 307 is followed. Any other error is a {@link RefusedException}, and running out
- * of time is an {@link UnavailableException}. Calls block, and any number of threads may make them.
+ * of time, or of origins with which certificates are trusted, is an {@link UnavailableException}.
+ * Calls block, and any number of threads may make them.
  */
 public final class Origins implements AutoCloseable {
   private static final int MAX_REDIRECTS = 3;
@@ -108,6 +110,7 @@ public final class Origins implements AutoCloseable {
     Exception last = null;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       long askedMillis = 0;
+      boolean hopeless = true;
       for (URI server : only != null ? List.of(only) : order()) {
         if (caller.isClosed() || Thread.currentThread().isInterrupted()) {
           throw new UnavailableException("stopped before an answer came", last);
@@ -123,10 +126,11 @@ public final class Origins implements AutoCloseable {
         } catch (IOException e) {
           last = e;
         }
+        hopeless &= Sockets.isDistrust(last);
         problems.put(server, server + ": " + last.getMessage());
       }
       long leftNanos = TimeUnit.NANOSECONDS.convert(call.retryFor()) - (System.nanoTime() - start);
-      if (leftNanos <= 0) {
+      if (leftNanos <= 0 || hopeless) {
         throw new UnavailableException(
             "no node could answer (" + String.join("; ", problems.values()) + ")", last);
       }
@@ -142,6 +146,10 @@ public final class Origins implements AutoCloseable {
       Collections.rotate(order, -order.indexOf(first));
     } else {
       order.addFirst(first);
+    }
+    // A dead machine refuses nothing, so it is waited for only after the others.
+    for (int left = order.size(); left > 1 && !caller.acceptsAtOnce(order.getFirst()); left--) {
+      Collections.rotate(order, -1);
     }
     return order;
   }

@@ -1,6 +1,8 @@
 package io.tidemark.net.http;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -26,6 +28,8 @@ public final class HttpCaller implements AutoCloseable {
   private static final long IDLE_NANOS = 20_000_000_000L;
 
   private static final int IDLE_PER_SERVER = 64;
+
+  private static final int BRISK_MILLIS = 250;
 
   private record Idle(HttpConnection connection, long sinceNanos) {}
 
@@ -60,12 +64,31 @@ public final class HttpCaller implements AutoCloseable {
 
   /** An idle connection to the server, or a new one. */
   public HttpConnection connect(URI server, Duration patience) throws IOException {
+    return connect(server, patience, Sockets.connector(loops, this::prepare));
+  }
+
+  /** Whether the server takes a connection briskly. The next {@link #connect} uses it. */
+  public boolean acceptsAtOnce(URI server) {
+    // This clock starts with the first packet, so a JVM that is still loading TLS does not count.
+    var brisk =
+        Sockets.connector(loops, this::prepare)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, BRISK_MILLIS);
+    try {
+      release(server, connect(server, Duration.ofSeconds(3), brisk));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private HttpConnection connect(URI server, Duration patience, Bootstrap connector)
+      throws IOException {
     HttpConnection reused = takeIdle(server);
     if (reused != null) {
       return reused;
     }
     var remote = Address.parse(server.getRawAuthority()).resolve();
-    var connecting = Sockets.connector(loops, this::prepare).connect(remote);
+    var connecting = connector.connect(remote);
     Channel channel = connecting.channel();
     if (!connecting.awaitUninterruptibly(TimeUnit.MILLISECONDS.convert(patience))) {
       channel.close();

@@ -2,6 +2,7 @@ package io.tidemark.net.tls;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,22 @@ public final class Credentials {
           e.getFile() + " is missing: make credentials with `tidemark credentials`", e);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("the credentials in " + folder + " are unusable: " + e.getMessage(), e);
+    }
+  }
+
+  /** Does ahead of time what would slow the first connection. */
+  public static void loadLibrary() {
+    OpenSsl.ensureAvailability();
+  }
+
+  /** Has the JDK compute its table for P-256, which would slow the first {@link #load}. */
+  public static void loadCurve() {
+    try {
+      var generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(256);
+      generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -6,6 +6,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,15 @@ public final class Peer {
   /** Whether it passed the handshake with a certificate that no longer counts. */
   public boolean lapsed() {
     return chain.length > 0 && grants().isEmpty();
+  }
+
+  /**
+   * When to give up a link that opens now: at random in the last tenth of the certificate's time. A
+   * whole role may share it, and their links must not all end together.
+   */
+  public long retireAtMillis(RandomGenerator random) {
+    long expiry = chain[0].getNotAfter().toInstant().toEpochMilli();
+    return expiry - (long) (random.nextDouble(0.1) * (expiry - System.currentTimeMillis()));
   }
 
   public boolean holdsAny(Set<Grant> roles) {

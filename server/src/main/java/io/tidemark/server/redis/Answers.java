@@ -7,12 +7,15 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.store.Row;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's commands, all from one view until it is {@linkplain #release}d. */
 final class Answers {
   /** The most that one command or transaction may return. */
   private static final int MAX_REPLY_BYTES = 64 << 20;
+
+  private static final int FEW_NAMES = 8;
 
   private final Subscriber subscriber;
   private final Replies out;
@@ -32,7 +35,7 @@ final class Answers {
       case HMGET -> {
         boolean found = find(words.get(1));
         out.array(words.size() - 2);
-        words.subList(2, words.size()).forEach(name -> value(found, name));
+        values(found, words.subList(2, words.size()));
       }
       case HGETALL, HKEYS, HVALS, HLEN -> allTags(command, find(words.get(1)));
       case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
@@ -92,6 +95,45 @@ final class Answers {
       out.bulk(Objects.requireNonNull(row.tag(name)));
       requireRoom();
     }
+  }
+
+  private void values(boolean found, List<byte[]> names) {
+    if (!found || names.size() <= FEW_NAMES) {
+      names.forEach(name -> value(found, name));
+      return;
+    }
+    // Each look-up walks the row, so many on a wide one would hold up this thread's other clients.
+    byte[] encoded = row.tags().encoded();
+    var starts = IntStream.builder();
+    for (tags.reset(encoded, 0, encoded.length); tags.next(); ) {
+      starts.add(tags.start());
+    }
+    int[] sorted = starts.build().toArray();
+    for (byte[] name : names) {
+      if (seek(encoded, sorted, name)) {
+        out.bulk(encoded, tags.valueOffset(), tags.valueLength());
+        requireRoom();
+      } else {
+        out.nil();
+      }
+    }
+  }
+
+  /** Puts the cursor on the tag of this name, by bisecting the places at which tags start. */
+  private boolean seek(byte[] encoded, int[] starts, byte[] name) {
+    for (int low = 0, high = starts.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      tags.reset(encoded, starts[middle], encoded.length - starts[middle]).next();
+      int order = tags.compareName(name, 0, name.length);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return false;
   }
 
   private void allTags(Command command, boolean found) {

@@ -17,6 +17,7 @@ import io.tidemark.net.Address;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.http.HttpLimits;
 import io.tidemark.server.http.HttpServer;
@@ -32,12 +33,14 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -256,6 +259,36 @@ class TlsTest {
         .hasMessageContaining("needs relay");
     Path expired = issue("ca", "expired", Grant.ADMIN, Duration.ofHours(-1));
     assertThatThrownBy(() -> Credentials.load(expired)).hasMessageContaining("unusable");
+  }
+
+  @Test
+  void aCallIsNotRetriedOnceEveryServerHasFailedOnTrust() throws Exception {
+    HttpServer server = web(as(Grant.ORIGIN));
+    Path foreign = issue("other-ca", "foreign", Grant.ADMIN, DAY);
+    Call patient = Call.get("/READ").retryFor(DAY);
+    for (String reason : List.of("its authority is not in ca.crt", "refused these credentials")) {
+      try (var caller = new Origins(List.of(server.url()), Credentials.load(foreign))) {
+        assertThatThrownBy(() -> caller.call(patient)).hasMessageContaining(reason);
+      }
+      trust(foreign, dir.resolve("ca"));
+    }
+  }
+
+  @Test
+  void linksToOneCertificateAreGivenUpAtScatteredTimesBeforeItExpires() throws Exception {
+    Credentials origin = as(Grant.ORIGIN);
+    long expiry = origin.certificate().getNotAfter().toInstant().toEpochMilli();
+    var context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {origin.trustManager(Set.of(Grant.ORIGIN))}, null);
+    int port = web(origin).address().port();
+    try (var socket = (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", port)) {
+      var peer = new Peer(origin, socket.getSession());
+      var random = new Random(1);
+      assertThat(Stream.generate(() -> expiry - peer.retireAtMillis(random)).limit(1000))
+          .allMatch(early -> early >= 0 && early <= DAY.toMillis() / 10)
+          .extracting(early -> Duration.ofMillis(early).toMinutes() / 10)
+          .contains(0L, 4L, 9L, 13L);
+    }
   }
 
   @Test

@@ -284,6 +284,27 @@ class HttpServerTest {
   }
 
   @Test
+  void anOriginThatTakesNoConnectionsIsNotWaitedForWhileAnotherAnswers() throws IOException {
+    var loopback = InetAddress.getLoopbackAddress();
+    // With its queue full, the kernel drops further attempts in silence, as a dead machine does.
+    try (var dead = new ServerSocket(0, 1, loopback);
+        var _ = new Socket(loopback, dead.getLocalPort());
+        var _ = new Socket(loopback, dead.getLocalPort());
+        var both = new Origins(List.of("127.0.0.1:" + dead.getLocalPort(), server.url()), null)) {
+      server.get(
+          "/busy",
+          READ,
+          _ -> {
+            throw ApiException.unavailable("not now");
+          });
+      Call call = Call.get("/busy").patience(Duration.ofSeconds(1)).retryFor(Duration.ZERO);
+      assertThatThrownBy(() -> both.call(call))
+          .as("the dead one was still tried, but last")
+          .hasMessageMatching(".*not now.*; .*:" + dead.getLocalPort() + ": no connection.*");
+    }
+  }
+
+  @Test
   void aPatientCallLeavesAFrozenOriginButWaitsForOneThatIsAtWork() throws IOException {
     var probed = new CompletableFuture<Response>();
     server.get(

@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +66,20 @@ class RedisServerTest {
       assertThat(redis.exists("a", "empty", "nobody")).isEqualTo(2);
       assertThat(redis.info()).contains("version:1\r\n", "position:0\r\n", "staleness_ms:0\r\n");
       assertThatThrownBy(() -> redis.hset("a", "seen", "2")).hasMessageStartingWith("READONLY");
+    }
+  }
+
+  @Test
+  void manyTagsOfAWideRowComeInTheOrderAsked() {
+    var wide = new HashMap<String, String>();
+    IntStream.range(0, 50_000).forEach(i -> wide.put((i % 3 == 0 ? "é" : "t") + i, "v" + i));
+    table.publish(Map.of("wide", wide, "empty", Map.of()));
+    var names = new ArrayList<>(wide.keySet());
+    names.addAll(List.of("", "t0", "éé", "t1", "t1"));
+    try (var redis = new Jedis("127.0.0.1", port, 20_000)) {
+      String[] asked = names.toArray(String[]::new);
+      assertThat(redis.hmget("wide", asked)).isEqualTo(names.stream().map(wide::get).toList());
+      assertThat(redis.hmget("empty", asked)).hasSameSizeAs(names).containsOnlyNulls();
     }
   }
 

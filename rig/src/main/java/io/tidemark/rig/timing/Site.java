@@ -1,0 +1,138 @@
+package io.tidemark.rig.timing;
+
+import io.tidemark.rig.cluster.Commands;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A local cluster's folder, and the means to run commands and requests against it. */
+final class Site {
+  private final Path launcher;
+  private final Path folder;
+  private final boolean secure;
+  private JsonNode cluster = Json.mapper().createObjectNode();
+
+  Site(Path launcher, Path folder, boolean secure) throws IOException {
+    this.launcher = launcher;
+    this.folder = Files.createDirectories(folder);
+    this.secure = secure;
+  }
+
+  Path file(String name) {
+    return folder.resolve(name);
+  }
+
+  double up() throws IOException {
+    return local("up --relays 1 --subscribers 1" + (secure ? " --secure" : ""));
+  }
+
+  double local(String words) throws IOException {
+    double millis = tidemark("local " + words + " --dir cluster");
+    cluster = Json.mapper().readTree(file("cluster/cluster.json"));
+    return millis;
+  }
+
+  void kill(String node) throws IOException {
+    Commands.signal(node(node).path("pid").asLong(), "KILL");
+  }
+
+  String origins() {
+    return cluster.path("origin").asString("");
+  }
+
+  /** A node's entry in {@code cluster.json}. */
+  JsonNode node(String name) {
+    return cluster
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asString().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  String url(String node) {
+    return node(node).path("http").asString();
+  }
+
+  @Nullable Path credentials(String role) {
+    return secure ? file("cluster/credentials/" + role) : null;
+  }
+
+  /** Runs a command in this folder, which must succeed, and returns its milliseconds. */
+  double tidemark(String words) throws IOException {
+    var command = new ArrayList<>(List.of(launcher.toString()));
+    command.addAll(List.of(words.split(" ", -1)));
+    var builder = new ProcessBuilder(command).directory(folder.toFile());
+    builder.environment().put("TIDEMARK_ORIGIN", origins());
+    if (secure) {
+      builder.environment().put("TIDEMARK_CREDENTIALS", String.valueOf(credentials("admin")));
+    }
+    builder.redirectOutput(file("answer").toFile()).redirectError(file("errors").toFile());
+    Files.deleteIfExists(file("answer"));
+    long start = System.nanoTime();
+    if (builder.start().onExit().join().exitValue() != 0) {
+      throw new IOException(words + " failed: " + Files.readString(file("errors")) + answer());
+    }
+    return (System.nanoTime() - start) / 1e6;
+  }
+
+  /** Sends a request on a new connection, and returns its milliseconds as curl counts them. */
+  double http(String node, String method, String path, String body) throws IOException {
+    var command = new ArrayList<>(List.of("curl", "-sS", "--fail", "-X", method, url(node) + path));
+    command.addAll(List.of("-o", file("answer").toString(), "-w", "%{time_total}"));
+    Path pki = credentials("admin");
+    if (pki != null) {
+      command.addAll(List.of("--cacert", pki + "/ca.crt", "--cert", pki + "/tls.crt"));
+      command.addAll(List.of("--key", pki + "/tls.key"));
+    }
+    if (!body.isEmpty()) {
+      command.addAll(List.of("--data-binary", "@-"));
+    }
+    // Emptying a large earlier answer would be counted against this request.
+    Files.deleteIfExists(file("answer"));
+    return Double.parseDouble(Commands.run(command, body)) * 1000;
+  }
+
+  /** Waits until an origin's answer at this path is as wanted. */
+  void await(String path, Predicate<JsonNode> wanted) throws IOException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(10).toNanos();
+    do {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("gave up waiting on " + path + ": " + answer());
+      }
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+      http("origin-1", "GET", path, "");
+    } while (!wanted.test(json()));
+  }
+
+  /** The output of the last command or request. */
+  String answer() throws IOException {
+    return Files.readString(file("answer"));
+  }
+
+  JsonNode json() throws IOException {
+    return Json.mapper().readTree(answer());
+  }
+
+  long lines() throws IOException {
+    try (var lines = Files.lines(file("answer"))) {
+      return lines.count();
+    }
+  }
+
+  /** Passes on a time, if the answer that came with it was right. */
+  static double expect(double millis, long actual, long expected) throws IOException {
+    if (actual != expected) {
+      throw new IOException("an answer held " + actual + " items, not " + expected);
+    }
+    return millis;
+  }
+}

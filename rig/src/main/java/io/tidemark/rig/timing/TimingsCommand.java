@@ -1,0 +1,105 @@
+package io.tidemark.rig.timing;
+
+import io.tidemark.client.Subscriber;
+import io.tidemark.rig.cluster.Commands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs every timing on a small cluster and on a large one, and prints them side by side. */
+@Command(
+    name = "timings",
+    description = "Times every command and endpoint on small and large inputs. Needs curl.")
+public final class TimingsCommand implements Callable<Integer> {
+  @Option(names = "--rows", description = "Rows in the large table, and changes in the large file.")
+  private int rows = 1_000_000;
+
+  @Option(names = "--subscribers", description = "Subscribers in the large fleet.")
+  private int subscribers = 500;
+
+  @Option(names = "--runs", description = "How often each is timed.")
+  private int runs = 3;
+
+  @Option(names = "--tls", description = "Use mutual TLS.")
+  private boolean tls;
+
+  @Option(names = "--kafka", description = "A broker that creates topics, to time ingest too.")
+  private @Nullable String kafka;
+
+  @Option(names = "--tidemark", description = "The launcher to time, such as a release's.")
+  private Path launcher = Path.of(System.getProperty("tidemark.home", ""), "bin", "tidemark");
+
+  @Option(names = "--work", description = "Where to make a folder that is deleted afterwards.")
+  private Path work = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws IOException {
+    var sheet = new Sheet(runs);
+    try {
+      measure(sheet, "Small", new Inputs(100, 1, 1, 1), subscribers);
+      measure(sheet, "Large", new Inputs(rows, rows, Math.min(rows, 100_000), 10_000), 0);
+    } finally {
+      System.out.print(sheet.table());
+    }
+    return 0;
+  }
+
+  private void measure(Sheet sheet, String column, Inputs inputs, int crowd) throws IOException {
+    Path folder = Files.createTempDirectory(work.toAbsolutePath(), "rig-timings-");
+    var site = new Site(launcher.toAbsolutePath(), folder, tls);
+    var commands = new CommandTimes(sheet, site, inputs);
+    var endpoints = new EndpointTimes(sheet, site, inputs);
+    sheet.column(column);
+    // The first command may build.
+    site.tidemark("--version");
+    sheet.add("local up", site.up());
+    try {
+      commands.fill();
+      commands.reads();
+      commands.fleet();
+      endpoints.writes();
+      endpoints.reads();
+      endpoints.everyNode();
+      endpoints.fleet();
+      try (var redis = new RedisTimes(sheet, site)) {
+        redis.all(inputs);
+      }
+      commands.rollouts();
+      commands.restarts();
+      if (kafka != null) {
+        new IngestTimes(sheet, site, inputs).from(kafka);
+      }
+      if (crowd > 0) {
+        List<Subscriber> fleet = join(site, crowd);
+        sheet.column(crowd + " subscribers");
+        commands.fleet();
+        endpoints.fleet();
+        fleet.parallelStream().forEach(Subscriber::close);
+      }
+    } finally {
+      site.local("down");
+      Commands.run("rm", "-r", folder.toString());
+    }
+  }
+
+  /** Embeds subscribers in this process, and waits until the whole fleet is live. */
+  private static List<Subscriber> join(Site site, int count) throws IOException {
+    var fleet = new ArrayList<Subscriber>();
+    for (int i = 0; i < count; i++) {
+      var builder = Subscriber.builder().origins(List.of(site.origins().split(",", -1)));
+      Path credentials = site.credentials("subscriber");
+      if (credentials != null) {
+        builder.credentials(credentials);
+      }
+      fleet.add(builder.name("embedded-" + i).directory(site.file("embedded-" + i)).start());
+    }
+    site.await("/v1/fleet?worst=0", answer -> answer.at("/totals/states/live").asInt(0) > count);
+    return fleet;
+  }
+}

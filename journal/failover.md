@@ -39,6 +39,9 @@ double the bandwidth, which is what limits a relay: at 1 Gbit/s and 60% use, abo
 230. With standbys in another zone, the second copy would also cross zones once for every subscriber.
 That buys some 100 ms, in the one second of a freeze.
 
+Children have since learnt to [ask a standby for late batches](hedging.md), which gains those 100 ms without
+the second copy. The figures below are from before that.
+
 ## Simulated, at fleet size
 
 `bin/rig sim-tree --subscribers N --seed S`: the production code on the reference network, in three zones

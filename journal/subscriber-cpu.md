@@ -49,3 +49,35 @@ Merging batches gave far less than hoped. The profile is flat and mostly cache m
 | 17% | The scrub | A lower rate: rot is noticed later |
 | 10% | Frames and sockets | A longer frame interval: every change is older |
 | 3% | Unpacking each batch twice, to verify and to apply | Keep the unpacked bytes in the window: memory |
+
+## Second look: the cost is by the wake-up
+
+A call tree under `conf/jvm/crowded`, with TLS, 150,000 rows and 24 subscribers on 8 cores, in percent of a core:
+
+| Part | |
+|---|---|
+| Sockets, TLS and frames | 3.2 |
+| Applying | 3.3 |
+| The scrub, at 16 MiB/s | 2.1 |
+| The rig's listener and reads | 0.9 |
+| The whole process | 11.0 |
+
+Reading the clock, 70 times a second, took 10 µs a call. After 20 ms asleep among other processes, a thread
+finds every cache cold, so what it pays for is the code that it touches, however briefly. That is why the
+profile is flat, and why merging batches gave so little. Only fewer frames or more compact code can help.
+
+The scrub went down to 4 MiB/s, so a pass takes four minutes a GB. Standby frames went from 20 a second to 13.
+Then six kinds of JVM followed one fleet side by side, four of each. Whole process, in three samples of 20 s:
+
+| | After 1 minute | After 2 | After 5 |
+|---|---|---|---|
+| Default compilers | 7.0 | 6.6 | 4.9 |
+| The same, with `-XX:+UseTransparentHugePages` | 5.9 | 8.4 | 6.6 |
+| Optimising only after eight times as many calls | 7.9 | 9.0 | 6.3 |
+| No optimising compiler | 7.1 | 6.8 | 8.7 |
+| `conf/jvm/crowded` | 7.3 | 7.1 | 7.8 |
+| The same, with huge pages | 6.5 | 8.9 | 8.1 |
+
+Checkpoints fell into some samples, and are worth about 2. Code that runs 50 times a second takes minutes
+to be optimised, so short runs overstate what a server pays. Even so, 3% is out of reach at 50 frames a
+second on these machines, and fewer frames would give up the 50 ms of healthy freshness. We kept the freshness.

@@ -55,7 +55,8 @@ final class SimulatedTree {
   private long head;
   private long chain = Batch.FIRST_CHAIN;
 
-  SimulatedTree(long seed, int relayCount, int subscriberCount, Arrivals arrivals)
+  SimulatedTree(
+      long seed, int relayCount, int subscriberCount, Duration hopJitter, Arrivals arrivals)
       throws IOException {
     this.sim = new Simulation(seed);
     this.workload = new Workload(seed, 1_000_000);
@@ -65,7 +66,7 @@ final class SimulatedTree {
             (from, to) ->
                 Duration.ofNanos(
                     Objects.equals(zones.get(from), zones.get(to)) ? 150_000 : 1_000_000),
-            Duration.ofNanos(100_000));
+            hopJitter);
 
     var servers = new ArrayList<>(nodes(Role.ORIGIN, ZONES));
     servers.addAll(nodes(Role.RELAY, relayCount));

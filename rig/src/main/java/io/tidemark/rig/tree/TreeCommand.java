@@ -29,13 +29,20 @@ public final class TreeCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Changes a second.")
   private int rate = 2000;
 
+  @Option(
+      names = "--hop-jitter",
+      description = "The most that is added at random to each message, for waits for a processor.")
+  private Duration hopJitter = Duration.ofNanos(100_000);
+
   @Option(names = "--seed", description = "Chooses the changes and the timing.")
   private long seed = 1;
 
   @Override
   public Integer call() throws IOException {
     var arrivals = new Arrivals(subscribers);
-    var tree = new SimulatedTree(seed, Math.max(3, subscribers / perRelay), subscribers, arrivals);
+    var tree =
+        new SimulatedTree(
+            seed, Math.max(3, subscribers / perRelay), subscribers, hopJitter, arrivals);
     List<SimHost> feeders = tree.level(true);
     List<SimHost> leaves = tree.level(false);
     System.out.printf(

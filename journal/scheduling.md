@@ -1,0 +1,49 @@
+# Who gets the processor
+
+Freshness through a refresh was 1 s on real machines and 150 ms in the simulator, where computing is free.
+We had blamed the subscribers, and went looking for long slices on their stream thread.
+
+## Finding it
+
+The report had one number for each second. We added the time until the writer had its answer, and that
+ended the search: of a worst second of 632 ms, 587 had passed before the change was even saved. The tree
+added 15 to 50. A commit crosses about fifteen threads in three processes, and on a busy machine each
+waits out somebody's turn. What kept the machine busy was work with no deadline: the optimising compilers,
+`publish`, and loading.
+
+All runs below are `bin/rig fleet --subscribers 12 --relays 4 --zones 2 --rows 150000 --tls --network reference
+--full-jvms`, one each, with every process on the same 8 cores. Worst second, in ms, with the part until saved in brackets.
+
+| | Steady | 10% refresh, a relay killed and another frozen | Full rewrite |
+|---|---|---|---|
+| Workers at nice 10, short turns for the stream's loop | 246 (205) | 632 (587) | 704 (685) |
+| Also: the compiler and `publish` at nice 10, short turns for every other thread | 355 (343) | 408 (383) | 618 (586) |
+| The same, with all data folders in memory | 45 (21) | 92 (53) | 118 (87) |
+| Origins on the disk, the rest in memory, and [a quicker commit](write-path.md) | 37 (18) | 150 (56) | 100 (32) |
+
+The second row halved the median second (161 to 99 ms when steady), and left the worst. The third shows
+why: other work on the machine was writing 400 MB/s to the disk that the origins sync. On one machine the
+fleet's own downloads do the same, which no real fleet does, so the rig now has `--fleet-work`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Java's thread priorities | They do nothing on Linux without `-XX:ThreadPriorityPolicy=1`, which a library cannot set. As root that flag also raises the JVM's own threads, so figures would not carry over |
+| Real-time or negative priorities for the stream | Need a privilege, and would let a library starve its host |
+| **Nice 10 for bulk work** | Chosen. It needs no privilege, and also puts the host's bidding before our loading |
+| **A short turn for live threads** (`sched_runtime`) | Chosen. It needs no privilege and changes no share. Kernels before 6.12 ignore it |
+
+We did not measure the last two apart.
+
+## What went wrong
+
+A thread inherits its niceness from the one that starts it, and cannot give it back. Ratis was opened on a
+worker, so for a few commits every Raft thread ran at nice 10. The pool for handshakes was
+shared between loops, and took the niceness of whichever needed it first. Now loops start their threads at
+once, each has its own pool, and `UrgencyTest` holds them to it. The library starts none of the JVM's shared
+threads from a worker.
+
+A yielding thread can also keep a collection waiting, as every thread must reach a safepoint. With a
+machine to itself it runs as soon as the others stop. With a dozen subscribers on eight cores we saw whole
+processes stand still for 20 to 110 ms.

@@ -3,6 +3,8 @@ package io.tidemark.rig.writes;
 import io.tidemark.client.Saved;
 import io.tidemark.core.Failures;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Receipts {
   private final BitSet positions = new BitSet();
   private final Histogram micros = new Histogram(3);
+  private final Map<Long, Long> worstMicrosBySecond = new HashMap<>();
   private final long head;
   private final long fromNanos;
   private final long toNanos;
@@ -35,7 +38,9 @@ final class Receipts {
       savedInWindow += count;
     }
     if (dueNanos >= fromNanos) {
-      micros.recordValue((now - dueNanos) / 1000);
+      long took = (now - dueNanos) / 1000;
+      micros.recordValue(took);
+      worstMicrosBySecond.merge((dueNanos - fromNanos) / 1_000_000_000, took, Math::max);
     }
   }
 
@@ -49,11 +54,14 @@ final class Receipts {
   }
 
   synchronized String figures() {
-    return "%.0f changes/s; to the answer p50 %.1f ms, p99 %.1f ms, worst %.1f ms"
+    var seconds = new Histogram(3);
+    worstMicrosBySecond.values().forEach(seconds::recordValue);
+    return "%.0f changes/s; to the answer p50 %.1f ms, p99 %.1f ms, worst %.1f ms, in the median second %.1f ms"
         .formatted(
             savedInWindow * 1e9 / (toNanos - fromNanos),
             micros.getValueAtPercentile(50) / 1e3,
             micros.getValueAtPercentile(99) / 1e3,
-            micros.getMaxValue() / 1e3);
+            micros.getMaxValue() / 1e3,
+            seconds.getValueAtPercentile(50) / 1e3);
   }
 }

@@ -12,13 +12,19 @@ import io.tidemark.formats.Lines;
 import io.tidemark.formats.RowBuilder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An RFC 4180 file in UTF-8, whose first record names the columns. */
 final class CsvPart implements Part {
-  private record Header(long line, int key, List<byte[]> names) {}
+  /**
+   * {@code byName} lists the columns as a row's tags are ordered, which spares sorting each row.
+   */
+  private record Header(long line, int key, List<byte[]> names, List<Integer> byName) {}
 
   private final InputStream in;
   private final CsvBlocks blocks;
@@ -66,7 +72,13 @@ final class CsvPart implements Part {
             options.keyColumn(),
             names,
             "the first line must name the columns, with commas between; --key-column picks the key");
-    return new Header(line, key, names.stream().map(name -> name.strip().getBytes(UTF_8)).toList());
+    List<byte[]> bytes = names.stream().map(name -> name.strip().getBytes(UTF_8)).toList();
+    List<Integer> byName =
+        IntStream.range(0, names.size())
+            .boxed()
+            .sorted(Comparator.comparing(bytes::get, Arrays::compareUnsigned))
+            .toList();
+    return new Header(line, key, bytes, byName);
   }
 
   private static boolean row(Header header, long line, List<String> fields, Output out) {
@@ -78,7 +90,7 @@ final class CsvPart implements Part {
       throw new FormatException("the key is empty");
     }
     RowBuilder tags = out.tags().clear();
-    for (int i = 0; i < fields.size(); i++) {
+    for (int i : header.byName()) {
       if (i != header.key() && !fields.get(i).isEmpty()) {
         if (header.names().get(i).length == 0) {
           throw new FormatException(

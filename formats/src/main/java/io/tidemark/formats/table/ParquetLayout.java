@@ -9,6 +9,8 @@ import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.RowBuilder;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -61,7 +63,12 @@ final class ParquetLayout {
   }
 
   private static BiConsumer<StructAccessor, RowBuilder> flat(List<SchemaNode> columns) {
-    List<Field> fields = columns.stream().map(Field::of).toList();
+    // In the order of a row's tags, which spares sorting each row.
+    List<Field> fields =
+        columns.stream()
+            .map(Field::of)
+            .sorted(Comparator.comparing(Field::nameBytes, Arrays::compareUnsigned))
+            .toList();
     return (row, into) -> {
       for (Field field : fields) {
         byte[] value = field.read(row);

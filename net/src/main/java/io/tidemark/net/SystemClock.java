@@ -17,6 +17,7 @@ import java.lang.invoke.MethodHandle;
 public final class SystemClock implements Clock {
   public static final SystemClock INSTANCE = new SystemClock();
 
+  private static final int CLOCK_THREAD_CPUTIME_ID = 3;
   private static final int CLOCK_BOOTTIME = 7;
   private static final MethodHandle CLOCK_GETTIME =
       Linker.nativeLinker()
@@ -31,15 +32,24 @@ public final class SystemClock implements Clock {
 
   @Override
   public long nanos() {
+    return read(CLOCK_BOOTTIME);
+  }
+
+  @Override
+  public long threadNanos() {
+    return read(CLOCK_THREAD_CPUTIME_ID);
+  }
+
+  private static long read(int clock) {
     MemorySegment time = TIMESPEC.get();
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, time);
+      result = (int) CLOCK_GETTIME.invokeExact(clock, time);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (result != 0) {
-      throw new IllegalStateException("this system has no CLOCK_BOOTTIME");
+      throw new IllegalStateException("this system has no clock " + clock);
     }
     return time.get(JAVA_LONG, 0) * 1_000_000_000L + time.get(JAVA_LONG, Long.BYTES);
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Holds background work, on the loop and on workers together, to a share of one core. */
 final class Pacer {
@@ -27,20 +28,27 @@ final class Pacer {
     return Double.isInfinite(cores);
   }
 
-  /** Charges the time since {@code startNanos} to the budget. Safe on any thread. */
-  void charge(long startNanos) {
-    long cost = (long) ((env.clock().nanos() - startNanos) / cores);
-    paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, startNanos) + cost);
+  /**
+   * Does the work now and charges the processor time that it takes. Waiting for a core is free, or
+   * a busy machine would slow the work twice over. Safe on any thread.
+   */
+  boolean charge(BooleanSupplier work) {
+    long start = env.clock().nanos();
+    long ranBefore = env.clock().threadNanos();
+    boolean result = work.getAsBoolean();
+    long cost = (long) ((env.clock().threadNanos() - ranBefore) / cores);
+    paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
+    return result;
   }
 
   /** Runs the task on a worker and charges it. Safe on any thread. */
   void work(Runnable task) {
-    env.workers()
-        .execute(() -> {
-          long start = env.clock().nanos();
+    BooleanSupplier work =
+        () -> {
           task.run();
-          charge(start);
-        });
+          return true;
+        };
+    env.workers().execute(() -> charge(work));
   }
 
   /** As {@link Env#offload}, and charges the work. */

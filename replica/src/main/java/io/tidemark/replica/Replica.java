@@ -151,9 +151,7 @@ public final class Replica {
     if (tidyScheduled) {
       return;
     }
-    long start = parts.env().clock().nanos();
-    if (table.work(WORK_SLICE)) {
-      tidying.charge(start);
+    if (tidying.charge(() -> table.work(WORK_SLICE))) {
       tidyScheduled = true;
       tidying.later(() -> {
         tidyScheduled = false;

@@ -138,14 +138,13 @@ final class Staging {
 
   private void slice(Pacer pace) {
     scheduled = false;
-    if (closed || target == null || intake == null) {
+    Manifest.Table to = target;
+    Intake chunks = intake;
+    if (closed || to == null || chunks == null) {
       return;
     }
-    long start = parts.env().clock().nanos();
     try {
-      boolean more = advance(target, intake);
-      pace.charge(start);
-      if (more) {
+      if (pace.charge(() -> advance(to, chunks))) {
         wake();
       }
     } catch (TableFullException | MalformedException e) {

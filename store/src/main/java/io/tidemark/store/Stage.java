@@ -212,7 +212,7 @@ public final class Stage {
   /** As {@link Table#scan}, of the staged state, which must be {@link #whole}. */
   public Scan scan() {
     requireWhole();
-    return table.scan(published, Totals.of(shards));
+    return table.scan(published, totals());
   }
 
   /** As {@link Table#scrub}, of a staged shard. */

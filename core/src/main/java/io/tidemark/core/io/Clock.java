@@ -5,6 +5,11 @@ public interface Clock {
   /** Monotonic time that keeps counting while the machine is suspended. Never negative. */
   long nanos();
 
+  /** The time for which the calling thread has run. By default it is taken never to wait. */
+  default long threadNanos() {
+    return nanos();
+  }
+
   /** Wall time, which may be wrong by any amount and may jump. Never used for staleness. */
   long wallMillis();
 }

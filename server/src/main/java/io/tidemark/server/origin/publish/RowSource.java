@@ -4,10 +4,7 @@ import java.util.function.Supplier;
 
 /** A table that is read a partition at a time. */
 interface RowSource {
-  /**
-   * Called for each partition in turn, on one thread. The rows may be got on any other, and last
-   * until that thread gets the next.
-   */
+  /** Called for each partition in turn, on one thread. The result may be got on any other. */
   Supplier<Rows> take(int partition);
 
   /** About how large the rows are together. */

@@ -24,7 +24,50 @@ Ratis has a price, most of which we found by reading its source:
 | Keeps the members that it finds in its log, whatever it is configured with. A one-member folder would lead alone inside a cluster of three | A file beside it names the members and the log id |
 | Closes after a pause of 60 s | The threshold is a year. A leader frozen for 70 s took a write 2 s after it woke |
 | Stays up, and goes on leading, after its log has failed | We watch for that and open it again (see [faults found](faults-found/origin.md)) |
+| Queues a follower's appends, and mishandles the queue | It is switched off: see below |
+| Can deadlock with its own cache thread as it closes | That thread is stopped first: see below |
 | Waits 2 s for its own network threads at shutdown | gRPC's shared threads: the shortest cluster test had taken 2.4 s |
+
+## Two faults inside Ratis
+
+Both were seen once and first only mitigated, by a watch on the log's growth and a limit on closing. The version is
+3.3.0, whose server code equals its main branch of July 2026. Both reproduce when a test plays the leader
+against one real member, which is quicker and surer than waiting for three processes to race.
+
+**The queue of appends.** By default (`append-entries.compose.enabled`) a follower notes an append's indexes as
+present, and then chains the append to the last. That goes wrong in three ways:
+
+| With the queue on | How it was shown |
+|---|---|
+| A second stream sees the noted indexes and joins the chain first. Its entry reaches the log too early | One thread sent entry 0 while another kept sending entry 1. It failed in the first round, as the wiped origin had: an early entry in an empty log |
+| A failed append stays at the chain's end and fails all later ones | The same run, and `RaftMemberTest.anAppendThatFails…` |
+| An append that starts where a queued one starts counts as a duplicate, however long it is, and is acknowledged whole | `RaftMemberTest.anAppendThatIsSentAgain…`: entry 9 acknowledged, entry 0 stored |
+
+The third is the worst, and we found it only by reading. A leader resends after a broken stream, and could
+then commit entries that it alone held. No fault run has shown such a loss. With the queue off an append goes
+straight to the log, and need not wait for the last one's sync. The watch stays, for causes not yet known.
+
+**The close.** The log is closed under its write lock, and there joins the thread that trims its cache, which may be
+waiting for that lock. `RaftMemberTest.itCloses…` lines the two up behind the lock, and hangs without the cure.
+
+| Option | Judgement |
+|---|---|
+| A cache so large that it is never trimmed | Memory is then bounded only by purging, which stops while snapshots cannot be taken |
+| Stop the thread just before we close Ratis | Misses the times that Ratis closes itself |
+| Stop it when Ratis closes the state machine or reports a failed log | Chosen. Both come before the log's close. It reads one private field, so an upgrade that renames it fails every test |
+
+A close that hangs for another reason still ends the process after 30 s, and that now has a test.
+
+## A full disk at the start
+
+Every start asks both peers for their last entry, so an origin that exits on a full disk also keeps any other
+from restarting. It exited because reading the log through Ratis writes a lock file. The files are now read
+without one, so it can answer. Giving up its vote does need a write, so it stays out of Raft until that succeeds.
+
+A reserve file to delete at such a start was the other way. Whatever filled the disk would take that room too.
+
+With real processes, on a 200 MB tmpfs and on ext4, all three were killed, one disk was filled, and all were
+started. The other two took writes. The third was ready 2.5 and 2.2 s after room was made, with every increment.
 
 ## Safe start-up
 

@@ -22,7 +22,7 @@ TLS raises a relay's cost for a frame from 11 to 15 us a child ([transport](tran
 
 A handshake is checked once, and our connections last for months. Taking an authority out of `ca.crt`
 would have changed nothing for whoever was already connected. So an open connection's certificate is
-judged again after each reload, and at its expiry. Raft's connections belong to gRPC, and are not.
+judged again after each reload, and at its expiry.
 
 That had a fault of its own, which we found by reading the code while rehearsing a rotation. A writer
 that held renewed files, but still had a connection from before, got 401. A 4xx is a definite
@@ -31,6 +31,31 @@ gets 503 and is closed. `TlsTest` keeps one open across the change.
 
 A key and its certificate are two files, and cannot be replaced in one step. Each reading is proved
 whole, by signing with the key and verifying with the certificate, before it is used.
+
+Raft's connections belong to gRPC, which lets us see a call but not close its connection. So the receiver
+judges the caller's certificate at every message, and each origin opens its own connections afresh whenever
+its files change. The second half keeps a rotation from stopping Raft, as connections carry the new
+certificate before the old authority goes. It also judges the servers that were dialled.
+
+The first version failed both cases of `RaftCredentialsTest`: no leader for 30 s. The new connections resumed
+their TLS sessions, and with them the old certificates. With the client's session cache off, both pass. A
+caller that resumes on purpose gains nothing, as the session's certificate is what is judged.
+
+## Names
+
+With roles alone, a subscriber could report under a relay's name. The roster and the reports are kept by
+name, so that replaced the relay's entry, or with `leaving` removed it from the tree.
+
+| Option | Judgement |
+|---|---|
+| Require the common name to be the node's name | Refuses every certificate already issued, and a fleet that scales by itself needs an issuer at each start |
+| Remember the first key seen for each name | Does nothing for a shared key, and needs replicated state that every renewal changes |
+| Keep the roster by role and name | Sound, but changes a stored format, and every command that takes a name |
+| A name belongs to the highest role that claims it | Chosen. No new credentials or formats. Reports are dropped as they arrive, so old Raft entries replay as they did |
+| An optional URI that ties a certificate to names | Chosen too, for fleets that can issue one for each node. It is the only way to tell two subscribers apart |
+
+The price of the rank rule is that a subscriber which takes the name of a dead relay is not counted until
+that relay is forgotten. It is still served.
 
 ## The rehearsal
 

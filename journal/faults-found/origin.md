@@ -6,8 +6,10 @@
 | Writing `RecoveryTest`'s failing log | Ratis deleted segment files that it could not read | The policy that cuts off a torn last entry treats a read error as a tear. At the start of a process the floor covers that, but not when Ratis is opened again inside one | Opening again is refused if the disk holds less than had been synced |
 | Taking the `notifyLogFailed` fix out again | The failing-log test still passed | Its folders in the segment's place fail an assertion in Ratis, which then does close. Only an `IOException` leaves it up | The test also plants broken links, and fails without the fix |
 | `bin/rig fleet --network namespaces --script build,publish,cut-zone+wait:15s,heal+level` | An origin heard its leader again 11.6 s after a partition had healed | Ratis keeps a silent gRPC connection, and the delay fits TCP's retransmission back-off. Its client channels cannot be given a keepalive | A member renews its connections to a peer whose ticks have stopped for 2 s. In the same run afterwards it was back within about 0.2 s |
-| `ClusterTest`, once | Stopping an origin never returned | Ratis closes its log under a write lock and joins its eviction thread, which was waiting for that lock. We had probably made that likely: a cache of two segments, and a new term, so a new segment, just before closing | The cache is bounded by bytes alone, which makes it rare. If a close still takes 30 s, the process exits. Not reproduced since |
+| `ClusterTest`, once | Stopping an origin never returned | Ratis closes its log under a write lock and joins its eviction thread, which was waiting for that lock. We had probably made that likely: a cache of two segments, and a new term, so a new segment, just before closing | Reproduced in `RaftMemberTest`. The eviction thread is now [stopped first](../origin-log.md#two-faults-inside-ratis). If a close still takes 30 s, the process exits |
 | `bin/rig faults`, seeds 13 and 19: a disk filled during an election | The origin never rejoined once there was room. In seed 19 a restarted peer waited for it, so writes stopped too | Ratis's `AtomicFileOutputStream` renames its draft on closing even if the write failed, so saving a term on a full disk empties `raft-meta`. Every reopening then failed to read it. Only the first failure was logged, which hid this; seed 19's waiting peer named the file. Our earlier test of a failing log left the term file writable | An empty term file is written again, with the term that the process last had, or after a restart the peers'. The entries are kept. Each new reason for failing is logged |
-| Reading the code for the row above | Not seen in a run: a Raft snapshot cut short in the same way would block reopening, and a start on a full disk could set a sound log aside | Snapshots used the same stream. Opening the folder writes a lock file, and any failure there counted as damage | Snapshots and our own term writes rename only after a whole write. A log is set aside only if the disk takes a write |
+| Reading the code for the row above | Not seen in a run: a Raft snapshot cut short in the same way would block reopening, and a start on a full disk could set a sound log aside | Snapshots used the same stream. Opening the folder writes a lock file, and any failure there counted as damage | Snapshots and our own term writes rename only after a whole write. The folder is now read without a lock file |
 | The test for seeds 13 and 19, run on the old code | With all three term files empty, a restart of all lost a saved write | Each member took its empty file for damage and set its whole log aside | The same repair. Both seeds then passed at `--rate 100`; seed 19 failed to reopen on the full disk as before, and rejoined once it was freed |
-| `RealProcessesTest` on two busy cores, once | A wiped origin stayed at position 0 for three minutes under a known leader | Ratis tried to append entry 2,227 to the empty log. It chains each append to the last, so that one failure failed all later ones, and it stayed up. Why the entry came early is not known. A request with no previous entry was the first guess, but the leader skips those; two streams racing to join the chain is the second | A log that stands still under a leader for 10 s is reopened. The race has not been provoked again, so only the watch itself has a test |
+| `RealProcessesTest` on two busy cores, once | A wiped origin stayed at position 0 for three minutes under a known leader | Ratis tried to append entry 2,227 to the empty log. It chains each append to the last, so that one failure failed all later ones, and it stayed up. A request with no previous entry was the first guess, but the leader skips those. Two streams racing to join the chain gave the same failure in a test | [The chain is switched off](../origin-log.md#two-faults-inside-ratis). A log that stands still under a leader for 10 s is still reopened |
+| Reading Ratis for the row above | Not seen in a run: a follower acknowledged ten entries and had stored one | The chain takes a longer append with the same first index for a duplicate | The same setting. `RaftMemberTest` fails without it |
+| `RecoveryTest`'s failing log, twice | A leader's event thread died with an exception, which ends a real origin's process | The failed log closes itself while that thread reads it | A Ratis thread that dies counts as a failed log, and Ratis is opened again |

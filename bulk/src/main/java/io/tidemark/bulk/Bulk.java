@@ -29,7 +29,7 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Takes over the disk folder, and listens on the bulk plane if the node has an address. */
   public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {
-    this.swarms = new Swarms(env, new ChunkStore(disk, self.role()), self, settings);
+    this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
     onLoop(swarms::start);
   }

@@ -39,6 +39,9 @@ final class ChunkFile {
   private static final int ENTRY_BYTES = 40;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
 
+  /** One sync of a whole table would hold up every other on the disk, such as the Raft log's. */
+  static final long FLUSH_BYTES = 8 << 20;
+
   private static final ThreadLocal<Encoder> STORED_BLOCK =
       ThreadLocal.withInitial(() -> new Encoder(STORED_BLOCK_BYTES));
 
@@ -46,20 +49,17 @@ final class ChunkFile {
 
   private final Disk disk;
   private final String name;
-  private final long flushEveryBytes;
   private final Map<ChunkId, Long> offsets = new HashMap<>();
   private final Set<Manifest.Chunk> unreadable = ConcurrentHashMap.newKeySet();
   private final Object syncing = new Object();
   private @Nullable Handles handles;
   private long chunksEnd;
   private long syncedEnd;
-  private long unflushedBytes;
   private long indexEnd;
   private boolean hasManifest;
   private boolean closed;
 
-  ChunkFile(Disk disk, String name, long flushEveryBytes) {
-    this.flushEveryBytes = flushEveryBytes;
+  ChunkFile(Disk disk, String name) {
     this.disk = disk;
     this.name = name;
   }
@@ -116,25 +116,7 @@ final class ChunkFile {
   }
 
   /** Appends a chunk whose hash has been checked. */
-  void add(ChunkId id, byte[] bytes) throws IOException {
-    if (append(id, bytes)) {
-      flush(open());
-    }
-  }
-
-  private void flush(Handles files) throws IOException {
-    synchronized (syncing) {
-      try {
-        files.chunks.sync();
-      } catch (IOException e) {
-        forgetUnsynced();
-        throw e;
-      }
-    }
-  }
-
-  /** Says whether a flush is due. */
-  private synchronized boolean append(ChunkId id, byte[] bytes) throws IOException {
+  synchronized void add(ChunkId id, byte[] bytes) throws IOException {
     Handles files = open();
     long end = chunksEnd;
     Encoder stored = STORED_BLOCK.get();
@@ -156,10 +138,22 @@ final class ChunkFile {
     offsets.put(id, chunksEnd);
     chunksEnd = end;
     indexEnd += entry.length();
-    unflushedBytes += bytes.length;
-    boolean due = unflushedBytes >= flushEveryBytes;
-    unflushedBytes = due ? 0 : unflushedBytes;
-    return due;
+  }
+
+  /** Pushes the chunks towards the disk. Only {@link #sync} is durable. */
+  void flush() throws IOException {
+    Handles files;
+    synchronized (this) {
+      files = open();
+    }
+    synchronized (syncing) {
+      try {
+        files.chunks.sync();
+      } catch (IOException e) {
+        forgetUnsynced();
+        throw e;
+      }
+    }
   }
 
   /** A whole chunk; null if it is missing or damaged. */
@@ -253,7 +247,7 @@ final class ChunkFile {
     return offset <= chunksEnd - chunk.bytes() ? offset : -1;
   }
 
-  private synchronized Handles open() throws IOException {
+  private Handles open() throws IOException {
     if (closed) {
       throw new IOException("the files of " + name + " are closed");
     }

@@ -1,7 +1,6 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.HashMap;
@@ -18,9 +17,6 @@ final class ChunkStore {
   private static final String PROBE = "probe";
   private static final int PROBE_BYTES = 2 * Blocks.BYTES;
 
-  /** A write waits for the Raft log's sync, which would wait behind one sync of a whole table. */
-  private static final long ORIGIN_FLUSH_BYTES = 8 << 20;
-
   private static final class Use {
     final ChunkFile file;
     int users;
@@ -31,13 +27,11 @@ final class ChunkStore {
   }
 
   private final Disk disk;
-  private final long flushEveryBytes;
   private final Map<String, Use> inUse = new HashMap<>();
   private Set<String> unwanted = new HashSet<>();
   private long drafts;
 
-  ChunkStore(Disk disk, Role role) {
-    this.flushEveryBytes = role == Role.ORIGIN ? ORIGIN_FLUSH_BYTES : Long.MAX_VALUE;
+  ChunkStore(Disk disk) {
     this.disk = disk;
   }
 
@@ -120,7 +114,7 @@ final class ChunkStore {
 
   private ChunkFile use(String name) {
     unwanted.remove(name);
-    Use use = inUse.computeIfAbsent(name, _ -> new Use(new ChunkFile(disk, name, flushEveryBytes)));
+    Use use = inUse.computeIfAbsent(name, _ -> new Use(new ChunkFile(disk, name)));
     use.users++;
     return use.file;
   }

@@ -4,6 +4,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class ManifestWriter implements Chunks.Writer {
   private final ChunkStore store;
   private final Consumer<ChunkId> onFinished;
   private final Consumer<IOException> onFailure;
+  private final AtomicLong addedBytes = new AtomicLong();
   private @Nullable ChunkFile draft;
   private @Nullable ChunkFile finished;
   private boolean closed;
@@ -40,7 +42,12 @@ final class ManifestWriter implements Chunks.Writer {
 
   private void append(ChunkId id, byte[] bytes) throws IOException {
     try {
-      draft().add(id, bytes);
+      ChunkFile file = draft();
+      file.add(id, bytes);
+      long added = addedBytes.addAndGet(bytes.length);
+      if (added % ChunkFile.FLUSH_BYTES < bytes.length) {
+        file.flush();
+      }
     } catch (IOException e) {
       throw reported(e);
     }

@@ -39,6 +39,8 @@ final class Shelf {
   private final Set<ChunkId> checked = new HashSet<>();
 
   private @Nullable ChunkFile file;
+  private long unflushedBytes;
+  private boolean flushing;
   private boolean released;
   private boolean closed;
   private boolean sawDamage;
@@ -80,10 +82,27 @@ final class Shelf {
         outcome -> {
           if (outcome == Outcome.STORED) {
             checked.add(chunk.id());
+            flushBehind(bytes.length);
           }
           then.accept(outcome);
         },
         _ -> then.accept(sound.get() ? Outcome.NOT_STORED : Outcome.CORRUPT));
+  }
+
+  /** No chunk waits for this, so a slow disk does not slow the download. */
+  private void flushBehind(int addedBytes) {
+    unflushedBytes += addedBytes;
+    if (unflushedBytes >= ChunkFile.FLUSH_BYTES && !flushing) {
+      unflushedBytes = 0;
+      flushing = true;
+      run(
+          files -> {
+            files.flush();
+            return true;
+          },
+          _ -> flushing = false,
+          _ -> flushing = false);
+    }
   }
 
   void read(Manifest.Chunk chunk, Consumer<byte @Nullable []> then) {

@@ -73,6 +73,8 @@ class EncodingsTest {
     for (var at = chunk.cursor(); at.next(); ) {
       assertThat(at.tagsLength()).isBetween(0, chunk.entries().length - at.tagsOffset());
     }
+    var used = new Encoder().raw(new byte[chunk.length() + 100]);
+    assertThat(RowChunk.unpack(bytes, used).pack()).isEqualTo(chunk.pack());
     return chunk;
   }
 

@@ -10,6 +10,8 @@ import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Role;
 import io.tidemark.server.http.Json;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** Held, vetoed and interrupted publishes, with every origin a process of its own. */
@@ -147,10 +149,18 @@ class BadNightsTest {
     }
   }
 
+  enum Victim {
+    THE_LEADER_THAT_TOOK_IT,
+    THE_LEADER_OF_THE_FOLLOWER_THAT_TOOK_IT,
+    THE_FOLLOWER_THAT_TOOK_IT
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPublishOutlivesTheLeaderOrTheFollowerThatTookIt(boolean killLeader) throws Exception {
-    try (var cluster = new LiveCluster(dir, 2)) {
+  @EnumSource
+  void aPublishOutlives(Victim which) throws Exception {
+    boolean killLeader = which != Victim.THE_FOLLOWER_THAT_TOOK_IT;
+    try (var cluster = new LiveCluster(dir, 2);
+        var gate = new Gate()) {
       cluster.run("publish", cluster.file(table(1000, "old")), "--at", "0", "--wait");
       var next = table(400_000, "new");
       String file = cluster.file(next);
@@ -170,14 +180,19 @@ class BadNightsTest {
               .orElseThrow();
       var victimFirst = new ArrayList<>(List.of(cluster.origins().split(",", -1)));
       victimFirst.remove(victim.http());
+      if (which == Victim.THE_LEADER_THAT_TOOK_IT) {
+        // A leader takes a publish only while no follower can be reached.
+        victimFirst = new ArrayList<>(List.of(gate.before(victimFirst.getFirst())));
+      }
       victimFirst.addFirst(victim.http());
+      String origins = String.join(",", victimFirst);
       var publish =
           CompletableFuture.supplyAsync(() ->
               cluster.run(
                   "publish",
                   file,
                   "--origin",
-                  String.join(",", victimFirst),
+                  origins,
                   "--at",
                   "0",
                   "--force=size",
@@ -185,11 +200,21 @@ class BadNightsTest {
                   "--json"));
       Thread.sleep(800);
       assertThat(publish).isNotDone();
+      if (which == Victim.THE_LEADER_THAT_TOOK_IT) {
+        await().atMost(LiveCluster.LIMIT).until(() -> isUploadingTo(victim));
+        gate.open();
+      }
       victim.kill();
 
       assertThat(Json.mapper().readTree(publish.get()).get("version").asLong()).isEqualTo(2);
       cluster.assertAllServe(2, head, next);
       assertThat(cluster.get("/v1/versions").get("versions")).hasSize(2);
+    }
+  }
+
+  private static boolean isUploadingTo(LocalNode origin) throws IOException {
+    try (var files = Files.list(Path.of(origin.dir(), "scratch"))) {
+      return files.findAny().isPresent();
     }
   }
 }

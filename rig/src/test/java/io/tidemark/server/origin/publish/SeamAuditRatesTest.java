@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,10 +44,20 @@ class SeamAuditRatesTest {
   @ParameterizedTest
   @EnumSource
   void rightStampsAreConfirmedAndStampsAMinuteOffAreRefused(Night.Feed feed) throws IOException {
+    auditBuilds(feed, FIRST_SEED, BUILDS, 2);
+  }
+
+  @Test
+  void positionsAreJudgedAsWellOnOtherData() throws IOException {
+    auditBuilds(Night.Feed.POSITIONS, 6, 2, 1);
+  }
+
+  private void auditBuilds(Night.Feed feed, long firstSeed, int builds, int seedsPerChurn)
+      throws IOException {
     var errors = new ArrayList<String>();
     try (var workers = new Workers(2)) {
-      for (long seed = FIRST_SEED; seed < FIRST_SEED + BUILDS; seed++) {
-        Churn churn = CHURNS.get((int) (seed / 2 % CHURNS.size()));
+      for (long seed = firstSeed; seed < firstSeed + builds; seed++) {
+        Churn churn = CHURNS.get((int) (seed / seedsPerChurn % CHURNS.size()));
         var night = new Night(new Workload(seed, ROWS), feed, MINUTE);
         try (var spill = new Spill(scratch)) {
           night.build(churn, spill);

@@ -274,7 +274,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   /** What keeps this member from being caught up, in words; null once it is. */
   @Override
   public @Nullable String waitingFor() {
-    if (upkeep.isAwaitingRoom()) {
+    if (!caughtUp() && upkeep.isAwaitingRoom()) {
       return "room on its disk, which is full";
     }
     String peers = caughtUp() ? null : safeStart.waitingFor();

@@ -86,7 +86,7 @@ final class Upkeep {
       raft.open(term);
       awaitingRoom = false;
       return true;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       if (Math.min(freeBefore, disk.freeBytes()) >= ROOM_TO_OPEN_BYTES) {
         throw e;
       }
@@ -100,8 +100,9 @@ final class Upkeep {
     }
   }
 
+  /** Whether a full disk keeps Ratis from opening, at the start or after its log has failed. */
   boolean isAwaitingRoom() {
-    return awaitingRoom;
+    return awaitingRoom || (diskLow && !raft.isRunning());
   }
 
   /** Starts a round, unless one is under way. */

@@ -87,32 +87,30 @@ build() {
   done
 }
 
-# Sets $cache to the start-up cache of jar $1 for this JDK and for $2, nodes or commands. Makes both
+# Sets $caches to how the paths begin of the start-up caches of jar $1 for this JDK, and makes them
 # if the jar's folder allows. They are only a saving: the JVM passes over one that does not fit.
-find_cache() {
-  local stem
-  stem=${1%/*}/start-$(stat --dereference --format=%s-%Y "$JAVA_HOME/lib/modules")
-  cache=$stem-$2.aot
-  if [[ ! -e $cache && -w ${1%/*} ]]; then
+find_caches() {
+  caches=${1%/*}/start-$(stat --dereference --format=%s-%Y "$JAVA_HOME/lib/modules")
+  if [[ ! -e $caches-commands.aot && -w ${1%/*} ]]; then
     (
       flock 9
-      [[ -e $cache ]] || rehearse "$1" "$stem" 9>&-
-    ) 9>"$stem.lock" </dev/null >&2
+      [[ -e $caches-commands.aot ]] || rehearse "$1" 9>&-
+    ) 9>"$caches.lock" </dev/null >&2
   fi
 }
 
+# A cache fits only a JVM with the same size of pointers, so the origin's is made with its own flags.
 rehearse() {
-  local work kind java=("$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/command" -cp "$1")
+  local work kind
   echo "tidemark: preparing for quick starts, once"
   work=$(mktemp -d) || return 0
-  # Linking ahead would load every role's classes into each node. The pipe waits for both JVMs.
-  timeout 90 "${java[@]}" -XX:-AOTClassLinking "-XX:AOTCacheOutput=$2-nodes.new" \
-    io.tidemark.cli.rehearsal.Nodes "$work" \
-    "${java[@]}" "-XX:AOTCacheOutput=$2-commands.new" io.tidemark.cli.rehearsal.Commands "$work" \
-    2>&1 | cat >"$2.log" || true
-  for kind in nodes commands; do
-    touch "$2-$kind.new"
-    mv "$2-$kind.new" "$2-$kind.aot"
+  # The pipe waits for the two JVMs that this one starts.
+  timeout 90 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/origin" "@$home/conf/jvm/brief" \
+    -XX:-AOTClassLinking "-XX:AOTCacheOutput=$caches-origin.new" "-Dtidemark.home=$home" -cp "$1" \
+    io.tidemark.cli.rehearsal.Origin "$work" "$caches" 2>&1 | cat >"$caches.log" || true
+  for kind in origin nodes commands; do
+    touch "$caches-$kind.new"
+    mv "$caches-$kind.new" "$caches-$kind.aot"
   done
   rm -rf "$work"
 }

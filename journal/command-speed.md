@@ -40,6 +40,11 @@ Linking ahead loads every cached class at start, which is why nodes keep an unli
 a second. Both are written at once, but the first run went from 12 to 16 s on that machine. The linked cache leaves out
 picocli, whose classes are too old for it, and still wins.
 
+When origins moved to ZGC, which has no compressed pointers, the nodes' cache stopped fitting them, and nothing
+said so. They now have a third, recorded with their own flags: on three busy cores one origin is ready in 2.1-2.5 s with it
+and 3.1-5.1 s without. `.ci/check-release` now runs with `-XX:AOTMode=on`, which fails on a cache that does not fit.
+The manual's timings were taken before both changes, at 2c754b3.
+
 No gain outside the noise: one compiler thread, later compilation, a larger first heap, no bytecode
 verification, and no replay of recorded profiles. `-Xint` took four times as long. Not tried: a native image
 or a resident helper process, each a second thing to build and trust, to save a quarter of a second.

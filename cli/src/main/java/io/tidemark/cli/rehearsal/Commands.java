@@ -11,11 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** Runs the common commands against the cluster that the environment names. */
+/** Runs the common commands against the rehearsal's origin. */
 public final class Commands {
   private Commands() {}
 
-  /** The argument is a folder to work in. Standard output closes when the cluster is done with. */
+  /** The arguments are the rehearsal's folder and the origin's URL. */
   public static void main(String[] args) throws IOException {
     LogLines.install();
     Path dir = Path.of(args[0]);
@@ -25,7 +25,7 @@ public final class Commands {
         Files.writeString(
             dir.resolve("changes.jsonl"),
             "{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":1}\n");
-    Map<String, String> cluster = System.getenv();
+    var cluster = Map.of("TIDEMARK_ORIGIN", args[1], "TIDEMARK_CREDENTIALS", dir + "/pki/admin");
     run(cluster, "--help");
     run(cluster, "publish", table.toString(), "--at", "0");
     run(cluster, "write", changes.toString());
@@ -33,6 +33,11 @@ public final class Commands {
         List.of("get k", "cut --json", "cut list", "versions", "rollout status", "status")) {
       run(cluster, words.split(" "));
     }
+    finish();
+  }
+
+  /** Tells {@link Origin} that it is no longer needed, and exits. */
+  static void finish() {
     System.out.close();
     System.exit(0);
   }

@@ -11,7 +11,7 @@ position saved before its data, a handle left on the old version.
 
 One class, `Staging`, does all five: take some rows as of a position, replay their changes, check a
 digest, switch. A `Planner` picks the next step from the catalog each time anything changes, and keeps no
-plan beyond that step. An origin runs the same `Replica`, pinned to one version.
+plan beyond that step. An origin runs the same `Replica`, pinned to a version.
 
 Three choices elsewhere made that small.
 
@@ -71,4 +71,3 @@ be staged as a partial row, replayed like any row, and merged with the live row 
 - A subscriber that chains deltas serves each link briefly, checked only by its chunks' hashes. Folding a
   chain into one stage would need edits on top of staged edits. The catalog keeps only links that were
   fully rolled out and never rolled back.
-- An origin holds two whole tables during a rollout, since each version has its own replica.

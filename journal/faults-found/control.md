@@ -9,3 +9,4 @@
 | Reading the code after the fault above | `check` could call a healthy fleet critical during a rolling restart | The same | The command prefers an origin that has had time to listen |
 | Reading the code | If every subscriber vetoed the first table, no later one could go out | Canaries were chosen only among subscribers that serve a table | Loading subscribers are chosen when there are no others |
 | `ClusterTest`, once | An origin never finished stopping | Ratis's `SegmentedRaftLog.close` holds the write lock while it joins the cache-eviction thread, which waits for that lock | The origin waits 10 s for Raft to close, then goes on. The deadlock itself remains in Ratis |
+| Reading the code | `publish --wait` exited 0 with every subscriber silent | "No live subscriber lacks it" is true of none | It exits 1 after 30 s of hearing nobody |

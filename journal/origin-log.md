@@ -18,7 +18,7 @@ Ratis has a price, most of which we found by reading its source:
 
 | What Ratis does | What we do |
 |---|---|
-| Sends a follower the commit index only with the next entry or a heartbeat, up to 125 ms later. Relays follow followers too | An empty entry follows the last of a burst after 2 ms |
+| Sends a follower the commit index only with the next entry or a heartbeat, up to 125 ms later. Relays follow followers too | A heartbeat follows each commit at once: see [the write path](write-path.md#the-tail) |
 | Applies nothing while `takeSnapshot` runs, and ours must wait for the origin's own log to sync | The state is copied on the applying thread and written by a worker. `takeSnapshot` only names a finished file |
 | Purges up to the snapshot it is told of, so a follower that is a moment behind can need a whole snapshot | We name the snapshot before the newest |
 | Keeps the members that it finds in its log, whatever it is configured with. A one-member folder would lead alone inside a cluster of three | A file beside it names the members and the log id |
@@ -104,7 +104,7 @@ position can have been saved before its stamp, whoever led. A deposed leader com
 ticks stop. Ratis's "linearizable" read is no substitute: it answered stale from a deposed leader in 7
 of the study's 8 trials.
 
-That is 30 entries a second where there were 10, and up to as many empty ones. The same tick then came
+That is 30 entries a second where there were 10. The same tick then came
 to prove that a member is caught up, to carry its digest votes and its disk's state, and to make a read of
 `/v1/sources` current.
 
@@ -117,7 +117,7 @@ of real speed until its wall clock has caught up.
 
 ## Failover
 
-Timeouts are 250 to 450 ms. Ratis checks once in each timeout, so a loss can take two to notice. Three
+These figures are from before [the quick election](leader-failover.md), with timeouts of 250 to 450 ms. Ratis checks once in each timeout, so a loss can take two to notice. Three
 origins on loopback took 2,000 changes/s from `bin/rig writes --rate 2000`, and the leader got a signal.
 These are the slowest answers of each run, from the scheduled send. The 32-core machine was shared, with
 a load average of 90 to 180, and no table was published.

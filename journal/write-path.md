@@ -48,9 +48,49 @@ the leader spent up to two cores on them. At 200,000/s it spent about the same: 
 | 10 ms; 5 ms | 67, 80, 88 | 34 to 44 | 13.9 to 15.5 | 25, 26, 27 | 329 to 464 |
 | 5 ms; 3 ms, again later | 79, 87, 96 | 33 to 48 | 7.8 to 8.8 | 12, 12, 22 | 52 to 58 |
 
-We chose 5 ms and 3 ms: half the CPU for 4 ms. A fixed gap would slow a lone caller who waits for each
+We first chose 5 ms and 3 ms: half the CPU for 4 ms. A fixed gap would slow a lone caller who waits for each
 answer, so it applies only after an entry that held several writes. Such a caller gets 270 writes/s over
 HTTP, at a median of 3.5 ms.
+
+Those two gaps added up, and pipelined small requests had two traps. Each change of origin could hold them for
+100 ms. And from the code, once one was refused for arriving early, each new one would be refused behind it. Now a
+writer has one small request in flight, at most every 5 ms, and pipelines only full ones. The leader's gap is a mean of
+4 ms with 12 ms of credit, so it binds only when many writers are at work. The price is that a writer far from the
+origins waits one and a half round trips on average, not one.
+
+## The tail
+
+The fleet may lag by 50 ms at worst, and the stream needs half of that. These runs had TLS, 10,000 rows, and the three
+origins and the driver on four cores of a machine with a load average of 60 to 110. The data was on tmpfs, to leave out a
+shared disk whose own syncs took 0.5 ms at the median, 3.4 at p90 and 9.8 at p99. One run each, of
+`bin/rig writes --rows 10000 --rate 2000 --threads 1 --warm-up 20s --duration 20s`,
+except that G1 ran twice. Its second run and the next row measured for 25 s.
+
+| Origins' collector | p50, ms | p99 | Worst | Longest pause | Changes/s at full speed |
+|---|---|---|---|---|---|
+| G1 | 5.5, 6.0 | 11.6, 15.2 | 32, 36 | 59, 45 | 148,000 |
+| G1, pre-touched, promoting at once | 7.3 | 18.4 | 45 | 39 | |
+| Shenandoah | 20.3 | 61.0 | 86 | 16 | 85,000 |
+| **ZGC** | 5.3 | 9.6 | 18 | not logged | 175,000 |
+
+G1 paused the leader every 5 s and each follower every 14, and relays follow all three. ZGC costs memory while an origin
+builds a version: a peak of 1.8 GB against 0.65 for 500,000 rows. That row had a soft limit of 512 MB. The product uses timers
+instead, as the JVM refuses a soft limit above `-Xmx`, and one below what is live would collect without end.
+
+| Also found | Cure |
+|---|---|
+| Followers heard of a commit with the next entry, and applied it only after syncing that one | `PromptGrpc` brings a heartbeat forward. It replaced the empty entries, which each cost three syncs |
+| Until its first snapshot, Ratis lists the snapshot folder at every append: 31% of the samples of the leader's sending threads | The state machine answers that there is none |
+| Ratis's threads inherited the low priority of the worker that opened it | Consensus has workers of its own |
+
+We suspected the wait for the table in the leader's check, but it did not show in the profile. Most of the CPU goes to
+waking threads, about 25 times between a caller and a follower's feed, and to the optimising compiler, which still took a fifth
+of a core a minute after the start.
+
+With a real disk and a fleet on the same four cores, the aim of 20 ms is missed: in the runs of
+[leader failover](leader-failover.md#results), the steady phase's slowest answer took 25 to 57 ms in six runs, and 268 in a seventh, with no election and for a cause that we did not find. We did not build
+followers that apply a committed entry before their own sync ends. Ratis commits nothing before the leader's sync, so one disk
+would still set the worst second.
 
 ## Throughput
 
@@ -74,12 +114,10 @@ increment that tag unrefused.
 
 ## Leaving a frozen origin
 
-A frozen process accepts connections and says nothing. The writer allows 300 ms plus four times its usual
-latency, then sends the same request to the next origin, doubling its patience each time. That origin
-holds it until there is a new leader. The figures are in [the origin log](origin-log.md#failover).
+See [leader failover](leader-failover.md#the-writer).
 
 ## Still open
 
-While no origin has the table loaded, at the first publish or after a restart of all three, writes with
+While no origin has the table loaded, after a restart of all three, writes with
 increments wait, and a `Writer`'s later writes wait behind them. We preferred that to overwriting a
 non-number unchecked. With a table that takes longer than the writer's timeout to load, those writes fail.

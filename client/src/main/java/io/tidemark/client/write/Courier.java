@@ -86,6 +86,7 @@ public final class Courier {
       route.answered(origin);
       return new Answered(origin, body, reply.header(Submission.LEADER_HEADER));
     } catch (RefusedException e) {
+      route.answered(origin);
       return new Refused(origin, e);
     } catch (UnavailableException e) {
       return new Failed(origin, Objects.requireNonNullElse(e.getCause(), e));

@@ -2,6 +2,7 @@ package io.tidemark.server.origin.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.net.Address;
 import io.tidemark.server.origin.consensus.TestCluster;
@@ -36,8 +37,10 @@ import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** Bare Ratis servers whose own timers never fire, so that whatever happens is our doing. */
+@Execution(CONCURRENT)
 class PromptnessTest {
   private static final TimeDuration NEVER = TimeDuration.valueOf(7, TimeUnit.DAYS);
 

@@ -101,7 +101,7 @@ leaves room for only one miss here; we guess that its index stayed in the third-
 | Copying the row to the heap and searching there | 1,074 ns, but a 4 MiB row would be copied for one tag | Dropped |
 | Loading a row's first 1 KB along with its header | One tag 12% faster, find 22% slower, copy 6% slower | Dropped |
 | One view for 64 lookups, to spare two atomic writes each | Within the noise | Dropped |
-| Collapsing full slabs to huge pages at once | No gain that we could measure | Kept, so that it does not wait on `khugepaged` |
+| Collapsing full slabs to huge pages at once | No gain that we could measure | Dropped, as it held the writer |
 | Trusting escape analysis to remove the row's handle | Worked on a tiny idle table; left 40 B a lookup on a real one | Callers can pass their own handle |
 
 We did not pool handles in the view: one kept past its view would show another key's row, not throw.
@@ -127,8 +127,8 @@ collection nearer.
 
 `bin/rig reads load --rows 1000000`, one thread, three runs at a load of 140: hashing a chunk 3.6 to
 5.3 GB/s, which workers do; copying it in 0.25, 2.3 and 0.48 GB/s; scrubbing 2.0 to 2.2; scanning 1.5
-to 2.0. We suspect the virtual machine's first touch of fresh pages for the slow loads, and have not
-confirmed it. A table of 30 million 20-byte rows loads, scrubs and reads back right, at 40 bytes of
+to 2.0. The slow loads were the virtual machine's first touch of fresh pages: see [loading.md](loading.md).
+A table of 30 million 20-byte rows loads, scrubs and reads back right, at 40 bytes of
 overhead a row; we have not tried that many 1 KB rows.
 
 ## Races

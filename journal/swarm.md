@@ -95,10 +95,31 @@ profile was flat but for SHA-256, at a sixth. Looking after neighbours once a ti
 event, with a transfer to warm up, took a subscriber from 36 to 21 ms a megabyte. Windows half as large
 again did not help on starved cores: side by side, 2.82 times the bound against 2.61.
 
+### With larger chunks
+
+The runs above were short of processor, so the cure was [to need less](loading.md). The benchmark's defaults
+now follow the product: 1,365 chunks of 327 KB (a bound of 17.85 s), and each role's own JVM flags.
+
+`bin/rig swarm --dir /dev/shm/swarm --subscribers 12 --relays 2`, with all 17 processes on six cores. Origins sent
+1.000 to 1.001 copies in every run. 50 subscribers were not run again.
+
+| | Last, over the bound | Processor, a subscriber | Stream's round trip, 99% |
+|---|---|---|---|
+| 100 KB chunks, the old flags | 1.26 | 8.6 s | 36 ms |
+| 327 KB chunks, the old flags, profiled | 1.19 | 6.9 s | 44 ms |
+| The product's flags, before the compiler's thresholds rose | 1.24 | 7.4 s | 34 ms |
+| **As it is** | **1.14, 1.17, 1.18** | **5.5 to 6.2 s** | **33 to 35 ms** |
+| With `--slow 0.08 --dying 0.1` | 1.15 | 6.2 s | 33 ms |
+| Requests for 110 ms | 1.18 | 6.2 s | 45 ms |
+| The same, and 50 ms to send | 1.13 | 6.3 s | 41 ms |
+| 50 ms to send, at subscribers only | 1.18 | 6.7 s | 47 ms |
+
+Longer windows gained no more than runs differ, and each cost the stream about 10 ms, so they stay as they were.
+
 ## Large fleets, simulated
 
 ```sh
-bin/rig swarm-sim --zones 3 --subscribers 5000 --relays 51 --chunks 256
+bin/rig swarm-sim --zones 3 --subscribers 5000 --relays 51 --chunks 256 --chunk-bytes 100000
 ```
 
 The production code runs on reference links, with 0.2 to 0.4 ms one way inside a zone and about 1 ms

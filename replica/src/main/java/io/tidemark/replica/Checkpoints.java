@@ -105,8 +105,13 @@ final class Checkpoints implements Keeper {
 
   @Override
   public void switched(Step step, Manifest.Table loaded) {
+    if (step.kind() != Step.Kind.DELTA) {
+      postpone(1);
+    } else if (!obsolete) {
+      // Only the first delta starts the wait, or frequent refreshes would keep it from ever ending.
+      postpone(1 + table.rowBytes() / SETTLE_BYTES);
+    }
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
-    postpone(step.kind() == Step.Kind.DELTA ? 1 + table.rowBytes() / SETTLE_BYTES : 1);
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loaded.position();
       keepLogAfter.accept(position);

@@ -146,6 +146,22 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void refreshesInQuickSuccessionDoNotPutTheCheckpointOffForEver() {
+    fleet.writing(false);
+    for (int i = 0; i < 20; i++) {
+      fleet.refresh(0.02);
+      sim.runFor(ofSeconds(2));
+      while (fleet.council().catalog().rollout() != null) {
+        fleet.council().nextWave();
+      }
+    }
+    canary.host.kill();
+    canary.start();
+    sim.runUntil(() -> canary.health().position() != Health.NONE, ofSeconds(60));
+    assertThat(canary.health().version()).as("the version of the checkpoint").isGreaterThan(10);
+  }
+
+  @Test
   void restartedOnASlowLinkAfterASwitchItIsNotReadyUntilItHasCaughtUp() {
     canary.host.kill();
     refresh();

@@ -1,0 +1,30 @@
+# A second independent check
+
+The recorder and checker of [the first check](independent-check.md) were extended after quick elections, hedged
+writes, staging at the origins and standby batches came in. They are still outside the repository.
+
+## What was added
+
+- A Java application: a `Writer` with up to 200 calls in flight, one in 60 of them invalid, and an embedded
+  subscriber that reads, listens and vetoes about one build in seven. The checker requires the order of calls, an answer to
+  each, every change heard once, and no read of a vetoed build.
+- A position that any reader saw counts as saved, which tightens the checks of staleness and of real-time order.
+- Faults: pauses of 80 to 400 ms in series; kills during start-up; cuts in one direction and lost answers, by
+  nftables in a network namespace; starts on a full tmpfs; publishes back to back.
+- Upgrades from 3e9abea: node by node under load with the old Java client running, and all at once after SIGKILL, with TLS.
+
+Ten faults planted in a passing record were all caught.
+
+## Findings
+
+| Found | Cause | Now |
+|---|---|---|
+| After 11 refreshes in 50 s, all three subscribers restarted from version 1 and downloaded a snapshot | Every switch began the wait for a checkpoint anew, and that wait also holds back the checkpoints that a long log asks for. 3e9abea did this with a wait of 10 s. At 5 minutes a GB, refreshes every 20 minutes would have kept a 10 GB subscriber from ever writing one | Only the first delta starts the wait. `SubscriberStoriesTest.refreshesInQuickSuccession…` |
+| A subscriber that was restarted within 13 s of two deltas, of 457 and 57 bytes, downloaded a snapshot of 236 kB. The manual said that it downloads no table | `Routes` prices deltas and log as if none were on the node's own disk, and the log to replay, about 5,000 changes, outweighed so small a table | **Not fixed.** It needs a log since the checkpoint about as large as the compressed table, and costs only time. The manual states the exception |
+
+## Tests that were changed after they were written
+
+| Test | Change | Judgement |
+|---|---|---|
+| `BadNightsTest.aPublishOutlives…` | Once publishes preferred a follower, its leader case no longer killed the origin that had the upload | Looser. A third case hides the followers until the leader has the upload, and passes |
+| `SeamAuditRatesTest` | Seeds 6 and 7 became 13 and 14, with more feeds and a stricter verdict | The old seeds hid no failure. They run again beside the new ones |

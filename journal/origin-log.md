@@ -25,6 +25,7 @@ Ratis has a price, most of which we found by reading its source:
 | Closes after a pause of 60 s | The threshold is a year. A leader frozen for 70 s took a write 2 s after it woke |
 | Stays up, and goes on leading, after its log has failed | We watch for that and open it again (see [faults found](faults-found/origin.md)) |
 | Queues a follower's appends, and mishandles the queue | It is switched off: see below |
+| Keeps sending a wiped follower the entries after those that it once had | Our appender goes back to where the follower says it is ([faults found](faults-found/origin.md)) |
 | Can deadlock with its own cache thread as it closes | That thread is stopped first: see below |
 | Waits 2 s for its own network threads at shutdown | gRPC's shared threads: the shortest cluster test had taken 2.4 s |
 

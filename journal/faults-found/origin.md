@@ -13,3 +13,5 @@
 | `RealProcessesTest` on two busy cores, once | A wiped origin stayed at position 0 for three minutes under a known leader | Ratis tried to append entry 2,227 to the empty log. It chains each append to the last, so that one failure failed all later ones, and it stayed up. A request with no previous entry was the first guess, but the leader skips those. Two streams racing to join the chain gave the same failure in a test | [The chain is switched off](../origin-log.md#two-faults-inside-ratis). A log that stands still under a leader for 10 s is still reopened |
 | Reading Ratis for the row above | Not seen in a run: a follower acknowledged ten entries and had stored one | The chain takes a longer append with the same first index for a duplicate | The same setting. `RaftMemberTest` fails without it |
 | `RecoveryTest`'s failing log, twice | A leader's event thread died with an exception, which ends a real origin's process | The failed log closes itself while that thread reads it | A Ratis thread that dies counts as a failed log, and Ratis is opened again |
+| `bin/rig faults --seed 7` at rate 100, once | A wiped origin stood at entry 0 for 57 s, through two reopenings | A leader remembers what a follower once acknowledged, and goes back past that only on one particular refusal. Any other answer in flight, to a heartbeat or a later append, sets it forward again. Wiping a follower under load stuck for 30 s at the third try | Our appender believes the follower. Then 36 of 36 wipes caught up, within 2.4 s. `RecoveryTest.aFollowerThatIsWiped…` |
+| `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster had no leader after 30 s | Not known. Probably only slowness: the one-member test beside it took 22 s, where both take 6 on free cores | None |

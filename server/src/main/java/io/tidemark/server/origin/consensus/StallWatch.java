@@ -2,8 +2,8 @@ package io.tidemark.server.origin.consensus;
 
 /**
  * Notices a Raft log that has stopped growing under a leader. Ticks add entries ten times a second,
- * so that is never idleness. The one known cause, Ratis's queue of appends, is switched off. This
- * bounds the cost of any other.
+ * so that is never idleness. One cause, Ratis's queue of appends, is switched off. This bounds the
+ * cost of any other.
  *
  * <p>It counts looks, not time, so that a pause of this process is not taken for a stall.
  */

@@ -7,20 +7,15 @@ import io.tidemark.server.origin.consensus.raft.RaftMember;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A member's chores on its own disk: it opens Ratis, and again if that has closed itself or is
- * stuck, watches the free space, and remembers the log id. Used from the loop.
- *
- * <p>The work is done on a thread that the loop starts, and not on its workers. Those yield the
- * processor to others, and every thread of a Ratis that they opened would inherit that.
+ * stuck, watches the free space, and remembers the log id. Used from the loop; the work is done on
+ * workers.
  */
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -42,15 +37,7 @@ final class Upkeep {
   private long reopenAtNanos;
 
   Upkeep(Env env, Disk disk, RaftMember raft, Identity identity, long reserveBytes) {
-    var thread =
-        new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(1),
-            Thread.ofPlatform().name("tidemark-upkeep").daemon().factory());
-    this.env = new Env(env.clock(), env.loop(), thread, env.network(), env.random());
+    this.env = env;
     this.disk = disk;
     this.raft = raft;
     this.identity = identity;

@@ -101,6 +101,33 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void aFollowerThatIsWipedUnderLoadCatchesUpFromALeaderThatRemembersIt() throws Exception {
+    try (var cluster = TestCluster.started(root, 3);
+        var writer = cluster.writer()) {
+      var done = new AtomicBoolean();
+      var load =
+          Thread.startVirtualThread(() -> {
+            while (!done.get()) {
+              var _ = writer.write(Change.delete("k"));
+              LockSupport.parkNanos(1_000_000);
+            }
+          });
+      try {
+        for (int round = 0; round < 6; round++) {
+          String name = cluster.followers().getFirst();
+          cluster.stop(name);
+          cluster.wipe(name);
+          cluster.startAll();
+        }
+      } finally {
+        done.set(true);
+        load.join();
+      }
+    }
+  }
+
   private static boolean isPurgedEverywhere(TestCluster cluster) {
     try {
       for (String name : cluster.running()) {

@@ -51,6 +51,17 @@ public final class PromptGrpc implements RpcType {
       return hasNews() ? 0 : super.getHeartbeatWaitTimeMs();
     }
 
+    /**
+     * Believes a follower that says it has less than it once acknowledged, as after a lost disk.
+     * Ratis does so only on one particular answer, and any other in flight undoes that.
+     */
+    @Override
+    protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+      return replyNextIndex <= getFollower().getMatchIndex()
+          ? replyNextIndex
+          : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+    }
+
     /** A follower takes no commit from a heartbeat that may have overtaken entries. */
     private boolean hasNews() {
       long committed = getRaftLog().getLastCommittedIndex();

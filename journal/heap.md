@@ -1,0 +1,47 @@
+# Heaps that follow what is live
+
+Over twenty refreshes an origin's resident memory rose from 1.35 to 2.9 GB, and a subscriber's from 309 to 728 MB.
+With capped heaps both levelled off, which suggested sizing and not a leak.
+
+## No leak
+
+Over six minutes into such a run, a full collection left 13 MB on a subscriber and 87 MB on an origin, 75 MB of it byte
+arrays. Raft's cache alone may hold 64 MB. Yet under the old flags an origin had committed 9,712 MB after 42 s, with 168 MB
+in use, and a subscriber 1,440 MB with 13.
+
+G1 grows a heap, by up to its own size, when pauses take more than a share of the time. For a heap far under its limit
+that share is 1%, which a busy machine passes easily. It shrinks only after a marking cycle, and a huge heap
+seldom needs one. Its periodic cycle runs only when there has been no collection at all, so never under load.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed `-Xmx` for each role | Levels off, but a limit that suits 20 MB tables ends the process on a large one, and a publish sizes its work by the limit |
+| `GCTimeRatio` | Not run: on a large machine the 1% floor applies whatever it says |
+| Grow by one region at a time (`G1ExpandByPercentOfAvailable=0`), with small regions and a fixed least young generation | Origins and relays levelled off, as they promote enough to run marking cycles. A subscriber runs none, and on starved cores crept from 86 to 176 MB of heap in seven minutes |
+| The same, with the subscriber's young generation at 40% of its heap | Chosen. Growth now makes collections rarer, which ends the growth: 68 and 72 MB after eight minutes |
+
+Origins then moved to ZGC for its short pauses, with timers that do the same job there.
+
+## Figures
+
+`bin/rig fleet --scenario soak --subscribers 2 --relays 2 --rows 20000 --rate 12000 --steady 12s --full-jvms`, one run
+each, on a busy machine; the later ones had three shared cores. Resident MB, as means by quarter of the run.
+
+| | Origin | Relay | Subscriber |
+|---|---|---|---|
+| Before | 1,352, 2,143, 2,395, 2,903 | 239, 281, 285, 294 | 309, 550, 657, 728 |
+| After, origins on G1 (34f50d8) | 611, 694, 693, 689 | 179, 191, 190, 193 | 205, 225, 226, 225 |
+| After, origins on ZGC (c35bddb), with `--rate 3000 --steady 3s` | 580, 932, 1,030, 1,057 | 152, 174, 178, 158 | 174, 213, 217, 224 |
+
+No process had made a full collection when they were counted, eight minutes into the second run. The full command on ZGC
+origins overloaded its three cores, and was stopped after four refreshes. In the lighter run an origin's mean stayed
+between 920 and 1,150 MB from the third minute to the eighth, with about 200 MB live. That is higher and less even than on G1.
+
+Under heavy load, with origins on ZGC, a limit of 30 GB and shared cores:
+
+| Load | Result | Peak resident memory |
+|---|---|---|
+| `bin/rig writes --http --rate 200000 --per-write 1000 --threads 8 --duration 12s`, three origins on 14 cores, two runs | 225,000 and 174,000 changes/s, with no change of leader | 2.7 and 2.2 GB on one origin, 1.0 on the others |
+| A publish of 10.1 GB of JSON Lines to one origin on 11 cores, once | 37 s, with no allocation stall | 6.6 GB when it returned, before the table had loaded. The fullest heap fell from 5.9 GB to 0.2 in its collection |

@@ -28,7 +28,8 @@ pad a uniformly chosen row, by up to 1 KB at noon.
 | Written to files a change | 0 | 1,356 B | 0 | 4,189 B |
 
 The kernel's count of resident memory beyond the heap ran 160 to 170 MB above the off-heap store's own
-at the day's end, the JVM's code and tables included.
+at the day's end, the JVM's code and tables included. A later run of the off-heap store, without drift, gave 1.14 and
+1.24, and 2.1 us a change.
 
 `bin/rig reads switch --rows 1000000 --store tidemark,mapped --rate 20000 --readers 1 --read-rate
 100000 --quiet 30s --jvm=-Xmx4g`, four quiet phases each:
@@ -61,8 +62,9 @@ tag. On these rows that is 16% more memory, which would take 1.13 past the limit
 then reads wrong bytes, which a check catches, instead of faulting. The allocator's books are on the
 heap for the same reason. [What rot tests found](faults-found/store.md) all the same.
 
-## Lookups: the target of twice the peers is missed against the map and Sparkey
+## Lookups
 
+<<<<<<< Updated upstream
 `bin/rig reads lookups --rows 1000000 --store tidemark,map,hollow,sparkey,rocksdb,mapped --threads
 1,1,1 --iteration 200ms`, with the serial collector. Nanoseconds of the reader's CPU, median of three,
 because rates by the wall clock varied 2.6-fold with the load (50 to 120). Each of our lookups opens
@@ -105,6 +107,11 @@ leaves room for only one miss here; we guess that its index stayed in the third-
 | Trusting escape analysis to remove the row's handle | Worked on a tiny idle table; left 40 B a lookup on a real one | Callers can pass their own handle |
 
 We did not pool handles in the view: one kept past its view would show another key's row, not throw.
+=======
+The two designs were level: 698 ns of CPU against 734 to find a row, and 1,088 against 996 to copy it, from `bin/rig
+reads lookups --rows 1000000 --store tidemark,mapped` as it then was. [Lookups](lookups.md) has the comparison with
+other stores.
+>>>>>>> Stashed changes
 
 ## Reads across a switch
 
@@ -123,6 +130,18 @@ Both targets are met. In one of two runs at 1 million rows and 20,000 changes/s,
 the refresh and reads stalled for 32 ms: the writer's short-lived garbage brings the host's next
 collection nearer.
 
+Three later runs had three cores, one reader at the same total rate (`--readers 1`), ordinary priority and a machine at
+a load near 100. No collection fell in any phase.
+
+| Run | p99.9 before, during, after (us) | Worst before, during, after (us) | Refresh | Slowest batch in it |
+|---|---|---|---|---|
+| 1 | 54, **53**, 44 | 300, **336**, 95 | 5.3 s | 22 ms |
+| 2 | 51, **44**, 42 | 304, **213**, 116 | 8.7 s | 32 ms |
+| 3 | 2,136, **3,164**, 37 | 5,997, **4,057**, 185 | 9.0 s | 20 ms |
+
+The third misses the p99.9 target, at 1.48 times. Its stalls began before the refresh and were about a scheduler's
+time slice long, so we suspect that the reader shared its core. We did not confirm it.
+
 ## Loading
 
 `bin/rig reads load --rows 1000000`, one thread, three runs at a load of 140: hashing a chunk 3.6 to
@@ -135,4 +154,5 @@ overhead a row; we have not tried that many 1 KB rows.
 
 `bin/rig reads races --cpus 2` saw no forbidden outcome in 10.7 million races against changes, 76,000
 against the switch and 9.3 million against expiry, of which 1.6 million views expired. With the check
-for expiry removed, `ConcurrentReadsTest` fails within half a second.
+for expiry removed, `ConcurrentReadsTest` fails within half a second. After the path of a lookup was
+shortened, all 42 of jcstress's configurations passed again.

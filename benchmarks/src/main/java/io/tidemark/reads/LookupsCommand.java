@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "lookups",
-    description = "The rate of lookups from key bytes, under JMH, with changes flowing.")
+    description = "The rate of lookups from key bytes, with changes flowing.")
 final class LookupsCommand extends Measurement {
   private static final int WARM_UPS = 2;
   private static final int ITERATIONS = 3;
@@ -43,7 +43,7 @@ final class LookupsCommand extends Measurement {
   @Option(names = "--rate", description = "Changes a second.")
   private int rate = 2000;
 
-  @Option(names = "--iteration", description = "The length of each of five iterations.")
+  @Option(names = "--iteration", description = "The length of each iteration. Three are measured.")
   private Duration iteration = Duration.ofSeconds(1);
 
   @Override

@@ -15,8 +15,8 @@ final class Requests {
   private static final int ANY = 0;
 
   /**
-   * An array for each request. A copy into one buffer just before each lookup would have the
-   * processor finish the lookup before it, in any store.
+   * An array for each request. A copy into one buffer just before each lookup slows every store, by
+   * 10 to 30%.
    */
   final byte[][] keys = new byte[COUNT][];
 

@@ -121,7 +121,7 @@ shorter path for the processors on which it gains.
 | A reused view or row stores a reference only if it differs, since G1's write barrier has a fence | See above | Kept |
 | Addresses masked into the reservation, so that the compiler proves the bounds checks; keys of 8 to 24 bytes compared in three words; a probe that is not a counted loop | See above | Kept |
 | Loading all of a row's cache lines before searching its tags | Tag: 1,216 to 1,044 ns | Kept |
-| Collapsing full slabs to huge pages at once | No gain that we could measure | Kept, so that it does not wait on `khugepaged` |
+| Collapsing full slabs to huge pages at once | No gain that we could measure | Dropped, as it held the writer |
 | Loading a row's first 512, 1,024 or 1,536 bytes along with its header | Row: 741, 752 and 795 ns against 658 | Dropped |
 | Probing four slots without a branch | Find: 355 ns against 321 | Dropped |
 | No pin, to spare two atomic writes | Find: 294 ns against 341. Row: no gain. One view for 64 lookups was within the noise too | Dropped |

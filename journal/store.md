@@ -64,54 +64,9 @@ heap for the same reason. [What rot tests found](faults-found/store.md) all the 
 
 ## Lookups
 
-<<<<<<< Updated upstream
-`bin/rig reads lookups --rows 1000000 --store tidemark,map,hollow,sparkey,rocksdb,mapped --threads
-1,1,1 --iteration 200ms`, with the serial collector. Nanoseconds of the reader's CPU, median of three,
-because rates by the wall clock varied 2.6-fold with the load (50 to 120). Each of our lookups opens
-its own view. 2,000 changes/s flow into all but Hollow and Sparkey, which are at rest.
-
-| | Find, uniform | Copy the row, uniform | Find, Zipf | Copy the row, Zipf | Allocated for a copy |
-|---|---|---|---|---|---|
-| Off-heap | 698 | 1,088 | 438 | 603 | 0 B |
-| Mapped | 734 | 996 | 445 | 624 | 0 B |
-| `ConcurrentHashMap`, from key bytes | 1,185 | 1,194 | 918 | 981 | 56 B |
-| The same, from a hashed `String` | 363 | 779 | 271 | 713 | 0 B |
-| Sparkey 3.2.5 | 856 | 1,279 | 498 | 800 | 0 B |
-| RocksDB 11.8.1, plain table | 2,231 | 2,459 | 2,612 | 2,295 | 0 B |
-| Hollow 7.14.23 | 889 | 3,152 | 598 | 2,478 | 1,170 B |
-
-Copying a row is 2.3 to 4.1 times as fast as RocksDB and Hollow, and 1.1 to 1.6 times the map and
-Sparkey. The map did better in other runs. Three runs at a load near 150 had it level with us by the
-wall clock on uniform keys. A throwaway harness that alternated the stores in one thread every 50,000
-lookups gave 598 and 864 ns against the map's 737 and 925. Take the lead over the map as 1.1 to 1.3
-times on uniform keys. With 200 threads on 32 cores, one run: 33.1 million rows/s, against the map's
-29.1 (36.9 from strings).
-
-At 10 million rows (load up to 200) we took 883 ns to find and 1,073 to copy; Sparkey, in another run,
-846 and 1,197. The other peers have no figure at that size: loading several at once exhausted the
-machine's memory, and the map alone did not finish in the time allowed.
-
-The cause is plain. On a table that fits the cache, a lookup with its view takes 60 ns. The rest is
-two dependent misses, slot then row, which any hash index over rows of varying size pays. The map
-pays more of them, but the processor can overlap its consecutive lookups. The prototype's 325 ns
-leaves room for only one miss here; we guess that its index stayed in the third-level cache.
-
-| Tried | Result | |
-|---|---|---|
-| A flat array of the shards' indexes, in place of 4,096 objects that fell out of the cache | Find: 1.50 to 1.72 million/s, in separate runs | Kept |
-| Loading all of a row's cache lines before searching its tags | One tag: 1,216 to 1,044 ns | Kept |
-| Copying the row to the heap and searching there | 1,074 ns, but a 4 MiB row would be copied for one tag | Dropped |
-| Loading a row's first 1 KB along with its header | One tag 12% faster, find 22% slower, copy 6% slower | Dropped |
-| One view for 64 lookups, to spare two atomic writes each | Within the noise | Dropped |
-| Collapsing full slabs to huge pages at once | No gain that we could measure | Dropped, as it held the writer |
-| Trusting escape analysis to remove the row's handle | Worked on a tiny idle table; left 40 B a lookup on a real one | Callers can pass their own handle |
-
-We did not pool handles in the view: one kept past its view would show another key's row, not throw.
-=======
 The two designs were level: 698 ns of CPU against 734 to find a row, and 1,088 against 996 to copy it, from `bin/rig
 reads lookups --rows 1000000 --store tidemark,mapped` as it then was. [Lookups](lookups.md) has the comparison with
 other stores.
->>>>>>> Stashed changes
 
 ## Reads across a switch
 

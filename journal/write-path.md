@@ -74,7 +74,8 @@ except that G1 ran twice. Its second run and the next row measured for 25 s.
 | **ZGC** | 5.3 | 9.6 | 18 | not logged | 175,000 |
 
 G1 paused the leader every 5 s and each follower every 14, and relays follow all three. ZGC costs memory while an origin
-builds a version: a peak of 1.8 GB against 0.65 for 500,000 rows. That row had a soft limit of 512 MB. The product uses timers
+builds a version: a peak of 1.8 GB against 0.65 for 500,000 rows. Timers of half the length or less did not lower it (2.1 GB).
+The table's last row had a soft limit of 512 MB. The product uses timers
 instead, as the JVM refuses a soft limit above `-Xmx`, and one below what is live would collect without end.
 
 | Also found | Cure |
@@ -102,6 +103,11 @@ would still set the worst second.
 The figures are changes/s, in the order of the runs. Each row's first run was on origins that had just
 started; we did not find why the 130,000 was so slow. The second row had a quieter machine, so the change
 does not account for all of the gain.
+
+After the changes for the tail we had no quiet machine to repeat this on. With TLS and everything on four busy cores,
+a `Writer` got 84,000, 97,000 and 122,000 after 12 s of warm-up, in turns with 124,000, 121,000 and 120,000 for the code before.
+On origins that had run for a minute or more it got 179,000 and 188,000. We suspect the optimising compiler's low priority, and did
+not confirm it. On 14 cores at a load of 90, a `Writer` got 116,000 to 139,000, and 16 JSON writers 248,000.
 
 We expected Ratis to be the limit, but its threads took under 40% of a core. In a JSON run of the first
 row, the leader's table took 53% of a core and its check 46%. They add up to one because they took turns:

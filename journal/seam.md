@@ -41,7 +41,7 @@ Four things are the same step with another predicate, and share `RollForward`:
   versions, whose scans stand at different positions, and a table may lag the stamp. Rolling the bases forward
   too removes both waits.
 - **Any origin builds.** The first plan sent uploads to the leader. Nothing in a build needs the leader, so an
-  election does not interrupt one.
+  election does not interrupt one. The command [prefers a follower](publish-speed.md#sparing-the-stream).
 - **A cut pins a snapshot**, not only the log. Otherwise the daytime snapshot that replaces it makes
   `export --at` impossible within hours.
 - **The publish lives on one open request.** A lease would have left a killed publisher's spill on disk until it
@@ -86,7 +86,8 @@ Seeds 100 to 249 passed (`-Dseed=100 -Dseeds=150`); the suite runs 12.
 
 On real processes, a build whose cut was 5.1 million changes old was published with counters still flowing. Both
 subscribers' final tables, and 6,137 sampled reads, equalled the rig's model. The audit confirmed the stamp. The publish took
-32 s with all processes confined to three cores of a busy machine: 10 s to spill the log and 14 s to build. One run.
+32 s with all processes confined to three cores of a busy machine: 10 s to spill the log and 14 s to build. A second run, after the upload
+and the spill were rewritten, checked 5,298,600 changes, 6,173 reads and both tables; its publish took 39 s on four contended cores.
 
 ```sh
 bin/rig fleet --subscribers 2 --relays 1 --rows 100000 --full-jvms \
@@ -106,7 +107,8 @@ wholly missing. The model is worked out from what the producer sent. On four cor
 
 The producer ran throughout, but in one publish no connector saved anything. The last two runs also halved one partition's offset each
 night, and the audit refused all six, naming that partition. It refused none of the nine right stamps, but confirmed none either: all
-were `could_not_tell`, and why was not looked into.
+were `could_not_tell`, [because of the missing partition](seam-audit.md#offsets). After that fix, seed 13859955821448 (146,560 records,
+35 kills, a greatest lag of 17,861) gave 9 equal tables, 3 confirmed stamps and 3 refused ones.
 
 `BadNightsTest`, one run, with the origins as processes:
 
@@ -117,6 +119,7 @@ were `could_not_tell`, and why was not looked into.
 | The canary vetoes, among six embedded subscribers | None served the build |
 | The canary accepts and the next wave vetoes | Only the canary served it, and all six ended on the good table with the later writes |
 | The leader is killed 0.8 s into a publish of 400,000 rows that it took | The command started again on another origin and published once. Both tables equalled the model |
+| The same, now that followers take publishes: once the leader is killed, once the follower that took it | One version each time, and both tables equalled the model |
 
 ```sh
 bin/test -pl cli -am -Dlong=true -Dtest='*NightsTest'

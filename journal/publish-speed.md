@@ -1,13 +1,13 @@
 # How fast a publish is
 
-The target is 200 MB/s of input on 8 cores, with time and memory linear in the table.
+The target is 200 MB/s of input on 8 cores, with time and memory linear in the table. Not delaying the stream comes first.
 
 ## The shape
 
 1. The command cuts files into 1 MB pieces and parses them on every core. Each thread sorts its rows into 512
    partitions of the key hash, and compresses each partition's share of an 8 MB block.
-2. The origin appends those segments, still compressed, to a file for each partition. It holds no rows on its heap.
-3. Workers on three quarters of its cores take a partition at a time: unpack, find duplicates, roll forward, compare with the
+2. The origin appends those segments, still compressed, to one file, and notes where each lies. It holds no rows on its heap.
+3. Workers on all its cores but one take a partition at a time: unpack, find duplicates, roll forward, compare with the
    live table, compress chunks. At most a quarter of the heap is in flight. The audit runs beside this.
 
 512 is a reasoned compromise, not a measured one: a 30 GB table has 60 MB a partition, and a segment is still 16 KB.
@@ -28,27 +28,79 @@ and each new parser copies the table before adding to it. Our names are data, 16
 paid for a copy. Writes over HTTP had the same cost.
 
 I expected the hand-written reader to be three times as fast. It gained a fifth, as sorting each row's tags now cost more
-than parsing, so it was deleted and the sort was made cheaper.
+than parsing, so it was deleted and the sort was made cheaper. A later profile brought it back, in another form.
+CPU seconds for 1.31 GB, by async-profiler:
 
-Sorting into partitions and compressing bring the rate to 81-96. CSV with 60 columns parses at 77-79. Parquet with a map column
-yields about 57 MB of rows a CPU second, against 140 from JSON Lines.
+| Where | Before | After | Change |
+|---|---|---|---|
+| Command: parsing | 7.1 | 2.2 | Plain lines are scanned eight bytes at a time, and never decoded. Any other line goes to Jackson |
+| Command: sorting and encoding tags | 4.0 | 2.8 | Ranking by prefix, without branches, before the merge sort |
+| Command: packing blocks | 6.9 | 5.5 | zstd contexts are reused: 195 to 244 MB/s on 16 KB segments |
+| Command: compiler | 3.6 | 3.3 | None |
+| Origin: spilling | 1.6 | 0.3 | One write a request, not 512 files opened |
+| Origin: unpacking | 3.2 | 1.7 | Contexts again: 386 to 630 MB/s |
+| Origin: all of the publish | 16 | 10 | Also one SHA-256 a chunk, not two, and no digest of the base |
 
-## Results
+What did not pay:
 
-The command and the origin that builds shared 8 cores of a 32-core machine on which other work ran. Input is
-`bin/rig table`, plain JSON Lines in the page cache, with no writes flowing. Times run from starting the command until it returns.
+- **A zstd dictionary** for the segments made them 2% smaller and 13% slower. **Level -1** made them 42% larger, which a 1 Gbit/s link cannot afford.
+- **Reusing each partition's memory** was meant to cure G1 pauses of up to 77 ms at 13 GB. Origins moved to ZGC at the same time, so it was
+  taken out again. The longest stop is now 13 ms, nearly all of it waiting for threads to reach the safepoint.
+- **Huge pages** for the command gave no gain that could be told from noise. The parallel collector did: reading Parquet on four cores took 9.2 s
+  against 17.8, one run each.
 
-| Input | Origins | Load | Seconds | MB/s | Upload | Build | Majority |
+Rows are still compressed twice. The upload is bound by the link unless it is compressed, and rolling forward touches nearly every chunk.
+
+## Sparing the stream
+
+A refresh of a million rows at 2,000 changes/s pushed the worst second from 91 ms to 892 ms. Four things changed together:
+
+- **A follower takes the publish.** A write waits for the leader, but for only one of two followers. The leader declines, and the command tries
+  its next address. A redirect would also serve a command that knows one address, but an origin may advertise loopback, and that could be another cluster.
+- **The upload is paced.** Twelve connections with 3 MB requests can fill any queue. Now three slices of 240 KB are under way, and up to 32 while answers
+  come no later than twice the quickest and 6 ms.
+- **Spills are written out as they grow**, and chunks too. The one sync at the end took 170 to 225 ms.
+- **Workers run at low priority.**
+
+The stream and the collector changed in the same hours, so these runs do not show each part's share.
+
+```sh
+bin/rig fleet --network reference --tls --subscribers 1 --relays 1 --rows 1000000 --full-jvms --one-wave \
+  --script build,publish,steady:8s,build:10,wait:3s,publish,steady:3s
+```
+
+All processes shared 14 cores and a disk with other work, at a load of 50 to 95. Freshness is the worst second's, in ms.
+
+| | Quiet | Through the refresh | Publish, s | Upload | Build | Copy | First publish, s |
 |---|---|---|---|---|---|---|---|
-| 1.31 GB, one file, first publish | 3 | 90-190 | 13.4 | 98 | 6.3 | 3.0 | 2.1 |
-| 1.31 GB, 8 parts, 10% churn | 3 | 90-190 | 13.1 | 100 | 6.9 | 2.8 | 1.3 |
-| 1.31 GB, one file, 10% churn | 3 | 90-190 | 11.6 | 113 | 6.1 | 2.4 | 1.2 |
-| 1.31 GB, 8 parts, 10% churn | 3 | 90-190 | 12.6 | 105 | 7.2 | 2.5 | 1.0 |
-| 13.1 GB, 24 parts, first publish | 1 | 40-90 | 65.3 | 201 | 32.6 | 25.1 | 2.6 |
+| Before, 10% | 91 | 892 | 29.0 | 14.4 | 6.2 | 4.9 | 19.9 |
+| After, 10%, data in memory | 38 | 62 | 18.6 | 5.7 | 4.6 | 5.2 | 21.1 |
+| After, 10% | 45 | 69 | 18.7 | 7.0 | 3.9 | 5.4 | 25.3 |
+| After, `rewrite:100` | 39 | 386 | 20.1 | 5.8 | 3.5 | 8.2 | 37.7 |
 
-The large run was made once. It had a 2 GB heap, and the origin's resident memory had peaked at 2.1 GB when it returned.
-It had no delta to make and no second origin to copy to.
+In the last run the worst second while the command ran had 139 ms. The 386 came 7 s after it returned, in saving the write; its cause was not found.
+First publishes got slower here, mostly in the copy (5.0 s before; 7.2, 8.1 and 18.3 after). The origins now load the table meanwhile, and the copy yields to
+other work on the machine; I suspect both, and measured neither.
 
-At 1 GB the target is missed. The command spends 30 to 37 s of CPU there, against 20 s for each 1.31 GB of the large run, so
-10 s or more goes to starting and to code that is not yet compiled, or to sharing cores with more other work. The build also
-cannot start until the upload ends, as any partition may get the last row. 30 GB was not run.
+## Results with one origin
+
+The command and the origin shared 8 cores of a 32-core machine on which other work ran. Input is `bin/rig table`, in memory, with no writes flowing.
+Times are in seconds, from starting the command until it returns.
+
+| Load | Code | JSON Lines, first | 10% | 100% | CSV | Parquet |
+|---|---|---|---|---|---|---|
+| 94 | Before | 17.3 | 13.5 | 16.5 | 11.6 | 21.5 |
+| 94 | After | 13.0 | 16.1 | 13.3 | 12.4 | 20.8 |
+| 102 | After | 11.0 | 10.1 | 10.6 | 25.4 | 36.3 |
+| 52 | After | 7.3 | 7.3 | 7.2 | 7.0 | 12.6 |
+| 45 | After | 6.6 | 6.7 | 5.4 | 6.8 | 13.3 |
+
+The load decides more than the code does, so the CPU seconds above are the better comparison. Each table has a million rows: 1.31 GB as JSON Lines,
+0.49 GB as CSV and 0.43 GB as Parquet. On four cores with nothing else of mine on them, JSON Lines took 7.9 and 7.3 s.
+A first publish of 13.1 GB took 50 s, and 39 s in a quieter minute, against 65 s earlier. A refresh of that size was not run.
+
+## What is left
+
+On 1 Gbit/s links the target cannot be met. Any partition may get the last row, so the copy cannot start before the upload ends, and
+each takes at least 3.7 s of the 6.5 s allowed. Two things would help, and neither is built. Copying chunks while they are built would hide the build, but the
+bulk plane moves only finished manifests. Sending hashes first, and then only the rows that the origin lacks, would shrink the upload of a 10% refresh.

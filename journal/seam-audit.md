@@ -38,34 +38,45 @@ The last was a wrong guess. At first counters and set values went into one tally
 rig's workload, the recomputed tags diluted the counters, and stamps a minute late and early both passed as
 "could not tell".
 
+## Offsets
+
+Right offset stamps came out as "could not tell" in every night of `WarehouseNightsTest`. That test leaves one
+partition wholly out of the build. A source is confirmed by finding its changes from before the stamp, and at offset -1
+there are none; it had many rows, so it counted as a doubt, and one doubt spoils the verdict. Generated nights showed it
+at once: unsure with such a source, confirmed without. It is now in doubt only if the build seems to hold some of it.
+
+The same test found a worse fault. With 2,000 rows, keys scattered over 16 sources and every tag but the counters rewritten,
+a stamp a minute late was *confirmed*. Up to 59 telling rows could lie between the stamp and the best fit, and a source had
+hardly more. They must now also be under a tenth of those before the stamp. That stamp is now "could not tell": it is still
+not refused, and for such builds the test asks only that no wrong stamp is confirmed.
+
 ## Error rates
 
-120 builds with seeds 1000 to 1119, none used while developing. Each has its own log of five minutes at 2,000
-changes/s on 50,000 rows, with Zipf keys and 30% increments, and is stamped right, a minute late and a minute early.
+Seeds 2000 to 2111, none used while developing. Each build has its own log of five minutes at 2,000 changes/s on 50,000 rows,
+with Zipf keys and 30% increments. In equal shares, 2%, 10%, 30% or 100% of rows have a few tags changed, or 10%, 30%, 70% or 100%
+have all but the counters changed. Each is stamped right, a minute late and a minute early. With offsets, the sources' cuts differ by up to a minute, every
+other build lacks one source, and a fourth stamp has one source late and another early.
 
 ```sh
-mvn -pl rig -am test -Dtest=SeamAuditRatesTest -Dseed=1000 -Dbuilds=120 -Drows=50000 -Drate=2000
+mvn -pl rig -am test -Dtest=SeamAuditRatesTest -Dsurefire.failIfNoSpecifiedTests=false -Dseed=2000 -Dbuilds=112 -Drows=50000 -Drate=2000
 ```
 
-| Rows changed | Builds | Right stamps refused | Wrong stamps passed | Named the exact cut | Furthest off |
-|---|---|---|---|---|---|
-| 2%, a few tags each | 15 | 0 | 0 | 13 | 1 |
-| 10%, a few tags | 15 | 0 | 0 | 13 | 1 |
-| 30%, a few tags | 15 | 0 | 0 | 12 | 2 |
-| 100%, a few tags | 15 | 0 | 0 | 15 | 0 |
-| 10%, all but the counters | 15 | 0 | 0 | 10 | 1 |
-| 30%, all but the counters | 15 | 0 | 0 | 9 | 4 |
-| 70%, all but the counters | 15 | 0 | 0 | 5 | 16 |
-| 100%, all but the counters | 15 | 0 | 0 | 2 | 30 |
+| Stamped with | Builds | Right stamps refused, or unsure | Wrong stamps passed | Furthest off |
+|---|---|---|---|---|
+| A position | 112 | 0 | 0 of 224 | 15 |
+| 16 offsets, each key in one source | 112 | 0 | 0 of 336 | 45 |
+| 16 offsets, keys in any source | 16 | 0 | 0 of 48 | 67 |
 
-All 120 right stamps were confirmed and all 240 wrong ones refused. No error in 120 bounds the rate of false
-refusals below 2.5% at 95% confidence, on this workload. The named position was never past the cut: where the last
-changes before it leave no trace, the audit names the last one that does.
+The whole takes about two hours of one core, so it was run in parts, and the last row stops at seed 2015. No error in 112 bounds the rate of
+false refusals below 2.7% at 95% confidence, on this workload. Where the last changes before the cut leave no trace, the audit names the
+last one that does.
 
 ## What it cannot see
 
 - A stamp off by fewer changes than touch about 15 telling rows.
 - A build that keeps under a tenth of the set values and under 60% of the counters.
+- A tag that several sources change, as it has no one offset.
+- A source that the stamp claims and the build lacks wholly: that is "could not tell".
 - Counters before the first publish, as there is no live table to count back from.
 - The reason for an absence. A pipeline that drops everything one feed wrote just before the cut looks late, and
   needs `--force=seam`.

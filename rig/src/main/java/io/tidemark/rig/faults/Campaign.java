@@ -98,7 +98,8 @@ final class Campaign {
                 originFlags,
                 Kind.EMBEDDED,
                 List.of("--read-every=10ms", "--scan-every=1s")),
-            Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)));
+            Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
+            List.of());
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();

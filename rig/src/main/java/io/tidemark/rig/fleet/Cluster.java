@@ -197,7 +197,8 @@ public final class Cluster implements AutoCloseable {
               traces().toString(),
               "--seed=" + workload.seed(),
               "--rows=" + workload.rows()));
-      command = Commands.java(jvm, Rig.class.getName(), arguments);
+      command = new ArrayList<>(layout.subscriberPrefix());
+      command.addAll(Commands.java(jvm, Rig.class.getName(), arguments));
     } else {
       arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
       command = Commands.tidemark(jvm, arguments);

@@ -109,6 +109,12 @@ public final class FleetCommand implements Callable<Integer> {
       description = "Give subscribers the optimising compiler, and about twice the memory.")
   private boolean fullJvms;
 
+  @Option(
+      names = "--subscriber-cpus",
+      paramLabel = "LIST",
+      description = "Run subscribers on these cores, such as 6-31. Start the rig on the others.")
+  private @Nullable String subscriberCpus;
+
   @Option(names = "--tls", description = "Make credentials, and use them on every connection.")
   private boolean tls;
 
@@ -159,7 +165,8 @@ public final class FleetCommand implements Callable<Integer> {
                 Kind.EMBEDDED,
                 fullJvms
                     ? Commands.jvmFlags("subscriber")
-                    : Commands.jvmFlags("subscriber", "crowded")));
+                    : Commands.jvmFlags("subscriber", "crowded")),
+            subscriberCpus == null ? List.of() : List.of("taskset", "-c", subscriberCpus));
     System.err.println("starting; logs are in " + out.resolve("logs"));
     try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
         var cluster = new Cluster(layout, new Network(network), recorder)) {

@@ -15,6 +15,16 @@ writes, staging at the origins and standby batches came in. They are still outsi
 
 Ten faults planted in a passing record were all caught.
 
+## Counts
+
+Eleven runs on four shared cores, from 21fe94c to 2b16ce5, with tables of 4,000 to 25,000 rows: 169,008 writes, 14,394
+attempts of unknown outcome, 182,899 reads, 847 dumps, 122 publishes, 47 rollbacks, 12 vetoes and 116 scripted steps, nearly
+all of them a fault or a series of faults. No write was lost, doubled or reordered, no row was wrong, and no staleness was understated.
+
+All three upgrade runs failed one check, and only that: a subscriber downloaded a snapshot, for the two reasons below.
+Two earlier runs were spoiled by a mistake in the recorder, and are not counted. One of the eleven first failed because the
+checker confused two sources' offsets, and its record was checked again.
+
 ## Findings
 
 | Found | Cause | Now |

@@ -11,6 +11,9 @@
 | A bug planted in the replay | A snapshot's replay was served before any digest covered it | Snapshots were checked at their own position only | Beside a table that follows the log, a replayed snapshot waits for an agreed digest, as a delta does |
 | Writing the simulator's reader | For one turn of the loop after an adoption, health gave the old log id with the new position | Facts were posted in the step after the switch | They are posted in the same task |
 | `SubscriberStoriesTest` | "The log cannot be written" stayed for ever on an idle log after the disk healed | The write was retried only with the next batch | It is retried on a timer |
+| Reading `Routes`; held by `SubscriberStoriesTest` | Restarted between a delta and its next checkpoint, a subscriber downloaded the snapshot (10,775 bytes in the story, now 0) | The delta and the log on its own disk were priced as downloads. On a fast disk the log was replayed before the first chunk came, which hid it | Routes are priced by what is left to download, and after a restart the disk is looked at first |
+| Reading `Checkpoints`; the same | The delta on disk was deleted if the checkpoint took over about 4 s to load | Only what this process had fetched was retained | Everything that the catalog names is |
+| Reading `Checkpoints`; held by `PlanningTest` | With the origins lost soon after a refresh, the only copy of the served state stayed in memory for up to 7.5 minutes a GB | The long wait after a delta counts on the delta and the log being usable after a restart | Another history on offer cuts the wait to about 10 s |
 
 ## Bugs planted to test the simulator
 

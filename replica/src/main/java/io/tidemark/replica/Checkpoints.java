@@ -53,8 +53,11 @@ final class Checkpoints implements Keeper {
   private final Disk disk;
   private final LongConsumer keepLogAfter;
 
-  /** Downloads that peers may want for as long as the catalog names them. */
-  private final Set<ChunkId> fetched = new HashSet<>();
+  /**
+   * What the catalog names. Whatever of that is on the disk, fetched by this process or an earlier
+   * one, stays for peers and for restarts.
+   */
+  private final Set<ChunkId> offered = new HashSet<>();
 
   private Set<ChunkId> retained = Set.of();
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
@@ -62,6 +65,7 @@ final class Checkpoints implements Keeper {
   private long position = Health.NONE;
   private boolean obsolete;
   private boolean busy = true;
+  private long settledAtNanos;
   private long notBeforeNanos;
 
   /** Every subscriber sees the same log, so without this factor all would write at once. */
@@ -97,9 +101,8 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public void fetching(Step step, Download download) {
+  public void fetching(Download download) {
     lastDownload = download.stored();
-    fetched.add(step.transfer().manifest());
     retain();
   }
 
@@ -137,13 +140,16 @@ final class Checkpoints implements Keeper {
   }
 
   private boolean due() {
-    if (parts.integrity().diverged() || parts.env().clock().nanos() < notBeforeNanos) {
+    // Once another history is on offer, neither the log since the checkpoint nor a delta can be
+    // had.
+    boolean foreign = parts.served().foreign();
+    long fromNanos = foreign ? settledAtNanos : notBeforeNanos;
+    if (parts.integrity().diverged() || parts.env().clock().nanos() < fromNanos) {
       return false;
     }
     long logBytes = parts.served().logBytes(position, table.position());
-    // Once another history is on offer, the log since the checkpoint is no longer to be had.
     long worthwhile =
-        parts.served().foreign()
+        foreign
             ? 0
             : Math.max(
                 parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
@@ -184,7 +190,10 @@ final class Checkpoints implements Keeper {
   }
 
   private void postpone(long times) {
-    notBeforeNanos = parts.env().clock().nanos() + parts.env().jitter(SETTLE).toNanos() * times;
+    long now = parts.env().clock().nanos();
+    long settleNanos = parts.env().jitter(SETTLE).toNanos();
+    settledAtNanos = now + settleNanos;
+    notBeforeNanos = now + settleNanos * times;
     stagger = 0.5 + parts.env().random().nextDouble();
   }
 
@@ -193,10 +202,12 @@ final class Checkpoints implements Keeper {
     if (catalog == null) {
       return;
     }
+    // A download that is becoming the checkpoint may have left the catalog.
     if (!busy) {
-      fetched.retainAll(catalog.manifests());
+      offered.clear();
     }
-    var wanted = new HashSet<>(fetched);
+    offered.addAll(catalog.manifests());
+    var wanted = new HashSet<>(offered);
     if (manifest != null) {
       wanted.add(manifest);
     }

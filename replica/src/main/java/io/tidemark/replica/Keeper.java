@@ -16,7 +16,7 @@ interface Keeper {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
-  default void fetching(Step step, Download download) {}
+  default void fetching(Download download) {}
 
   default void switched(Step step, Manifest.Table loaded) {}
 

@@ -24,14 +24,26 @@ final class Planner {
   /** How long a transfer that the catalog has replaced may make no progress. */
   private static final Duration STALL = Duration.ofSeconds(15);
 
+  /** What cannot change without a new plan. Prices and stalls can wait for {@link #reconsider}. */
+  private record Situation(
+      Catalog catalog,
+      Target target,
+      boolean serving,
+      boolean foreign,
+      boolean logIsGone,
+      Served.Block block,
+      boolean diverged,
+      boolean searching) {}
+
   private final Parts parts;
   private final Table table;
   private final Keeper keeper;
   private final Runnable onSwitch;
+  private final Leftovers leftovers;
   private final Set<ChunkId> shunned = new HashSet<>();
 
   private volatile @Nullable Staging staging;
-  private boolean released;
+  private @Nullable Situation planned;
   private boolean levelLogged;
   private @Nullable UUID plannedFor;
   private double progress;
@@ -49,13 +61,14 @@ final class Planner {
     this.parts = parts;
     this.table = parts.table();
     this.keeper = keeper;
+    this.leftovers = new Leftovers(parts);
   }
 
   /** Loads the checkpoint before anything else is planned. */
   void restore(ChunkId manifest) {
     Staging restoring = start(Step.checkpoint(manifest));
     restoring.begin(new Pacer(parts.env(), Double.POSITIVE_INFINITY));
-    release(restoring);
+    restoring.release();
   }
 
   /**
@@ -67,6 +80,53 @@ final class Planner {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
+    Served served = parts.served();
+    var now =
+        new Situation(
+            catalog,
+            target,
+            serving,
+            served.foreign(),
+            served.logIsGone(catalog),
+            served.block(),
+            parts.integrity().diverged(),
+            parts.integrity().searching());
+    if (!knowsTheDisk(now)) {
+      reconsider();
+    } else if (!now.equals(planned)) {
+      choose(catalog, target, serving);
+      planned = now;
+    }
+    if (staging != null) {
+      prompt(staging);
+    }
+  }
+
+  /** Has the next {@link #plan} choose afresh, though nothing that it watches has changed. */
+  void reconsider() {
+    planned = null;
+  }
+
+  /** After a restart, no route is chosen before it is known what is on the disk already. */
+  private boolean knowsTheDisk(Situation now) {
+    return now.serving()
+        || !table.loaded()
+        || leftovers.lookFor(now.target().offered(now.catalog()));
+  }
+
+  /** A level stage that waits for its turn follows the table by itself. */
+  private void prompt(Staging current) {
+    boolean level = current.level() != null;
+    if (!level || current.released()) {
+      current.wake();
+    }
+    if (level && !levelLogged) {
+      levelLogged = true;
+      log.info("staged {} at position {}", describe(current.step()), table.position());
+    }
+  }
+
+  private void choose(Catalog catalog, Target target, boolean serving) {
     // Version numbers say nothing across logs.
     if (!catalog.logId().equals(plannedFor)) {
       plannedFor = catalog.logId();
@@ -77,7 +137,8 @@ final class Planner {
             target.offered(catalog),
             catalog.logAfter(),
             transfer -> !shunned.contains(transfer.manifest()),
-            parts.served()::logBytes);
+            leftovers::bytesToFetch,
+            (after, through) -> parts.served().logBytes(parts.feed().heldThrough(after), through));
     Step needed = needed(catalog, target, routes);
     Step next = needed == null ? ahead(target.coming(catalog), routes) : needed;
     boolean stages =
@@ -88,7 +149,7 @@ final class Planner {
     if (staging != null
         && (!suits(staging, next, serving)
             || (staging.begun() && !stages)
-            || (released && needed == null))) {
+            || (staging.released() && needed == null))) {
       log.info(
           "dropped {} at position {}: no longer needed",
           describe(staging.step()),
@@ -105,17 +166,8 @@ final class Planner {
       current.begin(new Pacer(parts.env(), cores));
     }
     if (needed != null) {
-      release(current);
+      current.release();
     }
-    if (!levelLogged && current.level() != null) {
-      levelLogged = true;
-      log.info("staged {} at position {}", describe(current.step()), table.position());
-    }
-  }
-
-  private void release(Staging current) {
-    released = true;
-    current.release();
   }
 
   private @Nullable Step needed(Catalog catalog, Target target, Routes routes) {
@@ -177,7 +229,7 @@ final class Planner {
     boolean leadsThere =
         step.version() == next.version()
             ? step.whole() || step.kind() == next.kind()
-            : released && step.whole() && !serving && step.version() < next.version();
+            : current.released() && step.whole() && !serving && step.version() < next.version();
     return leadsThere && !stalled(current);
   }
 
@@ -195,16 +247,16 @@ final class Planner {
     log.info("fetching {}", describe(step));
     var started = new Staging(parts, step, end -> ended(step, end));
     staging = started;
-    released = false;
     levelLogged = false;
     progress = 0;
     progressAtNanos = parts.env().clock().nanos();
-    keeper.fetching(step, started.download());
+    keeper.fetching(started.download());
     return started;
   }
 
   private void ended(Step step, Staging.End end) {
     staging = null;
+    reconsider();
     switch (end) {
       case Staging.Switched switched -> switched(step, switched);
       case Staging.Vetoed veto -> {
@@ -275,12 +327,13 @@ final class Planner {
     if (staging != null) {
       staging.close();
       staging = null;
+      reconsider();
     }
   }
 
   /** Re-hashes a shard of a stage that waits for its turn, which may be days away. */
   void scrubStaged(int shard) {
-    Staging waiting = released ? null : staging;
+    Staging waiting = staging == null || staging.released() ? null : staging;
     Stage stage = waiting == null ? null : waiting.level();
     if (waiting != null && stage != null && !stage.scrub(shard)) {
       close();
@@ -288,9 +341,9 @@ final class Planner {
     }
   }
 
-  /** Whether a step is under way that switches as soon as it can. */
+  /** Whether a step that switches as soon as it can is under way, or may be about to be chosen. */
   boolean switching() {
-    return staging != null && released;
+    return planned == null || (staging != null && staging.released());
   }
 
   /** Safe on any thread. */
@@ -300,7 +353,7 @@ final class Planner {
 
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
-    return staging == null || !released ? "" : "loading " + describe(staging.step());
+    return staging == null || !staging.released() ? "" : "loading " + describe(staging.step());
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

@@ -169,6 +169,7 @@ public final class Replica {
       }
       keeper.housekeep();
       tidy();
+      planner.reconsider();
       step();
     });
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logAfter the origins hold the log after this position
  * @param usable whether a transfer may be tried
- * @param logBytes the size of the log between two positions
+ * @param bytes what is left to download of a transfer
+ * @param logBytes what is left to download of the log between two positions
  */
 record Routes(
     List<Version> versions,
     long logAfter,
     Predicate<Transfer> usable,
+    ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
   private record Way(@Nullable Step first, long bytes) {}
 
@@ -48,7 +51,8 @@ record Routes(
     }
     // Both ways need the log past the later of the two positions, so that does not count.
     long at = snapshot.transfer().position();
-    long bySnapshotBytes = snapshot.transfer().bytes() + logBytes.applyAsLong(at, position);
+    long bySnapshotBytes =
+        bytes.applyAsLong(snapshot.transfer()) + logBytes.applyAsLong(at, position);
     long byLogBytes = byLog.bytes() + logBytes.applyAsLong(position, at);
     long margin = wanted == version ? reloadSavesBytes : 0;
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
@@ -64,7 +68,7 @@ record Routes(
         if (toBase != null && target.number() > version && replayable && usable.test(delta)) {
           Step first = toBase.first() == null ? Step.delta(target.number(), delta) : toBase.first();
           long replay = logBytes.applyAsLong(delta.position(), position);
-          var way = new Way(first, toBase.bytes() + delta.bytes() + replay);
+          var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
           ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);
         }
       }

@@ -128,7 +128,8 @@ final class Staging {
     }
   }
 
-  private void wake() {
+  /** Has it look for work, once it is begun. */
+  void wake() {
     Pacer pace = pacer;
     if (pace != null && !scheduled) {
       scheduled = true;
@@ -326,6 +327,10 @@ final class Staging {
 
   Step step() {
     return step;
+  }
+
+  boolean released() {
+    return released;
   }
 
   boolean begun() {

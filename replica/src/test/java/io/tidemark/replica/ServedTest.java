@@ -3,10 +3,8 @@ package io.tidemark.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
@@ -16,27 +14,21 @@ import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
-import io.tidemark.stream.Feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Where the table stops when many batches are at hand. Each batch here is one change. */
 class ServedTest {
-  private static final UUID LOG_ID = new UUID(1, 2);
-
   private final Env env = new Simulation(1).host("subscriber").env();
   private final Table table =
       new Table(TableSettings.defaults().withMemoryCapBytes(200 << 10), env.clock());
-  private final List<Batch> log = new ArrayList<>();
-  private final Served served = new Served(env, new WholeLog(), table, () -> {});
-  private @Nullable Tick tick;
+  private final WholeLog feed = new WholeLog();
+  private final List<Batch> log = feed.log;
+  private final Served served = new Served(env, feed, table, () -> {});
 
   @BeforeEach
   void loadEmptyTable() {
@@ -44,7 +36,7 @@ class ServedTest {
     stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
     stage.work(1);
     stage.switchOver();
-    served.switched(LOG_ID, Batch.FIRST_CHAIN, false);
+    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, false);
   }
 
   @AfterEach
@@ -68,7 +60,7 @@ class ServedTest {
   @Test
   void acceptsATickInsideAStepButComparesNoDigestThere() {
     saveAt(0, 1, 2, 3, 4);
-    tick = new Tick(3, log.get(2).chain(), env.clock().nanos() - 7);
+    feed.tick = new Tick(3, log.get(2).chain(), env.clock().nanos() - 7);
     assertThat(stops()).containsExactly(1L, 5L);
     assertThat(served.freshAsOfNanos()).isEqualTo(env.clock().nanos() - 7);
     assertThat(served.trail().compare(1, List.of(new StateDigest(1, 3, table.digest())))).isNull();
@@ -77,7 +69,7 @@ class ServedTest {
   @Test
   void aTickOffTheChainInsideAStepIsAFork() {
     saveAt(0, 1, 2, 3, 4);
-    tick = new Tick(3, 99, env.clock().nanos() - 7);
+    feed.tick = new Tick(3, 99, env.clock().nanos() - 7);
     stops();
     assertThat(served.block()).isEqualTo(Served.Block.FORKED);
   }
@@ -114,47 +106,5 @@ class ServedTest {
   private void save(long millis, Change change) {
     long chain = log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
     log.add(Batch.of(log.size(), chain, millis, List.of(Write.of(List.of(change)))));
-  }
-
-  private final class WholeLog implements Feed {
-    @Override
-    public Catalog catalog() {
-      return new Catalog(LOG_ID, 1, List.of(), List.of(), 0, null, 0, 0);
-    }
-
-    @Override
-    public long head() {
-      return log.size();
-    }
-
-    @Override
-    public CompletableFuture<List<Batch>> read(long after) {
-      return CompletableFuture.completedFuture(log.subList((int) after, log.size()));
-    }
-
-    @Override
-    public @Nullable Tick tickAt(long position) {
-      return tick;
-    }
-
-    @Override
-    public List<StateDigest> agreedDigests() {
-      return List.of();
-    }
-
-    @Override
-    public CompletableFuture<ShardDigests> shardDigests(long version) {
-      return new CompletableFuture<>();
-    }
-
-    @Override
-    public @Nullable String upstream() {
-      return null;
-    }
-
-    @Override
-    public Runnable listen(Runnable listener) {
-      return () -> {};
-    }
   }
 }

@@ -35,6 +35,11 @@ public interface Feed {
    */
   CompletableFuture<List<Batch>> read(long after);
 
+  /** How far this node's own disk holds the log without a gap, from this position on. */
+  default long heldThrough(long after) {
+    return after;
+  }
+
   /** The latest tick at or below this position, on this node's clock; null if there is none. */
   @Nullable Tick tickAt(long position);
 

@@ -7,6 +7,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Stretches;
 import io.tidemark.stream.tree.Uplink;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,12 @@ public final class Follower extends LocalFeed {
     this.diskBytes = settings.diskBytes();
     env.loop().execute(uplink::start);
     env.every(TRIM_EVERY, () -> trim(0));
+  }
+
+  @Override
+  public long heldThrough(long after) {
+    Stretches.Stretch gap = uplink.log().held().firstGap(after, Long.MAX_VALUE);
+    return gap == null ? after : gap.after();
   }
 
   @Override

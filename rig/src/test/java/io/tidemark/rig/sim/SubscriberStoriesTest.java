@@ -146,6 +146,39 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void restartedBeforeItsNextCheckpointItTakesTheDeltaAndTheLogFromItsOwnDisk() {
+    restartSoonAfterAHeavyRefresh();
+    canary.host.disk().rate(100_000);
+    sim.runUntil(() -> replica().ready(), ofSeconds(30));
+    assertThat(canary.health().version()).isEqualTo(2);
+    settle();
+    assertThat(canary.subscription().bulk().bytesReceived()).isZero();
+  }
+
+  @Test
+  void theDeltaOnItsDiskOutlastsACheckpointThatIsSlowToLoad() {
+    restartSoonAfterAHeavyRefresh();
+    canary.host.disk().rate(5_000);
+    sim.runFor(ofSeconds(7));
+    assertThat(canary.health().position()).as("still loading").isEqualTo(Health.NONE);
+    canary.host.disk().rate(0);
+    settle();
+    assertThat(canary.subscription().bulk().bytesReceived()).isZero();
+  }
+
+  /** Were they downloads, the delta and the log before it would be more than the snapshot. */
+  private void restartSoonAfterAHeavyRefresh() {
+    sim.runFor(ofSeconds(3));
+    fleet.refresh(0.6);
+    until(health -> health.version() == 2);
+    assertThat(replica().counts().snapshotLoads()).isOne();
+    sim.runFor(ofSeconds(1));
+    canary.subscription().leave();
+    sim.runFor(ofSeconds(1));
+    canary.start();
+  }
+
+  @Test
   void refreshesInQuickSuccessionDoNotPutTheCheckpointOffForEver() {
     fleet.writing(false);
     for (int i = 0; i < 20; i++) {

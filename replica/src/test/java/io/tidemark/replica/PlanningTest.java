@@ -1,0 +1,121 @@
+package io.tidemark.replica;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Catalog.Rollout;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Env;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Stage;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a subscriber that serves version 1 chooses a route, and when it writes a checkpoint. */
+class PlanningTest {
+  private static final Transfer DELTA = new Transfer(ChunkId.of(new byte[1]), 1, 0, 10);
+  private static final Transfer SNAPSHOT = new Transfer(ChunkId.of(new byte[2]), 0, 0, 1000);
+
+  private final Simulation sim = new Simulation(1);
+  private final SimHost host = sim.host("subscriber");
+  private final Env env = host.env();
+  private final Table table = new Table(TableSettings.defaults(), env.clock());
+  private final WholeLog feed = new WholeLog();
+  private final Served served = new Served(env, feed, table, () -> {});
+  private final Parts parts =
+      new Parts(
+          env,
+          feed,
+          new Bulk(
+              env,
+              host.disk().folder("chunks"),
+              new Node("s", Role.SUBSCRIBER, "z", "", ""),
+              BulkSettings.defaults()),
+          table,
+          ReplicaSettings.defaults(),
+          Observer.NONE,
+          served,
+          new Integrity(env, feed, table, served, () -> {}),
+          () -> {});
+
+  @BeforeEach
+  void loadEmptyTable() {
+    Stage stage = table.stage(1, 0);
+    stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+    stage.switchOver();
+    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, false);
+  }
+
+  @AfterEach
+  void freeMemory() {
+    table.close();
+  }
+
+  @Test
+  void framesAloneDoNotSetItSearchingButItsWaveDoesAtOnce() {
+    var planner = new Planner(parts, Keeper.NONE, () -> {});
+    var target = new Target.ByRollout("s");
+    Catalog waiting = rollout(0);
+    planner.plan(waiting, target, true);
+    int first = feed.pricings;
+    assertThat(first).isPositive();
+
+    for (int frame = 1; frame <= 100; frame++) {
+      table.apply(List.of(Change.increment("hot", "seen", 1)), frame);
+      planner.plan(waiting, target, true);
+    }
+    assertThat(feed.pricings).isEqualTo(first);
+    assertThat(planner.switching()).isFalse();
+
+    planner.plan(rollout(1), target, true);
+    assertThat(planner.switching()).isTrue();
+  }
+
+  @Test
+  void aLargeTablesCheckpointWaitsAfterADeltaButNotOnceTheOriginsAreLost() {
+    for (int row = 0; row < 140; row++) {
+      table.apply(List.of(Change.put("k" + row, Map.of("blob", "x".repeat(1_000_000)))), 0);
+    }
+    var written = new ArrayList<Long>();
+    var checkpoints = new Checkpoints(parts, host.disk(), written::add);
+    checkpoints.find();
+    sim.runFor(ofSeconds(1));
+    checkpoints.switched(
+        Step.delta(1, DELTA), new Manifest.Table(WholeLog.ID, 1, 1, 0, 0, table.digest(), 0, 0));
+    sim.runFor(ofSeconds(15));
+    checkpoints.housekeep();
+    sim.runFor(ofSeconds(5));
+    assertThat(written).isEmpty();
+
+    feed.catalog = new Catalog(new UUID(3, 4), 1, List.of(), List.of(), 0, null, 0, 0);
+    checkpoints.housekeep();
+    sim.runUntil(() -> !written.isEmpty(), ofSeconds(5));
+    assertThat(checkpoints.problem()).isEmpty();
+  }
+
+  private static Catalog rollout(double share) {
+    var versions = List.of(new Version(2, SNAPSHOT, List.of(DELTA)));
+    return new Catalog(
+        WholeLog.ID, 1, List.of(), versions, 1, new Rollout(2, List.of(), share), 0, 0);
+  }
+}

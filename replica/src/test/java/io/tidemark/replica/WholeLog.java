@@ -1,0 +1,71 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.Tick;
+import io.tidemark.stream.Feed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A feed that has every batch at hand. */
+final class WholeLog implements Feed {
+  static final UUID ID = new UUID(1, 2);
+
+  final List<Batch> log = new ArrayList<>();
+  Catalog catalog = new Catalog(ID, 1, List.of(), List.of(), 0, null, 0, 0);
+  @Nullable Tick tick;
+
+  /** How often a stretch of log has been priced. */
+  int pricings;
+
+  @Override
+  public long heldThrough(long after) {
+    pricings++;
+    return after;
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public long head() {
+    return log.size();
+  }
+
+  @Override
+  public CompletableFuture<List<Batch>> read(long after) {
+    return CompletableFuture.completedFuture(log.subList((int) after, log.size()));
+  }
+
+  @Override
+  public @Nullable Tick tickAt(long position) {
+    return tick;
+  }
+
+  @Override
+  public List<StateDigest> agreedDigests() {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<ShardDigests> shardDigests(long version) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public @Nullable String upstream() {
+    return null;
+  }
+
+  @Override
+  public Runnable listen(Runnable listener) {
+    return () -> {};
+  }
+}

@@ -63,7 +63,7 @@ public record Catalog(
   }
 
   /**
-   * A version on its way out. Everyone downloads it; those it has reached stage it and switch.
+   * A version on its way out. Everyone downloads it; those it has reached switch to it.
    *
    * @param share how much of the fleet it has reached beside the canaries, from 0 to 1
    */

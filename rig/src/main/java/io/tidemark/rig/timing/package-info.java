@@ -3,7 +3,4 @@
  * {@code bin/tidemark}, curl and a socket. One thread does it all, and an answer that is not the
  * expected one ends the run.
  */
-@NullMarked
 package io.tidemark.rig.timing;
-
-import org.jspecify.annotations.NullMarked;

@@ -160,9 +160,7 @@ final class Segments {
     }
   }
 
-  /**
-   * The start of the last segment whose first batch was saved before this time, or of the first.
-   */
+  /** The position before the first batch that was saved at or after this time, or before a gap. */
   long positionAt(long wallMillis) throws IOException {
     List<Long> starts = List.copyOf(byAfter.keySet());
     int low = 0;

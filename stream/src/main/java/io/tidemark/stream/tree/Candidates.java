@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Relays have one fixed order, by a hash of their names, and only ever follow an origin or a
  * relay that comes earlier. So no loop forms, even between nodes with different catalogs.
  *
- * @param usual those among which it keeps a primary and a standby
+ * @param usual those among which it keeps a primary and its standbys
  * @param lastResort those that it turns to when none of the usual ones will do
  */
 record Candidates(List<Node> usual, List<Node> lastResort) {
@@ -83,7 +83,7 @@ record Candidates(List<Node> usual, List<Node> lastResort) {
    * The first choice among those least likely to fail with the primary: in another zone, or on
    * another host.
    */
-  @Nullable Node standby(Node primary, Predicate<Node> willDo) {
+  private @Nullable Node standby(Node primary, Predicate<Node> willDo) {
     Node best = null;
     for (Node node : usual) {
       if (!node.equals(primary)

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node connected to a primary and a standby, and moves it when they fail.
+ * Keeps a node connected to a primary and two standbys, and moves it when they fail.
  *
  * <p>Two things go on. Failover is at once and opens no connection: a standby takes over when the
  * primary closes, or when it has been ahead for a moment. Behind that, a periodic review connects

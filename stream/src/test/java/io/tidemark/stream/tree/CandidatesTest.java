@@ -49,7 +49,8 @@ class CandidatesTest {
       Candidates candidates = Candidates.of(self, catalog);
       Node primary = candidates.primary(_ -> true);
       assertThat(primary.zone()).isEqualTo(self.zone());
-      assertThat(candidates.standby(primary, _ -> true).zone()).isNotEqualTo(self.zone());
+      assertThat(candidates.standbys(primary, _ -> true).getFirst().zone())
+          .isNotEqualTo(self.zone());
       children.merge(primary, 1, Integer::sum);
     }
     assertThat(children.values()).hasSize(12).allMatch(count -> count > 420 && count < 580);

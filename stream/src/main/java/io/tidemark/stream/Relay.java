@@ -114,7 +114,10 @@ public final class Relay {
         .withReason(bulk.problem());
   }
 
-  /** Leaves the tree, waits a few seconds at most for its children to move, then closes. */
+  /**
+   * Leaves the tree, waits a few seconds at most for its children to move, then closes. Completes
+   * once the log is written out.
+   */
   public CompletableFuture<Void> leave() {
     return LocalFeed.onLoop(
         env,
@@ -125,11 +128,6 @@ public final class Relay {
               .thenCompose(_ -> drained(DRAIN_STEPS))
               .thenCompose(_ -> stop());
         });
-  }
-
-  /** Completes once the log is written out. */
-  public CompletableFuture<Void> close() {
-    return LocalFeed.onLoop(env, this::stop);
   }
 
   private void start() {
@@ -153,9 +151,7 @@ public final class Relay {
     if (stepsLeft == 0 || children.following() == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    var step = new CompletableFuture<Void>();
-    env.loop().schedule(DRAIN_STEP, () -> step.complete(null));
-    return step.thenCompose(_ -> drained(stepsLeft - 1));
+    return env.after(DRAIN_STEP).thenCompose(_ -> drained(stepsLeft - 1));
   }
 
   /** Keeps what a newcomer would replay, whatever its size, and older log while there is room. */

@@ -39,6 +39,13 @@ public record Env(
         });
   }
 
+  /** Completes on the loop once this time has passed. */
+  public CompletableFuture<Void> after(Duration delay) {
+    var passed = new CompletableFuture<Void>();
+    loop.schedule(delay, () -> passed.complete(null));
+    return passed;
+  }
+
   /** A random time from half the given one to one and a half times it. */
   public Duration jitter(Duration mean) {
     return Duration.ofNanos((long) (mean.toNanos() * (0.5 + random.nextDouble())));

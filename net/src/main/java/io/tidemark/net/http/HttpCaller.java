@@ -30,6 +30,8 @@ public final class HttpCaller implements AutoCloseable {
   private static final int IDLE_PER_SERVER = 64;
 
   private static final int BRISK_MILLIS = 250;
+  private static final AttributeKey<HttpConnection> CONNECTION =
+      AttributeKey.valueOf(HttpCaller.class, "connection");
 
   private record Idle(HttpConnection connection, long sinceNanos) {}
 
@@ -99,9 +101,6 @@ public final class HttpCaller implements AutoCloseable {
     }
     return channel.attr(CONNECTION).get();
   }
-
-  private static final AttributeKey<HttpConnection> CONNECTION =
-      AttributeKey.valueOf(HttpCaller.class, "connection");
 
   private void prepare(Channel channel) {
     if (credentials != null) {

@@ -1,7 +1,7 @@
 package io.tidemark.rig.timing;
 
 import io.tidemark.client.Subscriber;
-import io.tidemark.rig.cluster.Commands;
+import io.tidemark.net.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +84,7 @@ public final class TimingsCommand implements Callable<Integer> {
       }
     } finally {
       site.local("down");
-      Commands.run("rm", "-r", folder.toString());
+      FileTrees.delete(folder);
     }
   }
 

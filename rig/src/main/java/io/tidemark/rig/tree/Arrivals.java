@@ -1,5 +1,6 @@
 package io.tidemark.rig.tree;
 
+import io.tidemark.rig.check.Freshness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +37,7 @@ final class Arrivals {
     while (next[subscriber] < batches.size() && batches.get(next[subscriber]).through <= position) {
       Spread batch = batches.get(next[subscriber]++);
       batch.reached++;
-      if (batch.reached == Math.ceilDiv(next.length * 99, 100)) {
+      if (batch.reached == Freshness.rank99(next.length) + 1) {
         batch.mostMillis = (nanos - batch.savedNanos) / 1e6;
       }
       if (batch.reached == next.length) {

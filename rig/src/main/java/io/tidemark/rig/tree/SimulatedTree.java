@@ -10,6 +10,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
 import io.tidemark.simkit.SimHost;
@@ -38,8 +39,8 @@ final class SimulatedTree {
   private static final int ZONES = 3;
   private static final Duration BATCH_EVERY = Duration.ofMillis(4);
   private static final Duration TICK_EVERY = Duration.ofMillis(100);
-  private static final long SERVER_BITS = 1_000_000_000;
-  private static final long SUBSCRIBER_BITS = 200_000_000;
+  private static final long SERVER_BITS = Network.SERVER_MBIT * 1_000_000L;
+  private static final long SUBSCRIBER_BITS = Network.SUBSCRIBER_MBIT * 1_000_000L;
   private static final UUID LOG_ID = new UUID(0, 1);
 
   final Simulation sim;

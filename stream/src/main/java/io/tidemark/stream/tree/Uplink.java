@@ -123,9 +123,7 @@ public final class Uplink {
   public CompletableFuture<Void> announceLeaving() {
     leaving = true;
     sendReports();
-    var sent = new CompletableFuture<Void>();
-    env.loop().schedule(LAST_WORDS, () -> sent.complete(null));
-    return sent;
+    return env.after(LAST_WORDS);
   }
 
   public boolean isClosed() {

@@ -38,7 +38,10 @@ public final class MappedTable implements AutoCloseable {
   private final Encoder prefix = new Encoder();
   private final Deque<Replaced> replaced = new ArrayDeque<>();
   private volatile State state = new State(0, new Part[PARTS]);
+
+  /** Kept although nothing asks for it, as the product's store pays for its digest too. */
   private Digest digest = Digest.ZERO;
+
   private long files;
   private long mappedBytes;
   private long overlayBytes;
@@ -134,10 +137,6 @@ public final class MappedTable implements AutoCloseable {
     rewrittenBytes += parts[fullest].segment.bytes();
     replaced.add(new Replaced(old.segment, System.nanoTime()));
     return true;
-  }
-
-  public Digest digest() {
-    return digest;
   }
 
   public long memoryBytes() {

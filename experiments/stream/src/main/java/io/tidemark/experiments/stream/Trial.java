@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.net.FileTrees;
 import io.tidemark.net.SystemClock;
+import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.cluster.Commands;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -97,7 +98,7 @@ public final class Trial implements AutoCloseable {
     Arrays.stream(micros).forEach(Arrays::sort);
     int[] most =
         Arrays.stream(micros)
-            .mapToInt(mark -> mark[Math.ceilDiv(plan.children * 99, 100) - 1])
+            .mapToInt(mark -> mark[Freshness.rank99(plan.children)])
             .sorted()
             .toArray();
     int all = Arrays.stream(micros).mapToInt(mark -> mark[plan.children - 1]).max().orElseThrow();

@@ -4,6 +4,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.workload.Changes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,7 +94,7 @@ final class Kafka implements Peer {
             "replica.fetch.backoff.ms=20");
     String file = Files.write(folder.resolve("server.properties"), settings).toString();
     Commands.run(
-        Commands.java(
+        Jvms.java(
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
             "kafka.tools.StorageTool",
             List.of("format", "--cluster-id", "dGlkZW1hcmstcGVlcnMtMQ", "--config", file)),
@@ -106,7 +107,7 @@ final class Kafka implements Peer {
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=20",
             "-XX:InitiatingHeapOccupancyPercent=35");
-    setup.servers().start(setup.port() + id, Commands.java(flags, "kafka.Kafka", List.of(file)));
+    setup.servers().start(setup.port() + id, Jvms.java(flags, "kafka.Kafka", List.of(file)));
   }
 
   private Map<String, Object> clientSettings(Map<String, String> more) {

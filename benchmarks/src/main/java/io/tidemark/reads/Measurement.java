@@ -3,7 +3,7 @@ package io.tidemark.reads;
 import io.tidemark.net.FileTrees;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Kind;
-import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.workload.WorkloadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +57,7 @@ abstract class Measurement implements Callable<Integer> {
         flags.add("-D" + STORE_PROPERTY + "=" + kind);
         flags.addAll(jvmFlags);
         List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
-        if (new ProcessBuilder(Commands.java(flags, Reads.class.getName(), arguments))
+        if (new ProcessBuilder(Jvms.java(flags, Reads.class.getName(), arguments))
                 .inheritIO()
                 .start()
                 .waitFor()

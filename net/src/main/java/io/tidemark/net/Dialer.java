@@ -31,7 +31,7 @@ record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helper
         .whenCompleteAsync(
             (remote, failure) -> {
               if (failure != null) {
-                link.fail(Sockets.describe(failure));
+                link.fail(SocketFailures.describe(failure));
               } else if (!link.isClosed()) {
                 dial(link, remote, plane);
               }
@@ -72,7 +72,7 @@ record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helper
       if (connecting.isSuccess()) {
         connecting.channel().writeAndFlush(hello.encode());
       } else {
-        link.fail(Sockets.describe(connecting.cause()));
+        link.fail(SocketFailures.describe(connecting.cause()));
       }
     });
   }
@@ -99,7 +99,7 @@ record Dialer(NettyLoop loop, @Nullable Credentials credentials, Executor helper
           if (handshake.isSuccess()) {
             then.accept(new Peer(credentials, tls.engine().getSession()));
           } else {
-            link.fail("TLS failed: " + Sockets.describe(handshake.cause()));
+            link.fail("TLS failed: " + SocketFailures.describe(handshake.cause()));
           }
         });
   }

@@ -144,7 +144,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (write.isSuccess()) {
       afterWriting();
     } else {
-      fail(Sockets.describe(write.cause()));
+      fail(SocketFailures.describe(write.cause()));
     }
   }
 
@@ -187,7 +187,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(Sockets.describe(cause));
+    fail(SocketFailures.describe(cause));
   }
 
   /** Closes at once and tells the owner why. */

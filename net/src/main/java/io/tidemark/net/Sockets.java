@@ -19,8 +19,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -32,8 +30,6 @@ public final class Sockets {
       new PooledByteBufAllocator(true, 1, 4, 8192, 6, 64, 8, false);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final String REFUSED_OURS = "it refused these credentials";
-  private static final String REFUSED_THEIRS = "its authority is not in ca.crt";
 
   private Sockets() {}
 
@@ -98,7 +94,8 @@ public final class Sockets {
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
-          "cannot listen on " + address + ": " + describe(bound.cause()), bound.cause());
+          "cannot listen on " + address + ": " + SocketFailures.describe(bound.cause()),
+          bound.cause());
     }
     return bound.channel();
   }
@@ -115,23 +112,6 @@ public final class Sockets {
         .channel(EpollSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(initializer(created));
-  }
-
-  /** The innermost reason for a failure, with the libraries' codes put into words. */
-  public static String describe(Throwable failure) {
-    Throwable cause = failure;
-    while (cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
-        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
-        .replaceFirst("^error:.*_ALERT_(.*CERTIFICATE.*|UNKNOWN_CA)", REFUSED_OURS)
-        .replaceFirst("^unable to find valid certification path.*", REFUSED_THEIRS);
-  }
-
-  /** Whether one end does not trust the other's certificate, which trying again will not cure. */
-  public static boolean isDistrust(Throwable failure) {
-    return Set.of(REFUSED_OURS, REFUSED_THEIRS).contains(describe(failure));
   }
 
   private static ChannelInitializer<Channel> initializer(Consumer<Channel> then) {

@@ -2,7 +2,7 @@ package io.tidemark.client.http;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
-import io.tidemark.net.Sockets;
+import io.tidemark.net.SocketFailures;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -126,7 +126,7 @@ public final class Origins implements AutoCloseable {
         } catch (IOException e) {
           last = e;
         }
-        hopeless &= Sockets.isDistrust(last);
+        hopeless &= SocketFailures.isDistrust(last);
         problems.put(server, server + ": " + last.getMessage());
       }
       long leftNanos = TimeUnit.NANOSECONDS.convert(call.retryFor()) - (System.nanoTime() - start);

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.util.AttributeKey;
 import io.tidemark.net.Address;
+import io.tidemark.net.SocketFailures;
 import io.tidemark.net.Sockets;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -97,7 +98,7 @@ public final class HttpCaller implements AutoCloseable {
       throw new ConnectException("no connection in " + patience.toMillis() + " ms");
     }
     if (!connecting.isSuccess()) {
-      throw new ConnectException(Sockets.describe(connecting.cause()));
+      throw new ConnectException(SocketFailures.describe(connecting.cause()));
     }
     return channel.attr(CONNECTION).get();
   }

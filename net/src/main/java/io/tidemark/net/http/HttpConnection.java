@@ -9,7 +9,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.tidemark.net.Sockets;
+import io.tidemark.net.SocketFailures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ProtocolException;
@@ -43,7 +43,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      arrived.add(new ProtocolException(Sockets.describe(message.decoderResult().cause())));
+      arrived.add(new ProtocolException(SocketFailures.describe(message.decoderResult().cause())));
       channel.config().setAutoRead(false);
       return;
     }
@@ -73,7 +73,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    arrived.add(new IOException(Sockets.describe(cause), cause));
+    arrived.add(new IOException(SocketFailures.describe(cause), cause));
     context.close();
   }
 
@@ -132,7 +132,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       throw interrupted();
     }
     if (write != null && !write.isSuccess()) {
-      throw new IOException(Sockets.describe(write.cause()), write.cause());
+      throw new IOException(SocketFailures.describe(write.cause()), write.cause());
     }
   }
 

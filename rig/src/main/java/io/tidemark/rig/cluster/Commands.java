@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 
-/** Runs short-lived programs, and spells the commands that start JVMs. */
+/** Runs short-lived programs. */
 public final class Commands {
   private Commands() {}
 
@@ -44,31 +42,5 @@ public final class Commands {
   /** Sends a signal, by its name without SIG. */
   public static void signal(long pid, String signal) throws IOException {
     run("sh", "-c", "kill -s " + signal + " " + pid);
-  }
-
-  /** The flags that {@code bin/tidemark} takes from these files of {@code conf/jvm}. */
-  public static List<String> jvmFlags(String... files) {
-    return Stream.of(files).map(file -> "@" + home().resolve("conf/jvm").resolve(file)).toList();
-  }
-
-  private static Path home() {
-    return Path.of(System.getProperty("tidemark.home", "")).toAbsolutePath();
-  }
-
-  /** A {@code tidemark} command of this build. */
-  public static List<String> tidemark(List<String> flags, List<String> arguments) {
-    return java(flags, "io.tidemark.cli.Main", arguments);
-  }
-
-  /** A command that runs a class of this build on this JDK. */
-  public static List<String> java(List<String> flags, String mainClass, List<String> arguments) {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmFlags("all"));
-    command.add("-Dtidemark.home=" + home());
-    command.addAll(flags);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
-    command.addAll(arguments);
-    return command;
   }
 }

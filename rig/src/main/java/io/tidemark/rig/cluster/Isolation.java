@@ -26,7 +26,7 @@ public final class Isolation {
     flags.add("-D" + INSIDE + "=true");
     var command = new ArrayList<>(List.of("unshare", "--net", "--mount"));
     List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
-    command.addAll(Commands.java(flags, Rig.class.getName(), arguments));
+    command.addAll(Jvms.java(flags, Rig.class.getName(), arguments));
     Process inner = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));
     return inner.waitFor();

@@ -103,7 +103,7 @@ final class Campaign {
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();
-    try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
+    try (var recorder = new Recorder(layout.traces(), "driver", "driver");
         var cluster = new Cluster(layout, network, recorder);
         var log = new PrintWriter(Files.newBufferedWriter(out.resolve("logs/rounds.log")), true)) {
       if (plan.kinds().contains(FaultKind.FULL)) {

@@ -1,10 +1,9 @@
 package io.tidemark.rig.fleet;
 
 import io.tidemark.net.tls.Credentials;
-import io.tidemark.rig.Rig;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
-import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.fleet.Member.Life;
@@ -31,14 +30,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Starts a layout's processes, each on a host of its own, watches them, and ends them all. */
 public final class Cluster implements AutoCloseable {
@@ -70,7 +66,7 @@ public final class Cluster implements AutoCloseable {
               "relay",
               "subscriber",
               "driver=read+write+publish+admin");
-      Commands.run(Commands.tidemark(Commands.jvmFlags("command"), issue), "");
+      Commands.run(Jvms.tidemark(Jvms.flags("command"), issue), "");
     }
     Credentials credentials = target().credentials();
     for (Kind kind : Kind.values()) {
@@ -86,7 +82,7 @@ public final class Cluster implements AutoCloseable {
                 kind, name, "z" + (i % layout.zones() + 1), host, layout.dataFolder(kind, name));
         members.add(new Member(place, this));
         if (kind != Kind.EMBEDDED) {
-          apis.put(name, new NodeApi(url(place), credentials));
+          apis.put(name, new NodeApi(layout.url(place), credentials));
         }
       }
     }
@@ -120,7 +116,7 @@ public final class Cluster implements AutoCloseable {
 
   public Target target() {
     return new Target(
-        members(Kind.ORIGIN).stream().map(origin -> url(origin.place())).toList(),
+        members(Kind.ORIGIN).stream().map(origin -> layout.url(origin.place())).toList(),
         layout.credentials("driver"));
   }
 
@@ -176,36 +172,9 @@ public final class Cluster implements AutoCloseable {
     if (abandoned) {
       throw new IOException("the run was interrupted");
     }
-    var arguments =
-        new ArrayList<>(
-            List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
-    arguments.addAll(List.of("--dir", place.dir().toString(), "--listen", listen(place)));
-    Path credentials = layout.credentials(place.kind().role());
-    arguments.add(credentials == null ? "--insecure" : "--credentials=" + credentials);
-    arguments.addAll(
-        place.kind() == Kind.ORIGIN
-            ? peers()
-            : List.of("--origin", String.join(",", target().urls())));
-    arguments.addAll(layout.flags().getOrDefault(place.kind(), List.of()));
-    List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
-    List<String> command;
-    if (place.kind() == Kind.EMBEDDED) {
-      Workload workload = layout.workload();
-      arguments.addAll(
-          List.of(
-              "--out",
-              traces().toString(),
-              "--seed=" + workload.seed(),
-              "--rows=" + workload.rows()));
-      command = new ArrayList<>(layout.subscriberPrefix());
-      command.addAll(Commands.java(jvm, Rig.class.getName(), arguments));
-    } else {
-      arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
-      command = Commands.tidemark(jvm, arguments);
-    }
+    List<Place> origins = members(Kind.ORIGIN).stream().map(Member::place).toList();
     var builder =
-        new ProcessBuilder(place.host().command(withOwnClock(place, command)))
-            .redirectErrorStream(true);
+        new ProcessBuilder(new Launcher(layout, origins).command(place)).redirectErrorStream(true);
     Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
     process.getOutputStream().close();
     return process;
@@ -216,7 +185,7 @@ public final class Cluster implements AutoCloseable {
     if (place.kind() == Kind.EMBEDDED) {
       return;
     }
-    var trace = new Recorder(traces(), place.kind().role(), place.name());
+    var trace = new Recorder(layout.traces(), place.kind().role(), place.name());
     if (place.kind() == Kind.SIDECAR) {
       probes.add(
           CompletableFuture.runAsync(
@@ -235,46 +204,12 @@ public final class Cluster implements AutoCloseable {
     });
   }
 
-  /**
-   * Processes of one machine share a clock, which would hide any comparison of one node's time with
-   * another's. The rig's own clock is a different one, and stays shared.
-   */
-  private static List<String> withOwnClock(Place place, List<String> command) {
-    int seconds = new SplittableRandom(place.name().hashCode()).nextInt(24 * 3600);
-    var shifted = Stream.of("unshare", "--time", "--boottime", Integer.toString(seconds));
-    return Isolation.inside() ? Stream.concat(shifted, command.stream()).toList() : command;
-  }
-
-  private List<String> peers() {
-    List<Member> origins = members(Kind.ORIGIN);
-    String peers =
-        origins.stream()
-            .map(origin -> origin.name() + "=" + listen(origin.place()))
-            .collect(Collectors.joining(","));
-    return origins.size() == 1 ? List.of() : List.of("--peers", peers);
-  }
-
   private NodeApi api(Place place) {
     return Objects.requireNonNull(apis.get(place.name()));
   }
 
-  private Path traces() {
-    return layout.out().resolve("traces");
-  }
-
   private Path log(Place place) {
     return layout.out().resolve("logs").resolve(place.name() + ".log");
-  }
-
-  private static String listen(Place place) {
-    return place.host().address() + ":" + Member.LISTEN_PORT;
-  }
-
-  private String url(Place place) {
-    return (layout.tls() ? "https://" : "http://")
-        + place.host().address()
-        + ":"
-        + Member.HTTP_PORT;
   }
 
   /** An interrupted run leaves no process behind, and none of its gigabytes. */

@@ -1,8 +1,8 @@
 package io.tidemark.rig.fleet;
 
 import io.tidemark.net.FileTrees;
-import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.history.Recorder;
@@ -159,16 +159,14 @@ public final class FleetCommand implements Callable<Integer> {
             Map.of(Kind.ORIGIN, originFlags, Kind.EMBEDDED, subscriberFlags),
             Map.of(
                 Kind.ORIGIN,
-                Commands.jvmFlags("origin"),
+                Jvms.flags("origin"),
                 Kind.RELAY,
-                Commands.jvmFlags("relay"),
+                Jvms.flags("relay"),
                 Kind.EMBEDDED,
-                fullJvms
-                    ? Commands.jvmFlags("subscriber")
-                    : Commands.jvmFlags("subscriber", "crowded")),
+                fullJvms ? Jvms.flags("subscriber") : Jvms.flags("subscriber", "crowded")),
             subscriberCpus == null ? List.of() : List.of("taskset", "-c", subscriberCpus));
     System.err.println("starting; logs are in " + out.resolve("logs"));
-    try (var recorder = new Recorder(out.resolve("traces"), "driver", "driver");
+    try (var recorder = new Recorder(layout.traces(), "driver", "driver");
         var cluster = new Cluster(layout, new Network(network), recorder)) {
       cluster.startServers();
       cluster.startSubscribers(stagger);

@@ -34,6 +34,14 @@ public record Layout(
     return tls ? work.resolve("pki").resolve(role) : null;
   }
 
+  public Path traces() {
+    return out.resolve("traces");
+  }
+
+  String url(Member.Place place) {
+    return (tls ? "https://" : "http://") + place.host().address() + ":" + Member.HTTP_PORT;
+  }
+
   Path dataFolder(Member.Kind kind, String name) {
     return (kind == Member.Kind.ORIGIN ? work : fleetWork).resolve(name).resolve("data");
   }

@@ -2,6 +2,7 @@ package io.tidemark.rig.roles;
 
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ public record Target(List<String> urls, @Nullable Path credentialsFolder) {
     String kind = arguments.getFirst().equals("publish") ? "transfer" : "command";
     // It stands for a pipeline on another machine.
     var command = new ArrayList<>(List.of("nice"));
-    command.addAll(Commands.tidemark(Commands.jvmFlags(kind), all));
+    command.addAll(Jvms.tidemark(Jvms.flags(kind), all));
     return Json.mapper().readTree(Commands.run(command, ""));
   }
 }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Role;
 import io.tidemark.net.FileTrees;
-import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.swarm.Shape.Fate;
 import java.io.IOException;
@@ -102,10 +102,10 @@ public final class SwarmCommand implements Callable<Integer> {
 
   private List<String> program(Role role, List<String> arguments) throws IOException {
     if (!libtorrent) {
-      var flags = new ArrayList<>(Commands.jvmFlags(role.word()));
+      var flags = new ArrayList<>(Jvms.flags(role.word()));
       flags.addAll(jvmFlags);
       flags.add("-D" + SwarmNode.MOVER + "=" + shape.mover);
-      return Commands.java(flags, SwarmNode.class.getName(), arguments);
+      return Jvms.java(flags, SwarmNode.class.getName(), arguments);
     }
     try (InputStream script =
         Objects.requireNonNull(getClass().getResourceAsStream("torrent_node.py"))) {

@@ -6,6 +6,7 @@ import io.tidemark.net.FileTrees;
 import io.tidemark.net.SystemClock;
 import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Jvms;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class Trial implements AutoCloseable {
 
   private String run() throws IOException, InterruptedException {
     for (int i = 0; i < plan.relays; i++) {
-      start(RelayProcess.class, Commands.jvmFlags("relay"), i);
+      start(RelayProcess.class, Jvms.flags("relay"), i);
     }
     Process watched = started.getLast();
     sleepUntil(-1);
@@ -111,7 +112,7 @@ public final class Trial implements AutoCloseable {
     all.add("--index=" + index);
     Path log = plan.dir.resolve(main.getSimpleName() + index + ".txt");
     started.add(
-        new ProcessBuilder(Commands.java(flags, main.getName(), all))
+        new ProcessBuilder(Jvms.java(flags, main.getName(), all))
             .redirectError(log.toFile())
             .start());
     return started.getLast();

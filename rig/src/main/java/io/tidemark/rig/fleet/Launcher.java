@@ -1,0 +1,70 @@
+package io.tidemark.rig.fleet;
+
+import io.tidemark.rig.Rig;
+import io.tidemark.rig.cluster.Isolation;
+import io.tidemark.rig.cluster.Jvms;
+import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.fleet.Member.Place;
+import io.tidemark.rig.workload.Workload;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Spells the command that starts a member on its host. */
+record Launcher(Layout layout, List<Place> origins) {
+  List<String> command(Place place) {
+    var arguments =
+        new ArrayList<>(
+            List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
+    arguments.addAll(List.of("--dir", place.dir().toString(), "--listen", listen(place)));
+    Path credentials = layout.credentials(place.kind().role());
+    arguments.add(credentials == null ? "--insecure" : "--credentials=" + credentials);
+    arguments.addAll(
+        place.kind() == Kind.ORIGIN
+            ? peers()
+            : List.of("--origin", String.join(",", origins.stream().map(layout::url).toList())));
+    arguments.addAll(layout.flags().getOrDefault(place.kind(), List.of()));
+    List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
+    List<String> command;
+    if (place.kind() == Kind.EMBEDDED) {
+      Workload workload = layout.workload();
+      arguments.addAll(
+          List.of(
+              "--out",
+              layout.traces().toString(),
+              "--seed=" + workload.seed(),
+              "--rows=" + workload.rows()));
+      command = new ArrayList<>(layout.subscriberPrefix());
+      command.addAll(Jvms.java(jvm, Rig.class.getName(), arguments));
+    } else {
+      arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
+      command = Jvms.tidemark(jvm, arguments);
+    }
+    return place.host().command(withOwnClock(place, command));
+  }
+
+  /**
+   * Processes of one machine share a clock, which would hide any comparison of one node's time with
+   * another's. The rig's own clock is a different one, and stays shared.
+   */
+  private static List<String> withOwnClock(Place place, List<String> command) {
+    int seconds = new SplittableRandom(place.name().hashCode()).nextInt(24 * 3600);
+    var shifted = Stream.of("unshare", "--time", "--boottime", Integer.toString(seconds));
+    return Isolation.inside() ? Stream.concat(shifted, command.stream()).toList() : command;
+  }
+
+  private List<String> peers() {
+    String peers =
+        origins.stream()
+            .map(origin -> origin.name() + "=" + listen(origin))
+            .collect(Collectors.joining(","));
+    return origins.size() == 1 ? List.of() : List.of("--peers", peers);
+  }
+
+  private static String listen(Place place) {
+    return place.host().address() + ":" + Member.LISTEN_PORT;
+  }
+}

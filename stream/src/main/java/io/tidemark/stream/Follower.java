@@ -63,14 +63,11 @@ public final class Follower extends LocalFeed {
     return uplink.problem();
   }
 
-  /** Tells the origins that this node is going, then closes. */
+  /**
+   * Tells the origins that this node is going, then closes. Completes once the log is written out.
+   */
   public CompletableFuture<Void> leave() {
     return onLoop(env, () -> uplink.announceLeaving().thenCompose(_ -> uplink.close()));
-  }
-
-  /** Completes once the log is written out. */
-  public CompletableFuture<Void> close() {
-    return onLoop(env, uplink::close);
   }
 
   @Override

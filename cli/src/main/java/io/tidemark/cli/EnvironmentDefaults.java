@@ -8,7 +8,8 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** Takes a flag that is not given, such as {@code --log-retention}, from TIDEMARK_LOG_RETENTION. */
-record EnvironmentDefaults(Map<String, String> environment) implements IDefaultValueProvider {
+public record EnvironmentDefaults(Map<String, String> environment)
+    implements IDefaultValueProvider {
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {

@@ -1,5 +1,6 @@
 package io.tidemark.rig;
 
+import io.tidemark.cli.EnvironmentDefaults;
 import io.tidemark.cli.LogLines;
 import io.tidemark.cli.Quantities;
 import io.tidemark.net.Address;
@@ -18,6 +19,9 @@ import io.tidemark.rig.wire.WireCommand;
 import io.tidemark.rig.workload.TableCommand;
 import io.tidemark.rig.writes.WritesCommand;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -55,7 +59,15 @@ public final class Rig {
 
   /** The command, ready to execute. */
   public static CommandLine commandLine() {
+    return commandLine(System.getenv());
+  }
+
+  static CommandLine commandLine(Map<String, String> environment) {
+    // The other variables are meant for nodes, whose flags share names with the rig's.
+    var cluster = new HashMap<>(environment);
+    cluster.keySet().retainAll(Set.of("TIDEMARK_ORIGIN", "TIDEMARK_CREDENTIALS"));
     return new CommandLine(new Rig())
+        .setDefaultValueProvider(new EnvironmentDefaults(cluster))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Address.class, Address::parse)
         .registerConverter(Duration.class, Quantities::duration);

@@ -32,6 +32,7 @@ public final class SubscriberBuilder {
   private @Nullable String advertise;
   private String statusUrl = "";
   private @Nullable Path credentials;
+  private @Nullable Credentials shared;
   private boolean insecure;
   private @Nullable Review review;
   private TableSettings table = TableSettings.defaults();
@@ -95,6 +96,12 @@ public final class SubscriberBuilder {
     return this;
   }
 
+  /** In place of a folder, credentials that the process has loaded for its other ports. */
+  public SubscriberBuilder sharedCredentials(@Nullable Credentials loaded) {
+    shared = loaded;
+    return this;
+  }
+
   /** Lets it listen beyond loopback without credentials, where anyone can then read the table. */
   public SubscriberBuilder insecure(boolean value) {
     insecure = value;
@@ -155,7 +162,7 @@ public final class SubscriberBuilder {
       throw new IllegalArgumentException("a subscriber needs a directory");
     }
     try {
-      Credentials loaded = credentials == null ? null : Credentials.load(credentials);
+      Credentials loaded = credentials == null ? shared : Credentials.load(credentials);
       List<URI> urls = Origins.parse(origins, loaded != null);
       Address address = listen == null ? defaultListen(urls.getFirst()) : listen;
       address.requireSafeToListen(loaded != null, insecure);

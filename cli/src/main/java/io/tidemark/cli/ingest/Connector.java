@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -86,6 +88,9 @@ final class Connector implements ConsumerRebalanceListener {
         }
         inTrouble = true;
         forget(List.copyOf(active.keySet()));
+        // Untrusted certificates fail at once, and would keep this loop spinning.
+        LockSupport.parkNanos(
+            ThreadLocalRandom.current().nextLong(POLL.toNanos(), 2 * POLL.toNanos()));
       } catch (OffsetOutOfRangeException e) {
         forget(e.partitions());
       }

@@ -5,6 +5,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.net.SocketFailures;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class Courier {
    * @param deadlineNanos by {@link System#nanoTime}
    * @param onDoubt run if an attempt that failed, or has no answer yet, may have been saved
    * @throws RefusedException if the last attempt saved nothing and another would not either
-   * @throws UnavailableException at the deadline
+   * @throws UnavailableException at the deadline, or once every origin has failed on trust
    */
   public byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {
     try {
@@ -101,6 +102,7 @@ public final class Courier {
     private final Runnable onDoubt;
     private final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
     private final Set<URI> asked = new HashSet<>();
+    private final Set<URI> distrusting = new HashSet<>();
     private final Map<URI, String> problems = new TreeMap<>();
     private @Nullable Throwable lastProblem;
     private int failures;
@@ -126,6 +128,9 @@ public final class Courier {
           }
           case Failed failed -> {
             note(failed);
+            if (distrusting.size() == origins.urls().size()) {
+              throw unavailable();
+            }
             waitNanos = pauseNanos();
           }
           case null -> {
@@ -175,6 +180,11 @@ public final class Courier {
     private void note(Failed failed) {
       asked.remove(failed.origin);
       lastProblem = failed.problem;
+      if (SocketFailures.isDistrust(failed.problem)) {
+        distrusting.add(failed.origin);
+      } else {
+        distrusting.remove(failed.origin);
+      }
       problems.put(failed.origin, failed.origin + ": " + failed.problem.getMessage());
       if (!(failed.problem instanceof RefusedException refusal && refusal.status() == 429)) {
         onDoubt.run();

@@ -39,7 +39,7 @@ public final class SidecarNode implements RunningNode {
               .listen(options.listen().toString())
               .advertise(options.advertise())
               .statusUrl(http.url())
-              .credentials(options.credentials() == null ? null : options.credentials().folder())
+              .sharedCredentials(options.credentials())
               .insecure(options.insecure())
               .start();
       opened.addLast(subscriber);

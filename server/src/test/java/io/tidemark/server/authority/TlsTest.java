@@ -7,8 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
@@ -19,9 +21,11 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.server.NodeOptions;
 import io.tidemark.server.http.HttpLimits;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +41,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -272,6 +277,36 @@ class TlsTest {
       }
       trust(foreign, dir.resolve("ca"));
     }
+  }
+
+  @Test
+  void aWriteIsNotRetriedOnceEveryOriginHasFailedOnTrust() throws Exception {
+    var urls = List.of(web(as(Grant.ORIGIN)).url(), web(as(Grant.ORIGIN)).url());
+    Path foreign = issue("other-ca", "foreign", Grant.WRITE, DAY);
+    for (String reason : List.of("its authority is not in ca.crt", "refused these credentials")) {
+      var builder = Writer.builder().origins(urls).credentials(foreign);
+      try (var writer = builder.timeout(Duration.ofMinutes(1)).connect()) {
+        assertThat(writer.write(Change.delete("k")))
+            .failsWithin(Duration.ofSeconds(30))
+            .withThrowableOfType(ExecutionException.class)
+            .withCauseInstanceOf(UnavailableException.class)
+            .withMessageContaining(reason);
+      }
+      trust(foreign, dir.resolve("ca"));
+    }
+  }
+
+  @Test
+  void aSidecarKeepsOneCopyOfItsCredentialsForAllItsPorts() throws Exception {
+    var origins = List.of(web(as(Grant.ORIGIN)).url());
+    Credentials own = as(Grant.SUBSCRIBER);
+    // A second copy, which would reload and log by itself, could not be loaded now.
+    Files.delete(own.folder().resolve("tls.key"));
+    var sidecar =
+        SidecarNode.start(
+            NodeOptions.loopback(dir.resolve("data"), "s", origins).withCredentials(own));
+    opened.push(sidecar);
+    assertThat(sidecar.subscriber().status().node().name()).isEqualTo("s");
   }
 
   @Test

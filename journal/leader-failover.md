@@ -93,5 +93,7 @@ Heartbeats touch no disk and have their own connection, which is why a slow disk
 ## Stopping a leader
 
 A leader that is told to stop hands over: the slowest answers in two runs were 290 and 483 ms. In the first,
-the process then took 7 s to exit. Ratis waits 3 s for each connection that has an open stream, and from its
-source it seems to leave one open after an error on its twin. We did not confirm that.
+the process then took 7 s to exit. Ratis waits 3 s for each of its two connections to a peer if it has an open stream. One
+to a frozen peer always has, and its source shows that an error on one stream abandons its twin without closing it. We
+reproduced the first, as `RaftMemberTest.aLeaderClosesWithoutWaiting…`, and not the second. Ratis skips the wait on an
+interrupted thread, so a member now closes its log, and then cuts all of its connections that way.

@@ -265,11 +265,15 @@ public final class RaftMember {
   public void reconnect(String peer) {
     var division = running;
     if (division != null) {
-      division
-          .getRaftServer()
-          .getServerRpc()
-          .handleException(RaftPeerId.valueOf(peer), new IOException("silent"), true);
+      disconnect(division, peer);
     }
+  }
+
+  private static void disconnect(RaftServer.Division division, String peer) {
+    division
+        .getRaftServer()
+        .getServerRpc()
+        .handleException(RaftPeerId.valueOf(peer), new IOException("silent"), true);
   }
 
   /** Closes the Ratis server, as it may do by itself. It can be opened again. */
@@ -277,17 +281,19 @@ public final class RaftMember {
     var division = running;
     running = null;
     if (division != null) {
-      closeInTime(division.getRaftServer());
+      closeInTime(division);
       syncedIndex = division.getRaftLog().getFlushIndex();
       folder.reached(division.getInfo().getCurrentTerm());
     }
   }
 
   /** A close that hangs, as on a dead disk, keeps the folder locked, so only an exit helps. */
-  private void closeInTime(RaftServer server) throws IOException {
+  private void closeInTime(RaftServer.Division division) throws IOException {
     var closing =
         new FutureTask<>(() -> {
-          server.close();
+          division.close();
+          cutConnections(division);
+          division.getRaftServer().close();
           return true;
         });
     Thread.ofPlatform().name("raft-close").daemon().start(closing);
@@ -301,6 +307,16 @@ public final class RaftMember {
       stuck.completeExceptionally(failure);
       throw failure;
     }
+  }
+
+  /**
+   * Ratis gives each connection 3 s to finish its streams, unless the thread is interrupted. Those
+   * to a frozen peer never finish, nor does one that Ratis abandoned after an error on its twin.
+   */
+  private void cutConnections(RaftServer.Division division) {
+    Thread.currentThread().interrupt();
+    settings.members().keySet().forEach(peer -> disconnect(division, peer));
+    Thread.interrupted();
   }
 
   /** Fails if Ratis could not be closed; never completes otherwise. */

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.net.Address;
+import io.tidemark.server.origin.consensus.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -25,7 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Ratis's known ways of going wrong, provoked on one member whose leader is the test. */
+/** Ratis's known ways of going wrong, mostly provoked on one member whose leader is the test. */
 class RaftMemberTest implements Machine {
   private static final long TERM = 5;
 
@@ -152,6 +157,35 @@ class RaftMemberTest implements Machine {
     assertThat(member.stuck()).isCompletedExceptionally();
     released.complete(null);
     soon().until(() -> server.getLifeCycleState() == LifeCycle.State.CLOSED);
+  }
+
+  @Test
+  void aLeaderClosesWithoutWaitingForItsStreamsToAFrozenPeer() throws Exception {
+    int port = TestCluster.freePorts();
+    try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var members =
+          Map.of(
+              "a", new Address("127.0.0.1", port),
+              "b", new Address("127.0.0.1", port + 1),
+              "c", new Address("127.0.0.1", frozen.getLocalPort()));
+      // Left to itself, Ratis waits 3 s for each of its two connections to that peer.
+      Duration closeLimit = Duration.ofSeconds(6);
+      var both = new ArrayList<RaftMember>();
+      for (String name : List.of("a", "b")) {
+        var settings =
+            new RaftSettings(
+                folder.resolve(name), name, members, members.get(name), null, 1L << 30, closeLimit);
+        both.add(new RaftMember(settings, this, Runnable::run, () -> EntryId.NONE));
+        both.getLast().open(1);
+      }
+      soon().until(() -> both.stream().anyMatch(RaftMember::isLeader));
+      RaftMember leader = both.remove(both.getFirst().isLeader() ? 0 : 1);
+      member = both.getFirst();
+      leader.commit(new byte[1], 1).get();
+
+      leader.close();
+      assertThat(leader.stuck()).isNotDone();
+    }
   }
 
   @Override

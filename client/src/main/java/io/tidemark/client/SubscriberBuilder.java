@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,7 +195,6 @@ public final class SubscriberBuilder {
   }
 
   private static String defaultName(Path directory) throws IOException {
-    String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-    return "%s-%08x".formatted(host, directory.toString().hashCode());
+    return "%s-%08x".formatted(Address.machineName(), directory.toString().hashCode());
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code HOST:PORT}, with an IPv6 address in brackets. */
@@ -65,6 +67,11 @@ public record Address(String host, int port) {
           "cannot tell where other machines reach " + this + ": give --advertise HOST");
     }
     return new Address(own.getHostAddress(), port);
+  }
+
+  /** This machine's name. Unlike {@link InetAddress#getLocalHost}, it needs no look-up. */
+  public static String machineName() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
   }
 
   @Override

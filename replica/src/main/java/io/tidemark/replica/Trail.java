@@ -3,6 +3,8 @@ package io.tidemark.replica;
 import io.tidemark.core.Digest;
 import io.tidemark.core.StateDigest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,16 +52,9 @@ final class Trail {
   }
 
   private int firstAfter(long position) {
-    int low = 0;
-    for (int high = points.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (points.get(middle).position() > position) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+    var probe = new Point(0, position, 0, null, 0);
+    int index = Collections.binarySearch(points, probe, Comparator.comparingLong(Point::position));
+    return index >= 0 ? index + 1 : -index - 1;
   }
 
   /** How a state compares with the digest that the origins agree on. */

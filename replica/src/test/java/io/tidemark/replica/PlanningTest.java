@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Rollout;
 import io.tidemark.core.Catalog.Transfer;
@@ -15,12 +14,9 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Shards;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
-import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.util.ArrayList;
@@ -60,10 +56,7 @@ class PlanningTest {
 
   @BeforeEach
   void loadEmptyTable() {
-    Stage stage = table.stage(1, 0);
-    stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
-    stage.switchOver();
-    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, false);
+    WholeLog.loadEmpty(table, served);
   }
 
   @AfterEach

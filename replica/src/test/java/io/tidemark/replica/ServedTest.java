@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
-import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.util.ArrayList;
@@ -32,11 +29,7 @@ class ServedTest {
 
   @BeforeEach
   void loadEmptyTable() {
-    Stage stage = table.stage(1, 0);
-    stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
-    stage.work(1);
-    stage.switchOver();
-    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, false);
+    WholeLog.loadEmpty(table, served);
   }
 
   @AfterEach

@@ -2,9 +2,13 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.ShardDigests;
+import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.store.Stage;
+import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +26,14 @@ final class WholeLog implements Feed {
 
   /** How often a stretch of log has been priced. */
   int pricings;
+
+  /** Serves version 1, with no rows, at the start of this log. */
+  static void loadEmpty(Table table, Served served) {
+    Stage stage = table.stage(1, 0);
+    stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+    stage.switchOver();
+    served.switched(ID, Batch.FIRST_CHAIN, false);
+  }
 
   @Override
   public long heldThrough(long after) {

@@ -113,6 +113,13 @@ final class Block {
         && previous(block) != NOT_AN_IMAGE;
   }
 
+  /**
+   * What writing a body of this size takes from a budget of rows: a large one counts as several.
+   */
+  static int cost(int bytes) {
+    return 1 + bytes / 2048;
+  }
+
   /** How many bytes a length takes in an encoded row. */
   static int prefixBytes(int length) {
     return length < 0x80 ? 1 : Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);

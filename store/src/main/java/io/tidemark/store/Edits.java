@@ -58,7 +58,7 @@ final class Edits {
       Shard shard = staged[Shards.of(keyHash)];
       try {
         merge(edit, keyHash, shard, live[shard.number]);
-        left -= merged.length() / 2048;
+        left -= Block.cost(merged.length()) - 1;
       } catch (DivergedException | MalformedException e) {
         shard.markDamaged();
       }

@@ -6,8 +6,6 @@ import java.util.BitSet;
 
 /** One chunk on its way into a stage's shards, a few rows at a time. */
 final class Filling {
-  /** Copying this much takes about as long as placing a row. */
-  private static final int BYTES_A_ROW = 2048;
 
   private final Engine engine;
   private final Shard[] served;
@@ -52,7 +50,7 @@ final class Filling {
         } else {
           replace(entry);
         }
-        left -= 1 + entry.rowLength() / BYTES_A_ROW;
+        left -= Block.cost(entry.rowLength());
         if (left <= 0) {
           return true;
         }

@@ -30,7 +30,7 @@ final class Upkeep {
   }
 
   /** Folds away unwanted shards, and returns the budget left. */
-  int fold(int budget) {
+  private int fold(int budget) {
     int left = budget;
     while (left > 0 && !unwanted.isEmpty()) {
       Shard shard = unwanted.remove();
@@ -85,7 +85,7 @@ final class Upkeep {
         continue;
       }
       drainedTo = block + 1;
-      left -= 1 + draining.cellBytes / 2048;
+      left -= Block.cost(draining.cellBytes);
       int shard = Block.shard(block) % Shards.COUNT;
       if (Block.sound(block, shard)) {
         writer.move(served[shard], block);

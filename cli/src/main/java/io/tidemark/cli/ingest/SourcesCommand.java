@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     description = "List the sources and their offsets.",
     subcommands = SourcesCommand.Retire.class,
-    footer = {"", "  tidemark sources"})
+    footer = {"", "Example:", "  tidemark sources"})
 public final class SourcesCommand extends Action {
   @Mixin ClusterOptions cluster;
 
@@ -50,7 +50,7 @@ public final class SourcesCommand extends Action {
       name = "retire",
       description =
           "Stop warning that sources are silent. Each keeps its offset, and counts again if it writes.",
-      footer = {"", "  tidemark sources retire tags-{0..15}"})
+      footer = {"", "Example:", "  tidemark sources retire tags-{0..15}"})
   static final class Retire extends Action {
     @Mixin ClusterOptions cluster;
 

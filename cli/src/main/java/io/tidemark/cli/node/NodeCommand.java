@@ -11,8 +11,6 @@ import io.tidemark.server.NodeOptions;
 import io.tidemark.server.RunningNode;
 import io.tidemark.server.http.Json;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +77,9 @@ abstract class NodeCommand extends Action {
       throws IOException {
     Address loopback = Address.ANY_LOOPBACK_PORT;
     String ownName =
-        name != null ? name : machineName() + "-" + dir.toAbsolutePath().normalize().getFileName();
+        name != null
+            ? name
+            : Address.machineName() + "-" + dir.toAbsolutePath().normalize().getFileName();
     try {
       return new NodeOptions(
           dir.toAbsolutePath(),
@@ -94,11 +94,6 @@ abstract class NodeCommand extends Action {
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }
-  }
-
-  /** Unlike {@link InetAddress#getLocalHost}, this needs no look-up. */
-  private static String machineName() throws IOException {
-    return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class Origins implements AutoCloseable {
 
   private final List<URI> urls;
   private final HttpCaller caller;
-  private final boolean tls;
+  private final @Nullable Credentials credentials;
   private volatile URI preferred;
 
   @FunctionalInterface
@@ -48,8 +48,8 @@ public final class Origins implements AutoCloseable {
 
   /** Calls nodes that hold one of these roles, which need not be origins. */
   public Origins(List<String> urls, @Nullable Credentials credentials, Set<Grant> roles) {
-    this.tls = credentials != null;
-    this.urls = parse(urls, tls);
+    this.credentials = credentials;
+    this.urls = parse(urls, credentials != null);
     this.preferred = this.urls.getFirst();
     this.caller = new HttpCaller(credentials, roles);
   }
@@ -95,7 +95,7 @@ public final class Origins implements AutoCloseable {
 
   /** Starts later calls at this node, such as a leader that an answer named. */
   public void prefer(String url) {
-    preferred = HttpCaller.serverUrl(url, tls);
+    preferred = HttpCaller.serverUrl(url, credentials != null);
   }
 
   private static byte[] whole(Reply reply) throws IOException {
@@ -111,6 +111,7 @@ public final class Origins implements AutoCloseable {
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       long askedMillis = 0;
       boolean hopeless = true;
+      long edition = credentials == null ? 0 : credentials.edition();
       for (URI server : only != null ? List.of(only) : order()) {
         if (caller.isClosed() || Thread.currentThread().isInterrupted()) {
           throw new UnavailableException("stopped before an answer came", last);
@@ -128,6 +129,9 @@ public final class Origins implements AutoCloseable {
         }
         hopeless &= SocketFailures.isDistrust(last);
         problems.put(server, server + ": " + last.getMessage());
+      }
+      if (hopeless && credentials != null && credentials.reread() != edition) {
+        continue; // The files were replaced a moment ago, and the new ones are yet to be tried.
       }
       long leftNanos = TimeUnit.NANOSECONDS.convert(call.retryFor()) - (System.nanoTime() - start);
       if (leftNanos <= 0 || hopeless) {
@@ -164,7 +168,7 @@ public final class Origins implements AutoCloseable {
       }
       whole(reply);
       try {
-        server = HttpCaller.serverUrl(location, tls);
+        server = HttpCaller.serverUrl(location, credentials != null);
       } catch (IllegalArgumentException e) {
         throw new IOException("redirected badly: " + e.getMessage(), e);
       }

@@ -117,6 +117,12 @@ public final class Credentials {
     return edition.get();
   }
 
+  /** Reads the files now, however lately they were read, and returns the {@link #edition}. */
+  public long reread() {
+    reload();
+    return edition.get();
+  }
+
   /** Presents whichever certificate is current. */
   public X509ExtendedKeyManager keyManager() {
     return new CurrentKey(this);
@@ -168,7 +174,7 @@ public final class Credentials {
     return identity;
   }
 
-  private void reload() {
+  private synchronized void reload() {
     try {
       List<String> texts = read(folder);
       if (!texts.equals(loaded)) {

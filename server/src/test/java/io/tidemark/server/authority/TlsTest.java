@@ -280,6 +280,16 @@ class TlsTest {
   }
 
   @Test
+  void credentialsThatWereJustReplacedAreTriedBeforeACallFailsOnTrust() throws Exception {
+    HttpServer server = web(as(Grant.ORIGIN));
+    Path folder = issue("other-ca", "moving", Grant.ADMIN, DAY);
+    try (var caller = new Origins(List.of(server.url()), Credentials.load(folder))) {
+      issue("ca", "moving", Grant.ADMIN, DAY);
+      assertThat(caller.call(Call.get("/WRITE").retryFor(Duration.ZERO))).isNotEmpty();
+    }
+  }
+
+  @Test
   void aWriteIsNotRetriedOnceEveryOriginHasFailedOnTrust() throws Exception {
     var urls = List.of(web(as(Grant.ORIGIN)).url(), web(as(Grant.ORIGIN)).url());
     Path foreign = issue("other-ca", "foreign", Grant.WRITE, DAY);

@@ -61,7 +61,7 @@ for the bulk plane's packages saved 0.9 s and cost the bulk threads about as muc
 
 The budget for staging was charged by the wall clock. Once workers yielded to everything else, their wait for a
 core was charged too, and on a saturated machine staging went on for about 8 s after its download. It is now
-charged by processor time.
+charged by processor time, [except on the stream's thread](scheduling.md).
 
 ## Results
 

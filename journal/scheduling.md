@@ -36,6 +36,13 @@ fleet's own downloads do the same, which no real fleet does, so the rig now has 
 
 We did not measure the last two apart.
 
+## Staging on the stream's own thread
+
+Staging shares a thread with the stream, so it cannot yield by niceness, and on a saturated machine it uses up
+that thread's share. Now each moment that a slice is kept waiting for a core buys eight moments of rest. With 100
+subscribers on 14 cores through a 10% refresh, the median second fell from 231 ms to 102 and 89, and the refresh
+took 11.7 and 14.7 s against 11.2. The worst second, that of the relay faults, was 509 and 401 ms against 507.
+
 ## What went wrong
 
 A thread inherits its niceness from the one that starts it, and cannot give it back. Ratis was opened on a

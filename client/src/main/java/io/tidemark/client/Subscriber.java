@@ -26,7 +26,8 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   }
 
   /**
-   * Pins the current state, for any number of reads on one thread. Takes no lock, and allocates two small objects: keep the view and {@link View#reopen} it to allocate nothing.
+   * Pins the current state, for any number of reads on one thread. Takes no lock, and allocates two
+   * small objects: keep the view and {@link View#reopen} it to allocate nothing.
    *
    * @throws io.tidemark.store.NotReadyException before it is {@linkplain #isReady ready} and after
    *     it is closed

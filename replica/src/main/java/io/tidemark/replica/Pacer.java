@@ -12,6 +12,11 @@ final class Pacer {
   /** Timers are too coarse to wait out less. */
   private static final long SLACK_NANOS = Duration.ofMillis(2).toNanos();
 
+  private static final int REST_PER_WAIT = 8;
+
+  /** A longer wait is a pause of the whole process. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Env env;
   private final Env charged;
   private final double cores;
@@ -29,26 +34,32 @@ final class Pacer {
   }
 
   /**
-   * Does the work now and charges the processor time that it takes. Waiting for a core is free, or
-   * a busy machine would slow the work twice over. Safe on any thread.
+   * Does work on the loop now, and charges it. If it was kept waiting for a core then so was the
+   * stream, and the work stays away for several times as long.
    */
   boolean charge(BooleanSupplier work) {
+    return charge(work, unlimited() ? 0 : REST_PER_WAIT);
+  }
+
+  private boolean charge(BooleanSupplier work, int restPerWait) {
     long start = env.clock().nanos();
     long ranBefore = env.clock().threadNanos();
     boolean result = work.getAsBoolean();
-    long cost = (long) ((env.clock().threadNanos() - ranBefore) / cores);
+    long ran = env.clock().threadNanos() - ranBefore;
+    long waited = Math.clamp(env.clock().nanos() - start - ran, 0, LONGEST_WAIT_NANOS);
+    long cost = (long) (ran / cores) + waited * restPerWait;
     paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
     return result;
   }
 
-  /** Runs the task on a worker and charges it. Safe on any thread. */
+  /** Runs the task on a worker and charges its processor time alone. Safe on any thread. */
   void work(Runnable task) {
     BooleanSupplier work =
         () -> {
           task.run();
           return true;
         };
-    env.workers().execute(() -> charge(work));
+    env.workers().execute(() -> charge(work, 0));
   }
 
   /** As {@link Env#offload}, and charges the work. */

@@ -52,6 +52,11 @@ class SeamAuditRatesTest {
     auditBuilds(Night.Feed.POSITIONS, 6, 2, 1);
   }
 
+  @Test
+  void scatteredKeysAreJudgedAsStrictlyWhereTheBuildKeepsWhatWasSet() throws IOException {
+    auditBuilds(Night.Feed.SCATTERED, 1, 1, 1);
+  }
+
   private void auditBuilds(Night.Feed feed, long firstSeed, int builds, int seedsPerChurn)
       throws IOException {
     var errors = new ArrayList<String>();

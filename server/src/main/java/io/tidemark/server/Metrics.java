@@ -44,14 +44,15 @@ public final class Metrics {
   }
 
   /** One series for each entry, whose key is the label's value and may be any text. */
-  public void gauge(
+  public synchronized void gauge(
       String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-    add(name, help, false, label, values);
-  }
-
-  public void counter(
-      String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-    add(name, help, true, label, values);
+    waiting.add(
+        new Metric(
+            name,
+            help,
+            false,
+            new String[] {label},
+            to -> values.get().forEach((key, value) -> to.accept(value, new String[] {key}))));
   }
 
   private synchronized void add(String name, String help, boolean counter, DoubleSupplier value) {
@@ -59,23 +60,7 @@ public final class Metrics {
     waiting.add(new Metric(name, help, counter, none, to -> to.accept(value.getAsDouble(), none)));
   }
 
-  private synchronized void add(
-      String name,
-      String help,
-      boolean counter,
-      String label,
-      Supplier<Map<String, ? extends Number>> values) {
-    waiting.add(
-        new Metric(
-            name,
-            help,
-            counter,
-            new String[] {label},
-            to -> values.get().forEach((key, value) -> to.accept(value, new String[] {key}))));
-  }
-
-  /** For kinds of metric that have no method here, such as histograms. */
-  public synchronized PrometheusRegistry registry() {
+  private synchronized PrometheusRegistry registry() {
     if (registry == null) {
       registry = new PrometheusRegistry();
     }

@@ -65,10 +65,6 @@ public final class HttpServer implements AutoCloseable {
     routes.add("POST", path, permission, handler);
   }
 
-  public void put(String path, Permission permission, Handler handler) {
-    routes.add("PUT", path, permission, handler);
-  }
-
   public void delete(String path, Permission permission, Handler handler) {
     routes.add("DELETE", path, permission, handler);
   }

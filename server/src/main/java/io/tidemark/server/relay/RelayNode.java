@@ -1,5 +1,7 @@
 package io.tidemark.server.relay;
 
+import static io.tidemark.server.Figures.known;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -8,6 +10,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.server.Figures;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.NodeHost;
 import io.tidemark.server.NodeOptions;
@@ -68,7 +71,7 @@ public final class RelayNode implements RunningNode {
     return Json.object(
         "state", health.state().word(),
         "position", Math.max(0, relay.position()),
-        "staleness_ms", health.stalenessMillis() == Health.NONE ? null : health.stalenessMillis(),
+        "staleness_ms", known(health.stalenessMillis()),
         "children", relay.children(),
         "upstream", relay.upstream(),
         "reason", health.reason().isEmpty() ? bulk.problem() : health.reason(),
@@ -83,10 +86,7 @@ public final class RelayNode implements RunningNode {
     metrics.gauge(
         "staleness_seconds",
         "An upper bound on how far behind this node is; infinite if unknown.",
-        () -> {
-          long millis = relay.health().stalenessMillis();
-          return millis == Health.NONE ? Double.POSITIVE_INFINITY : millis / 1000.0;
-        });
+        () -> Figures.stalenessSeconds(relay.health()));
     metrics.gauge(
         "disk_problem",
         "1 while the disk is full or broken.",

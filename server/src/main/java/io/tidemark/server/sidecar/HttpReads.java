@@ -1,5 +1,7 @@
 package io.tidemark.server.sidecar;
 
+import static io.tidemark.server.Figures.known;
+
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Failures;
@@ -35,7 +37,7 @@ final class HttpReads {
 
   private Response answer(List<byte[]> keys) {
     try (View view = subscriber.view()) {
-      Long staleness = SidecarNode.known(view.staleness().millis());
+      Long staleness = known(view.staleness().millis());
       return ReadJson.answer(view.version(), view.position(), staleness, keys, view::get);
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.sidecar;
 import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.core.Health;
+import io.tidemark.server.Figures;
 import io.tidemark.server.Metrics;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,8 +64,7 @@ final class SidecarMetrics {
   }
 
   private double staleness() {
-    long millis = subscriber.status().health().stalenessMillis();
-    return millis == Health.NONE ? Double.POSITIVE_INFINITY : millis / 1000.0;
+    return Figures.stalenessSeconds(subscriber.status().health());
   }
 
   private Map<String, Integer> states() {

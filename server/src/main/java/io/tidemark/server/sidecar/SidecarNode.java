@@ -1,5 +1,7 @@
 package io.tidemark.server.sidecar;
 
+import static io.tidemark.server.Figures.known;
+
 import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
@@ -114,11 +116,6 @@ public final class SidecarNode implements RunningNode {
         status.bulkBytesReceived(),
         "bulk_bytes_from_peers",
         status.bulkBytesFromPeers());
-  }
-
-  /** The number, or null for {@link Health#NONE}. */
-  static @Nullable Long known(long number) {
-    return number == Health.NONE ? null : number;
   }
 
   public Subscriber subscriber() {

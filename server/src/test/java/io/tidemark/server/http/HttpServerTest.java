@@ -79,7 +79,7 @@ class HttpServerTest {
 
   @Test
   void bodiesStreamBothWays() throws IOException {
-    server.put(
+    server.post(
         "/count/{name}",
         READ,
         request -> {
@@ -92,7 +92,9 @@ class HttpServerTest {
               });
         });
     Call call =
-        Call.put("/count/a%20b").query("q", "é&").streaming(out -> out.write(new byte[30_000_000]));
+        Call.post("/count/a%20b")
+            .query("q", "é&")
+            .streaming(out -> out.write(new byte[30_000_000]));
     for (int again = 0; again < 2; again++) {
       try (var reply = caller.open(call)) {
         assertThat(new String(reply.body().readNBytes(6), UTF_8)).isEqualTo("a bé&");
@@ -137,7 +139,7 @@ class HttpServerTest {
           }
         };
     server.get("/half", READ, _ -> Response.streaming(Response.BINARY, failing));
-    server.put(
+    server.post(
         "/half",
         READ,
         request -> {
@@ -154,7 +156,7 @@ class HttpServerTest {
         });
     assertThatThrownBy(() -> caller.call(Call.get("/half").retryFor(Duration.ZERO)))
         .isInstanceOf(UnavailableException.class);
-    assertThatThrownBy(() -> caller.call(Call.put("/half").streaming(failing)))
+    assertThatThrownBy(() -> caller.call(Call.post("/half").streaming(failing)))
         .hasMessageContaining("disk error");
     assertThat(outcome.orTimeout(20, TimeUnit.SECONDS).join()).isEqualTo(-1);
   }
@@ -264,19 +266,19 @@ class HttpServerTest {
     opened.push(starting);
     var frozen = server(HttpLimits.defaults());
     var thaw = new CompletableFuture<Response>();
-    frozen.put("/job", READ, _ -> thaw.get());
+    frozen.post("/job", READ, _ -> thaw.get());
     var follower = server(HttpLimits.defaults());
-    follower.put(
+    follower.post(
         "/job",
         READ,
         _ -> {
           throw new ApiException(307, "elsewhere", "moved")
               .header("Location", server.url() + "/job");
         });
-    server.put("/job", READ, request -> Response.of(Response.BINARY, request.bytes(10)));
+    server.post("/job", READ, request -> Response.of(Response.BINARY, request.bytes(10)));
     var produced = new AtomicInteger();
     Call call =
-        Call.put("/job")
+        Call.post("/job")
             .patience(Duration.ofSeconds(1))
             .streaming(out -> out.write(produced.incrementAndGet()));
     assertThat(caller(down, starting, frozen, follower).call(call)).containsExactly(1);
@@ -329,11 +331,11 @@ class HttpServerTest {
   @Test
   void aLabelStaysTextInMetrics() throws IOException {
     var metrics = new Metrics();
-    metrics.counter("writes_total", "Writes.", "source", () -> Map.of("a\"} 1\nforged 2", 3));
+    metrics.gauge("offset", "Offsets.", "source", () -> Map.of("a\"} 1\nforged 2", 3));
     assertThat(
             new String(metrics.scrape().bytes(), UTF_8)
                 .lines()
                 .filter(line -> !line.startsWith("#")))
-        .containsExactly("tidemark_writes_total{source=\"a\\\"} 1\\nforged 2\"} 3.0");
+        .containsExactly("tidemark_offset{source=\"a\\\"} 1\\nforged 2\"} 3.0");
   }
 }

@@ -29,8 +29,7 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
 
   private record Heard(Proposal.Beat beat, long atMillis) {}
 
-  private record Summary(
-      long index, @Nullable UUID logId, long head, long wallMillis, List<Long> marks) {}
+  private record Summary(@Nullable UUID logId, long head, long wallMillis, List<Long> marks) {}
 
   private final Ledger ledger;
   private final ReplicatedState control;
@@ -41,7 +40,7 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
   private final CompletableFuture<Void> broken = new CompletableFuture<>();
   private final Map<String, Heard> members = new ConcurrentHashMap<>();
   private final TreeMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
-  private volatile Summary summary = new Summary(-1, null, 0, 0, List.of());
+  private volatile Summary summary = new Summary(null, 0, 0, List.of());
 
   Applier(
       int memberCount,
@@ -91,9 +90,7 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
       broken.completeExceptionally(e);
       throw e;
     }
-    summary =
-        new Summary(
-            ledger.index(), ledger.logId(), ledger.head(), ledger.wallMillis(), ledger.marks());
+    summary = new Summary(ledger.logId(), ledger.head(), ledger.wallMillis(), ledger.marks());
     while (!awaited.isEmpty() && awaited.firstKey() <= ledger.index()) {
       awaited.pollFirstEntry().getValue().complete(null);
     }

@@ -56,21 +56,6 @@ public record ConsensusOptions(
     }
   }
 
-  /** The defaults, without TLS. */
-  public static ConsensusOptions of(
-      Node self, Map<String, String> peers, String listenHost, Path folder) {
-    return new ConsensusOptions(
-        self,
-        peers,
-        listenHost,
-        folder,
-        null,
-        Set.of(),
-        DEFAULT_MAX_WRITERS,
-        DEFAULT_RESERVE_BYTES,
-        DEFAULT_SNAPSHOT_BYTES);
-  }
-
   /** Shrinks the defaults on a volume so small that they would leave no room for writes. */
   ConsensusOptions fittedTo(long volumeBytes) {
     long reserve =

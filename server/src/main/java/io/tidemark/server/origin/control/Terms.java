@@ -1,7 +1,10 @@
 package io.tidemark.server.origin.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
 
 /**
  * What was asked for with a version.
@@ -12,6 +15,13 @@ import io.tidemark.core.Encoder;
  * @param oneWave whether the whole fleet switches at once, without canaries
  */
 public record Terms(String id, long rollbackOf, boolean hold, boolean oneWave) {
+  private static final int ID_BYTES = 200;
+
+  /** Refuses an id from a caller that is too long. */
+  public static void checkId(String id) {
+    Limits.check("an id", id.getBytes(UTF_8).length, ID_BYTES);
+  }
+
   void encode(Encoder out) {
     out.string(id).varint(rollbackOf).bool(hold).bool(oneWave);
   }

@@ -67,7 +67,7 @@ public final class Peers {
   private final List<Question> questions = new ArrayList<>();
   private @Nullable Heard told;
 
-  /** Starts listening and dialling. {@code members} counts this origin too. */
+  /** {@code members} counts this origin too. */
   public Peers(Env env, String self, int members, FleetWatch watch, Local local) {
     this.env = env;
     this.self = self;
@@ -76,6 +76,7 @@ public final class Peers {
     this.local = local;
   }
 
+  /** Starts listening and dialling. */
   public void start() {
     env.loop()
         .execute(() -> {

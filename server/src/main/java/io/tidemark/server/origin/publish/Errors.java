@@ -2,6 +2,7 @@ package io.tidemark.server.origin.publish;
 
 import io.tidemark.core.Failures;
 import io.tidemark.server.http.ApiException;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.RefusedException;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -20,7 +21,7 @@ final class Errors {
     Throwable cause = Failures.cause(failure);
     return switch (cause) {
       case ApiException e -> e;
-      case RefusedException e -> new ApiException(409, e.code(), String.valueOf(e.getMessage()));
+      case RefusedException e -> Answers.refused(e);
       case WrongStampException e ->
           new ApiException(409, "wrong_stamp", String.valueOf(e.getMessage()));
       default -> {

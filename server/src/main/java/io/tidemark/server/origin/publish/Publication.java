@@ -75,8 +75,7 @@ final class Publication implements Closeable {
     var rows = new UploadedRows(spill, request.files());
     long head = job.await(site.versions().sync());
     Seam seam = Seam.locate(request.stamp(), site.log(), lease.after(), head, known, job);
-    // The audit is mostly one thread's work, so it runs beside the build, which waits for its
-    // verdict.
+    // The audit is mostly one thread's work, so it runs beside the build.
     var auditJob = new Job();
     CompletableFuture<String> audit =
         CompletableFuture.supplyAsync(

@@ -1,8 +1,6 @@
 package io.tidemark.server.origin.publish;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.core.Limits;
+import io.tidemark.server.origin.control.Terms;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +24,9 @@ public record PublishRequest(
     boolean dryRun,
     boolean hold,
     boolean oneWave) {
-  private static final int ID_BYTES = 200;
 
   public PublishRequest {
-    Limits.check("an id", id.getBytes(UTF_8).length, ID_BYTES);
+    Terms.checkId(id);
     if (at < 0
         || (offsets != null && offsets.values().stream().anyMatch(end -> end < Stamp.NOTHING))) {
       throw new IllegalArgumentException("a position must be 0 or more, and an offset -1 or more");

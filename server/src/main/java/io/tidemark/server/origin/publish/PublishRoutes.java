@@ -140,8 +140,8 @@ final class PublishRoutes {
       }
     } catch (Exception | Error e) {
       ApiException error = Errors.explain(e);
-      LOG.info(
-          "publish ended with nothing published: {}", error.code()); // The message may quote a key.
+      // The message may quote a key.
+      LOG.info("publish ended with an error: {}", error.code());
       var event =
           Json.object(
               "status", error.status(), "error", error.code(), "message", error.getMessage());

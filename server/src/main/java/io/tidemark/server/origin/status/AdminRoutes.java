@@ -1,8 +1,5 @@
 package io.tidemark.server.origin.status;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.tls.Permission;
@@ -20,6 +17,7 @@ import io.tidemark.server.origin.control.Proposer;
 import io.tidemark.server.origin.control.Published;
 import io.tidemark.server.origin.control.RefusedException;
 import io.tidemark.server.origin.control.Rollbacks;
+import io.tidemark.server.origin.control.Terms;
 import io.tidemark.server.origin.control.Wave;
 import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Survey;
@@ -34,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 /** The routes by which operators steer. Each is safe to repeat. */
 public record AdminRoutes(
     ControlState state, Proposer proposer, Rollbacks rollbacks, FleetWatch watch) {
-  private static final int ID_BYTES = 200;
+
   private static final long ANSWER_SECONDS = 2;
 
   public void register(HttpServer http) {
@@ -70,7 +68,7 @@ public record AdminRoutes(
   private Response rollback(Request request) {
     String id = request.query("id");
     if (id != null) {
-      Limits.check("an id", id.getBytes(UTF_8).length, ID_BYTES);
+      Terms.checkId(id);
     }
     boolean polls = id != null && !id.isEmpty();
     CompletableFuture<Optional<Published>> built =

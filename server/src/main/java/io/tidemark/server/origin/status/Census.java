@@ -1,5 +1,7 @@
 package io.tidemark.server.origin.status;
 
+import static io.tidemark.server.Figures.known;
+
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -19,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** Joins the roster with the reports, giving each relay and subscriber its line. */
 record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long head) {
@@ -91,10 +92,6 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
         health.outdated(),
         health.loadingAt() != Health.NONE,
         reason);
-  }
-
-  private static @Nullable Long known(long number) {
-    return number == Health.NONE ? null : number;
   }
 
   static Totals totals(List<Member> members) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -275,7 +276,8 @@ class RecoveryTest {
     }
     var self = new Node("a", Role.ORIGIN, "z1", "127.0.0.1:1", "");
     var peers = Map.of("a", "127.0.0.1:1", "b", "127.0.0.1:3", "c", "127.0.0.1:5");
-    var options = ConsensusOptions.of(self, peers, "127.0.0.1", root);
+    var options =
+        new ConsensusOptions(self, peers, "127.0.0.1", root, null, Set.of(), 3, 1 << 20, 1 << 20);
 
     assertThatThrownBy(() -> new Identity(new FileDisk(root.resolve("a")), options))
         .hasMessageContaining("belongs to the one-member cluster a");

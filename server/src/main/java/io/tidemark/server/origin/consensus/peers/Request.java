@@ -8,7 +8,7 @@ import io.tidemark.server.origin.consensus.raft.EntryId;
 
 /** What one member asks of another. */
 public sealed interface Request {
-  /** Answered with a {@link Offer}. */
+  /** Answered with an {@link Offer}. */
   record AskStanding() implements Request {}
 
   /** Asks the peer to elect nobody whose log ends below this entry. Answered with nothing. */

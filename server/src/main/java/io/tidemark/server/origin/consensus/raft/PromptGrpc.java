@@ -53,7 +53,8 @@ public final class PromptGrpc implements RpcType {
 
     /**
      * Believes a follower that says it has less than it once acknowledged, as after a lost disk.
-     * Ratis does so only on one particular answer, and any other in flight undoes that.
+     * Ratis does so only on one particular answer, and any other in flight undoes that. This
+     * changes what is sent next, and never the match index, from which commits are counted.
      */
     @Override
     protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {

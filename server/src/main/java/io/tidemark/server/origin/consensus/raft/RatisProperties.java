@@ -24,8 +24,7 @@ final class RatisProperties {
 
   static {
     GRPC_LOG.setLevel(Level.SEVERE);
-    // Threads of Ratis's own would add two seconds to every shutdown, so gRPC's shared ones are
-    // used.
+    // gRPC's shared threads are used, as Ratis's own would add two seconds to every shutdown.
     System.setProperty("org.apache.ratis.thirdparty.io.netty.eventLoopThreads", "4");
     // Otherwise a port in use would end the process from inside the library.
     ExitUtils.disableSystemExit();

@@ -51,6 +51,10 @@ shared between loops, and took the niceness of whichever needed it first. Now lo
 once, each has its own pool, and `UrgencyTest` holds them to it. The library starts none of the JVM's shared
 threads from a worker.
 
+The carriers of virtual threads are started by whichever thread finds them all busy, which at an origin could be a worker. We looked
+with `ps -L -o ni,comm` after publishes, exports and rollbacks, in a dozen processes that saw 4 to 48 processors, and found none at nice 10.
+Nothing rules it out.
+
 A yielding thread can also keep a collection waiting, as every thread must reach a safepoint. With a
 machine to itself it runs as soon as the others stop. With a dozen subscribers on eight cores we saw whole
 processes stand still for 20 to 110 ms.

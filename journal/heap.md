@@ -45,3 +45,22 @@ Under heavy load, with origins on ZGC, a limit of 30 GB and shared cores:
 |---|---|---|
 | `bin/rig writes --http --rate 200000 --per-write 1000 --threads 8 --duration 12s`, three origins on 14 cores, two runs | 225,000 and 174,000 changes/s, with no change of leader | 2.7 and 2.2 GB on one origin, 1.0 on the others |
 | A publish of 10.1 GB of JSON Lines to one origin on 11 cores, once | 37 s, with no allocation stall | 6.6 GB when it returned, before the table had loaded. The fullest heap fell from 5.9 GB to 0.2 in its collection |
+
+## A target for the origin's heap
+
+Timers were not enough. A publish or an export allocates 1 to 2 GB a second, so the heap reached 4.1 GB between two collections with
+0.2 GB live. We tried a soft limit, which ZGC collects early to keep and passes sooner than stall.
+
+Each run was one origin on four cores, shared with the command: `bin/rig table T --rows N`, `tidemark publish T --at 0 --wait` twice, then
+`tidemark export --at 0`, with `-Xlog:gc`. The larger table had `-XX:ActiveProcessorCount=13`, for the full twelve workers. No run had
+an allocation stall.
+
+| Soft limit | 1.1 GB table, two runs: peak resident GB | Seconds collecting | 3.9 GB table, one run: peak | Seconds collecting |
+|---|---|---|---|---|
+| None (8 GiB for the larger table) | 5.6, 6.2 | 1.2, 1.2 | 11.7 | 2.7 |
+| 1 GiB | 2.5, 2.5 | 2.5, 2.8 | 6.2 | 33 |
+| **2 GiB** | 3.5, 3.5 | 1.0, 1.1 | 6.7 | 5.1 |
+
+1 GiB looked best until the larger table, whose partitions in flight came to more than that. They grow with the table and the
+workers, so from about twice that size the same will happen at 2 GiB: the build then costs more processor time, and the heap grows as it must. We
+did not run that. `HeapTarget` sets the limit at the start, because the JVM refuses a flag that is above the heap's own limit.

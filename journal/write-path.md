@@ -76,7 +76,8 @@ except that G1 ran twice. Its second run and the next row measured for 25 s.
 G1 paused the leader every 5 s and each follower every 14, and relays follow all three. ZGC costs memory while an origin
 builds a version: a peak of 1.8 GB against 0.65 for 500,000 rows. Timers of half the length or less did not lower it (2.1 GB).
 The table's last row had a soft limit of 512 MB. The product uses timers
-instead, as the JVM refuses a soft limit above `-Xmx`, and one below what is live would collect without end.
+instead, as the JVM refuses a soft limit above `-Xmx`, and one below what is live would collect without end. It later gained
+[a higher one](heap.md#a-target-for-the-origins-heap) too.
 
 | Also found | Cure |
 |---|---|

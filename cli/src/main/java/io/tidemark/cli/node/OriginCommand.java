@@ -5,6 +5,7 @@ import io.tidemark.core.Role;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.RunningNode;
+import io.tidemark.server.origin.HeapTarget;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;
@@ -99,6 +100,7 @@ public final class OriginCommand extends NodeCommand {
     }
     var addresses = new LinkedHashMap<String, String>();
     peers.forEach((member, address) -> addresses.put(member, address.toString()));
+    HeapTarget.set();
     return OriginNode.start(
         options(Role.ORIGIN, List.of(), credentials == null ? null : Credentials.load(credentials)),
         new OriginOptions(

@@ -39,10 +39,6 @@ public record Call(
     return of("POST", path);
   }
 
-  public static Call put(String path) {
-    return of("PUT", path);
-  }
-
   /** Adds a query parameter, unless its value is null. */
   public Call query(String name, @Nullable Object value) {
     if (value == null) {

@@ -64,3 +64,22 @@ an allocation stall.
 1 GiB looked best until the larger table, whose partitions in flight came to more than that. They grow with the table and the
 workers, so from about twice that size the same will happen at 2 GiB: the build then costs more processor time, and the heap grows as it must. We
 did not run that. `HeapTarget` sets the limit at the start, because the JVM refuses a flag that is above the heap's own limit.
+
+## A subscriber's heap is touched in advance
+
+On separate machines the worst seconds of a load were collections, of up to 227 ms, while the heap grew. Five
+8-core machines, each with 11 subscribers and its own flags, then went through one first load and one full rewrite of 1 GB.
+
+| Flags | Longest pause, ms | Pauses over 30 ms | Paused in all, s |
+|---|---|---|---|
+| G1 from 80 MB | 198 | 166 | 21.8 |
+| The same with one collecting thread | 149 | 112 | 18.0 |
+| **G1 from 192 MB, touched at the start** | 69 | 28 | 7.6 |
+| The same with one collecting thread | 63 | 39 | 8.5 |
+| ZGC, aiming at 192 MB | 1,285 | 2,142 | 396 |
+
+ZGC was the guess, as it had cured the origins. With eleven processes on eight cores it took the machine for itself,
+and its loads took three times as long. The price of the choice is 110 MB a process.
+
+Origins still wait up to 190 ms for a thread to reach a safepoint while they build a publish, probably in first
+touches too. That origin is a follower, and its relays ask a standby, so we did not spend 2 GB on every origin to cure it.

@@ -43,6 +43,10 @@ that thread's share. Now each moment that a slice is kept waiting for a core buy
 subscribers on 14 cores through a 10% refresh, the median second fell from 231 ms to 102 and 89, and the refresh
 took 11.7 and 14.7 s against 11.2. The worst second, that of the relay faults, was 509 and 401 ms against 507.
 
+The rest first applied to replaying the log as well. With 63 subscribers on each 8-core machine, a 10% refresh of
+1,008 in waves then took 304 s, and the rig gave up at 300. The log grows while a replay rests, and each later wave
+has more of it. Replay now pays for its processor time alone.
+
 ## What went wrong
 
 A thread inherits its niceness from the one that starts it, and cannot give it back. Ratis was opened on a

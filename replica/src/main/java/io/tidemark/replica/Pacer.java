@@ -41,6 +41,11 @@ final class Pacer {
     return charge(work, unlimited() ? 0 : REST_PER_WAIT);
   }
 
+  /** Charges processor time alone: for workers, and for work that piles up while it rests. */
+  boolean chargeRunning(BooleanSupplier work) {
+    return charge(work, 0);
+  }
+
   private boolean charge(BooleanSupplier work, int restPerWait) {
     long start = env.clock().nanos();
     long ranBefore = env.clock().threadNanos();
@@ -59,7 +64,7 @@ final class Pacer {
           task.run();
           return true;
         };
-    env.workers().execute(() -> charge(work, 0));
+    env.workers().execute(() -> chargeRunning(work));
   }
 
   /** As {@link Env#offload}, and charges the work. */

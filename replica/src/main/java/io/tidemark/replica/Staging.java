@@ -15,6 +15,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,8 @@ final class Staging {
       return;
     }
     try {
-      if (pace.charge(() -> advance(to, chunks))) {
+      BooleanSupplier work = () -> advance(to, chunks);
+      if (isReplaying() ? pace.chargeRunning(work) : pace.charge(work)) {
         wake();
       }
     } catch (TableFullException | MalformedException e) {
@@ -169,7 +171,7 @@ final class Staging {
     if (!loaded) {
       return load(to, chunks, staged);
     }
-    if (sameHistory && staged.position() < table.position()) {
+    if (isReplaying()) {
       return replay(staged);
     }
     if (!merged) {
@@ -185,6 +187,10 @@ final class Staging {
       end(new Switched(to, verifiedPosition, sameHistory));
     }
     return false;
+  }
+
+  private boolean isReplaying() {
+    return loaded && sameHistory && stage != null && stage.position() < table.position();
   }
 
   private boolean load(Manifest.Table to, Intake chunks, Stage staged) {

@@ -7,6 +7,7 @@
 | `TableTest`, 1,000 open views | The heap ran out | A view that found no free place doubled the places, then searched the same 64 again | Probe at random |
 | `EncodingsTest` | A batch or chunk with an empty compressed block threw an index error from zstd-jni, not `MalformedException` | The library reads the first byte without a check | Refuse the empty block first |
 | `EncodingsTest` | Ten-byte numbers had several encodings | Bits past the 64th were dropped | Refuse them |
+| `rig sim --seeds 10000`, in an 8 GB heap | The heap ran out | The action that frees a forgotten table held its spare pages, which held their workers. In the simulator those lead back to the table, so no table was ever collected | The spares hold their workers weakly |
 
 The first two passed the default 1,500 rounds on the first seed tried. Since the fixes, 400,000 rounds
 of the failing seed pass. The model test found nothing in 3,000 histories.

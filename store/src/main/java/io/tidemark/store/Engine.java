@@ -3,7 +3,9 @@ package io.tidemark.store;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The writer's machinery, which a table and its stage share, and the memory cap over it. */
 final class Engine {
@@ -27,6 +29,10 @@ final class Engine {
   @SuppressWarnings("FieldCanBeLocal")
   private final Arena lifetime = Arena.ofAuto();
 
+  /** Held for the spares, which may not hold it. */
+  @SuppressWarnings({"FieldCanBeLocal", "UnusedVariable"})
+  private @Nullable Executor helper;
+
   Engine(TableSettings settings, Clock clock) {
     capBytes = settings.memoryCapBytes();
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
@@ -37,6 +43,11 @@ final class Engine {
     upkeep = new Upkeep(allocator, reclaimer, shards);
     Allocator memory = allocator;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
+  }
+
+  void helpedBy(Executor workers) {
+    helper = workers;
+    allocator.spares.helpedBy(workers);
   }
 
   int reclaim(int budget) {

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.lang.ref.WeakReference;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 
 /**
@@ -10,15 +12,19 @@ import java.util.concurrent.Executor;
  */
 final class Spares {
   private final Longs units = new Longs();
-  private Executor helper = Runnable::run;
+
+  /** Weak, or a helper that refers to its table would keep it from ever being collected. */
+  private WeakReference<Executor> helper = new WeakReference<>(null);
+
   private int beingTouched;
   private int least;
   private int most;
   private boolean helping;
   private boolean closed;
 
+  /** The caller keeps the workers reachable for as long as it uses this. */
   synchronized void helpedBy(Executor workers) {
-    helper = workers;
+    helper = new WeakReference<>(workers);
   }
 
   /** Has the helper keep their number within these bounds. */
@@ -73,7 +79,7 @@ final class Spares {
         return;
       }
       helping = true;
-      called = closed ? Runnable::run : helper;
+      called = Objects.requireNonNullElse(closed ? null : helper.get(), Runnable::run);
     }
     called.execute(this::help);
   }

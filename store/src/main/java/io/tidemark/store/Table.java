@@ -46,7 +46,7 @@ public final class Table implements AutoCloseable {
 
   /** Has these threads, and not the writer, take memory from the system and give it back. */
   public void helpedBy(Executor workers) {
-    engine.allocator.spares.helpedBy(workers);
+    engine.helpedBy(workers);
   }
 
   /**

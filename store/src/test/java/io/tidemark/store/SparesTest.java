@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Shards;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -92,5 +94,22 @@ class SparesTest {
     help();
     table.prepareMemory();
     assertThat(table.memoryBytes()).isZero();
+  }
+
+  @Test
+  void aTableThatWasNeverClosedIsCollectedAlthoughItsHelperRefersToIt() {
+    WeakReference<Table> forgotten = tableKnownToItsHelper();
+
+    Awaitility.await()
+        .until(() -> {
+          System.gc();
+          return forgotten.refersTo(null);
+        });
+  }
+
+  private static WeakReference<Table> tableKnownToItsHelper() {
+    var table = new Table(Fixtures.SETTINGS, new Fixtures.ManualClock());
+    table.helpedBy(_ -> table.loaded());
+    return new WeakReference<>(table);
   }
 }

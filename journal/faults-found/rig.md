@@ -6,3 +6,10 @@
 | `rig fleet`, the final tables | A table's row count was off by one from the rows that reads found | The count in the status was posted just after each step, so it could trail a view | The count belongs to the state that a view pins |
 | `rig fleet`, `cut-zone` for 15 s | Subscribers were back 0.4 s after the heal, but the zone's origin only after 11.6 s | Raft kept its dead connection, and waited out TCP's doubling retransmission timer | Connections to a silent peer are renewed; the origin was back in 1.3 s |
 | The same run | A wait on `/v1/fleet` saw a stale fleet for those 12 s | The origin that was cut off went on answering from what it last knew | `status` and `check` ask with `?current=true`, which such an origin refuses |
+
+## A scan that met the rig's own rot
+
+One of 200 rounds (seed 2201) failed `whole-states`: a subscriber showed a wrong table. Its scan had begun 111 µs before
+the rig noted that it would change a byte in that subscriber, and ran on for over 27 ms, through the change. A scan was
+dated by its start, so it fell outside the time allowed for the repair. It is now dated by its end. The time allowed is
+no longer: a scan that ends after it must be right, even if it began inside.

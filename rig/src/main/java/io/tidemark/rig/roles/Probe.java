@@ -104,10 +104,10 @@ final class Probe implements Listener {
 
   /** Records the whole table from one view, which must be small enough to read in its lifetime. */
   void scan(Subscriber from) {
-    long asked = Event.now();
     try (View view = from.view()) {
       long sum = IntStream.range(0, workload.keys()).mapToLong(key -> hash(view, key)).sum();
-      recorder.add(new Contents(asked, view.version(), view.position(), sum));
+      // Dated by its end, as a byte that the rig changes during the scan may be in it.
+      recorder.add(new Contents(Event.now(), view.version(), view.position(), sum));
     }
   }
 

@@ -38,3 +38,20 @@ than one did: 13 a second against 20.
 | 5,000 | The same for two zone relays | 125 to 170 / 128 to 175 | 42 / 43 |
 
 The left column is the range over three seeds. Real runs are in [the benchmarks](../docs/benchmarks.md).
+
+## At 1,000 children a relay, asking fed an overload
+
+`experiments/stream/run --relays 3 --children 3000`: each relay serves 1,000 and is a standby of the other 2,000. Its
+thread is then nearly full, so frames are late, so children ask relays that are just as full.
+
+| | Median second, 99% | Worst | A relay's cores | Mbit/s |
+|---|---|---|---|---|
+| As first built, two runs | 1,116, 597 ms | 5.7, 5.3 s | 0.91 | 2,019, 2,228 |
+| Standbys served in groups of 200 | 986 ms | 5.2 s | 0.96 | 2,110 |
+| **No answers from a relay with over 500 children** | 112 ms | 4.1 s | 0.92 | 1,637 |
+| Both, as other work started on the machine | 2,689 ms | 7.2 s | 0.86 | 1,290 |
+
+We kept the limit, which no test covers yet. It is not enough: the second standby's heads are 6,700 frames a second
+that such a relay cannot spare, and children that change parents add to the load. With 700 children the same trial gave
+46 and 119 ms. The likely cure is a second standby that stays silent until it is asked. The children of this trial also
+share one JVM, which may be part of it.

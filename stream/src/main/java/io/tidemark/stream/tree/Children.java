@@ -36,6 +36,9 @@ public final class Children {
   /** A child that lacks more has a full link, and a second copy would only add to its load. */
   private static final long MOST_ASKED_BYTES = 256 << 10;
 
+  /** A parent with more children has no time for another's, and would only make its own late. */
+  private static final int MOST_FOLLOWING_TO_ANSWER = 500;
+
   private static final int MOST_CONNECTIONS = 10_000;
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
@@ -156,7 +159,7 @@ public final class Children {
   }
 
   void answerSoon(Child child) {
-    if (!child.following) {
+    if (!child.following && following <= MOST_FOLLOWING_TO_ANSWER) {
       asking.add(child);
       answerSoon();
     }

@@ -5,6 +5,9 @@ With 30 readers on one machine, they would while nothing fails. Tidemark recover
 about as fast as a tightly tuned Kafka, and faster than Sentinel. Nothing here says how any of them
 behaves with 1,000 readers, on capped links, or during a refresh.
 
+Those runs, given below, were of 0.1.0, and led to [hedged frames](hedging.md) and [a quicker election](leader-failover.md).
+Later runs with 100 and 300 readers are in [the benchmarks](../docs/benchmarks.md#peers).
+
 ## Method
 
 ```sh

@@ -13,8 +13,7 @@ outside, so it counted the 9.5 s with every origin down, and the 7.2 s in which 
 
 ## What the fleet runs showed
 
-The figures are in [the benchmarks](../docs/benchmarks.md). 1,000 subscribers were planned, and machines for 306 could
-be had.
+These runs were of 0.1.0. 1,000 subscribers were planned, and machines for 306 could be had.
 
 | Run | Healthy | Relay killed and another frozen | Leader killed | First load |
 |---|---|---|---|---|
@@ -29,11 +28,27 @@ be had.
 - **A delta is not faster than the origins.** 5.6 MB is a quarter of a second on the wire, but nobody may switch
   until two origins have loaded the new version from its snapshot: 6 s at 1 GB, and over 30 s at 10 GB.
 
+## What came of it
+
+| Guess | Outcome |
+|---|---|
+| First touches on the stream thread delay changes | True, and [moved to workers](loading.md). But most of the delay was [before the change was saved](scheduling.md) |
+| Origins should stage a delta | They [stage the snapshot beside the live table](origin-tables.md), which keeps their digest independent of the delta |
+| A cache of profiles would spare the compilers | Not tried. Higher thresholds and nice 10 did most of it |
+| The healthy median doubles with children a relay | It does not: 53 ms at 304 subscribers and 62 at 1,008, with 168 a relay. The old cause was never isolated |
+
+The second set of runs is in [the benchmarks](../docs/benchmarks.md). Sixteen machines could be had for subscribers, of the 91 that
+1,000 with 1 GB each would take, so we traded the table's size for their number.
+
+| Subscribers a machine | First bottleneck | Done |
+|---|---|---|
+| 11, with 1 GB | Collections that touched new memory | [The heap is touched at the start](heap.md) |
+| 19, with 330 MB | The commit, in the worst seconds: an origin that builds a publish waits up to 200 ms for a safepoint | Nothing yet |
+| 63, with 55 MB | No spare cores. Staging rested so much that it hardly outran the log | [Replay no longer rests](scheduling.md). A rewrite still takes two minutes there |
+
 ## What to try next
 
-1. Touch fresh slabs on a worker before the writer needs them, and copy chunks in there too.
-2. Let origins stage a new version as a delta over the live table, as subscribers do. That removes the wait above,
-   and the second whole table.
-3. Start subscribers from an ahead-of-time cache with profiles, to spare the compilers.
-4. Find why the healthy median second doubled from 51 ms at 6 children a relay to 106 ms at about 75. The frame
-   interval is 20 ms at both. A slow machine among the 40 would do it, as 99% of 306 leaves out only three.
+1. Find why the writer's answer takes 15 to 25 ms in a median second between zones 2 ms apart. With 20 ms between frames,
+   that is what keeps healthy freshness over 50 ms.
+2. Find the commits of 330 to 375 ms at the end of a publish, seen at 1 GB and at 10 GB. We suspect the disk.
+3. Copy chunks between origins while they are built.

@@ -58,3 +58,9 @@ two deltas. The product and the check are unchanged; the manual had left this ca
 
 Not covered: damage to memory, the wire or an origin's disk, power loss, skewed clocks, memory caps, expired views, Kafka,
 roles, certificate rotation, `pause` and `forget`, and any table over 25,000 rows or fleet over four subscribers.
+
+## The last runs
+
+`quick`, `rollout` and `all` passed on 1b6dbaa, with 36,483 writes and 58,016 reads. One flaw is open: if a sidecar becomes ready
+in the middle of a Redis transaction, its `INFO` says `unknown` while its later reads succeed. That stopped the recorder's probe
+of that node's Redis port, `/readyz` and `/metrics` for the rest of one run.

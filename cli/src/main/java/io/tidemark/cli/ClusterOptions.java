@@ -1,7 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** The flags of every command that talks to a cluster. Mix it in. */
 public final class ClusterOptions {
@@ -70,5 +73,12 @@ public final class ClusterOptions {
       }
     }
     return own;
+  }
+
+  /** Makes one call, and reads its answer as JSON. */
+  public JsonNode ask(Call call) throws IOException {
+    try (Origins origins = connect()) {
+      return Json.mapper().readTree(origins.call(call));
+    }
   }
 }

@@ -24,16 +24,14 @@ public final class SourcesCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    try (Origins origins = cluster.connect()) {
-      JsonNode answer = Json.mapper().readTree(origins.call(Call.get("/v1/sources")));
-      String text =
-          answer
-              .path("sources")
-              .valueStream()
-              .map(SourcesCommand::line)
-              .collect(Collectors.joining("\n"));
-      return result(answer, text.isEmpty() ? "There are no sources." : text);
-    }
+    JsonNode answer = cluster.ask(Call.get("/v1/sources"));
+    String text =
+        answer
+            .path("sources")
+            .valueStream()
+            .map(SourcesCommand::line)
+            .collect(Collectors.joining("\n"));
+    return result(answer, text.isEmpty() ? "There are no sources." : text);
   }
 
   private static String line(JsonNode source) {

@@ -3,8 +3,6 @@ package io.tidemark.cli.pipeline;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
-import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -50,14 +48,8 @@ public final class CutCommand extends Action {
         Call.post("/v1/cuts")
             .query("name", "cut-" + UUID.randomUUID())
             .query("lifetime_ms", lifetime == null ? null : lifetime.toMillis());
-    JsonNode cut = ask(cluster, call);
+    JsonNode cut = cluster.ask(call);
     return result(cut, quiet ? cut.path("position").toString() : "Cut at " + describe(cut));
-  }
-
-  private static JsonNode ask(ClusterOptions cluster, Call call) throws IOException {
-    try (Origins origins = cluster.connect()) {
-      return Json.mapper().readTree(origins.call(call));
-    }
   }
 
   private static String describe(JsonNode cut) {
@@ -74,7 +66,7 @@ public final class CutCommand extends Action {
 
     @Override
     public Integer call() throws IOException {
-      JsonNode answer = ask(cluster, Call.get("/v1/cuts"));
+      JsonNode answer = cluster.ask(Call.get("/v1/cuts"));
       String lines =
           answer
               .path("cuts")
@@ -97,7 +89,7 @@ public final class CutCommand extends Action {
       if (!cut.matches("[\\w-]+")) {
         throw usage("give a cut's position or name, as `tidemark cut list` shows them");
       }
-      JsonNode answer = ask(cluster, Call.of("DELETE", "/v1/cuts/" + cut));
+      JsonNode answer = cluster.ask(Call.of("DELETE", "/v1/cuts/" + cut));
       return result(answer, "Released " + answer.path("cuts").size() + " cut(s).");
     }
   }

@@ -15,3 +15,17 @@
 | `RecoveryTest`'s failing log, twice | A leader's event thread died with an exception, which ends a real origin's process | The failed log closes itself while that thread reads it | A Ratis thread that dies counts as a failed log, and Ratis is opened again |
 | `bin/rig faults --seed 7` at rate 100, once | A wiped origin stood at entry 0 for 57 s, through two reopenings | A leader remembers what a follower once acknowledged, and goes back past that only on one particular refusal. Any other answer in flight, to a heartbeat or a later append, sets it forward again. Wiping a follower under load stuck for 30 s at the third try | Our appender believes the follower. Then 36 of 36 wipes caught up, within 2.4 s. `RecoveryTest.aFollowerThatIsWiped…` |
 | `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster had no leader after 30 s | Not known. Probably only slowness: the one-member test beside it took 22 s, where both take 6 on free cores | None |
+
+## Two tests that depended on who led
+
+Both stopped all three members at once, and both failed in one run on an idle machine.
+
+- `FullDiskTest` expected two members to elect a leader while the third had a full disk. The third had led. We infer that it
+  held a last entry that the others lacked: no member may then vote for a shorter log, since it cannot know that its own
+  disk is whole. That rule is what keeps saved writes, so the promise was too wide, not the rule too strict. The test now
+  puts the third behind, and another covers a full disk under the last leader. The earlier failure of this test, put down
+  to slowness above, may have had the same cause.
+- `RecoveryTest` found no open segment to tear, probably because a handover had just closed it. The leader now stops last.
+
+Both tests keep their assertions, but cover less: not a full member whose log ties with the others', nor a torn entry after
+an interrupted handover. The new one does not force the full member to be ahead, nor check that writes are then refused.

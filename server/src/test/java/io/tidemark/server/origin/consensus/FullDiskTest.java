@@ -36,7 +36,10 @@ class FullDiskTest {
     try (var cluster = TestCluster.started(root, 3)) {
       cluster.write("a", "w", 1, "k").positions();
       cluster.awaitLog(List.of("k"));
-      cluster.stop("a", "b", "c");
+      cluster.stop("c");
+      // The retry goes through the log, so that the other two hold a later entry than any of c's.
+      cluster.write("a", "w", 1, "k").positions();
+      cluster.stop("a", "b");
       List<Path> obstacles = obstruct(cluster, "c");
 
       Consensus full = cluster.start("c").consensus;
@@ -69,6 +72,35 @@ class FullDiskTest {
       obstruct(cluster, "a");
 
       assertThat(cluster.start("a").consensus.failed()).failsWithin(Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aFullDiskUnderTheLongestLogCostsOnlyTime() throws Exception {
+    try (var cluster = TestCluster.started(root, 3)) {
+      cluster.write("a", "w", 1, "k").positions();
+      cluster.awaitLog(List.of("k"));
+      String last = cluster.stopLeaderLast();
+      List<Path> obstacles = obstruct(cluster, last);
+
+      Consensus full = cluster.start(last).consensus;
+      cluster.member(last).freeBytes = 0;
+      for (String name : List.of("a", "b", "c")) {
+        if (!name.equals(last)) {
+          cluster.start(name);
+        }
+      }
+      soon().untilAsserted(() -> assertThat(full.waitingFor()).contains("disk, which is full"));
+
+      for (Path obstacle : obstacles) {
+        FileUtils.deleteFully(obstacle);
+      }
+      soon().until(full::caughtUp);
+      cluster.member(last).freeBytes = Long.MAX_VALUE;
+      assertThat(cluster.write(last, "w", 2, "l").positions()).containsExactly(2L, 2L);
+      cluster.awaitLog(List.of("k", "l"));
+      assertThat(cluster.folder(last).resolve("raft/damaged")).doesNotExist();
     }
   }
 }

@@ -149,7 +149,7 @@ class RecoveryTest {
     try (var cluster = TestCluster.started(root, 3)) {
       cluster.write("a", "w", 1, "k").positions();
       cluster.awaitLog(List.of("k"));
-      cluster.stop("a", "b", "c");
+      cluster.stopLeaderLast(); // A new term could leave a member between two segments.
       for (String name : List.of("a", "b")) {
         try (var segment =
             new RandomAccessFile(

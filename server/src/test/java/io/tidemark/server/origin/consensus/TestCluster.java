@@ -145,6 +145,14 @@ public final class TestCluster implements AutoCloseable {
     Arrays.stream(names).map(running::remove).toList().parallelStream().forEach(TestCluster::close);
   }
 
+  /** Stops all, with nobody left for the leader to hand over to, and returns its name. */
+  String stopLeaderLast() {
+    String leader = leader();
+    stop(running().stream().filter(name -> !name.equals(leader)).toArray(String[]::new));
+    stop(leader);
+    return leader;
+  }
+
   private static void close(TestMember member) {
     try {
       member.close();

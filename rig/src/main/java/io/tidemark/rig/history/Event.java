@@ -106,6 +106,29 @@ public sealed interface Event {
       long snapshotLoads)
       implements Event {}
 
+  /**
+   * What a process and its machine lacked in the span that ends now.
+   *
+   * @param waitedMicros the longest that any one urgent thread was ready to run, but had no core
+   * @param busyPercent of the cores that the process may use
+   * @param stolenPercent of the same, taken by the host of a virtual machine
+   * @param diskPercent of the span, in which some thread of the machine waited for a disk
+   * @param memoryPercent the same for memory
+   */
+  record Shortage(
+      long micros,
+      long spanMicros,
+      long waitedMicros,
+      long busyPercent,
+      long stolenPercent,
+      long diskPercent,
+      long memoryPercent)
+      implements Event {
+    public long waitedMillisPerSecond() {
+      return waitedMicros * 1000 / Math.max(1, spanMicros);
+    }
+  }
+
   /** A fault was injected into the named node, or into {@link Outage#EVERYONE}. */
   record Fault(long micros, String node, String kind) implements Event {}
 

@@ -2,7 +2,6 @@ package io.tidemark.rig.report;
 
 import io.tidemark.rig.check.Evidence;
 import io.tidemark.rig.check.Freshness.Window;
-import io.tidemark.rig.history.Event.Phase;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.history.Outage;
 import java.io.PrintStream;
@@ -24,14 +23,9 @@ final class FreshnessSection {
     out.printf(
         "%n%-46s %7s %31s %31s%n", "Fleet freshness, ms", "", "worst second", "median second");
     out.printf("  %-44s %7s%s%n", "phase", "from s", "   saved     50%     99%    100%".repeat(2));
-    List<Phase> phases = history.all(Phase.class);
     long start = history.run().micros();
-    for (int i = 0; i < phases.size(); i++) {
-      long from = (phases.get(i).micros() - start) / 1_000_000;
-      long to =
-          i + 1 < phases.size() ? (phases.get(i + 1).micros() - start) / 1_000_000 : Long.MAX_VALUE;
-      printRow(
-          phases.get(i).name(), from, windows.subMap(from, Math.max(to, from + 1)).values(), out);
+    for (Span phase : Span.phases(history)) {
+      printRow(phase.name(), phase.fromSecond(), phase.of(windows), out);
     }
     printRow("whole run", 0, windows.values(), out);
     for (Outage outage : history.outages().stream().limit(12).toList()) {
@@ -72,7 +66,6 @@ final class FreshnessSection {
 
   private static double millis(
       Collection<Window> windows, ToLongFunction<Window> micros, double quantile) {
-    long[] sorted = windows.stream().mapToLong(micros).sorted().toArray();
-    return sorted[(int) Math.ceil(quantile * (sorted.length - 1))] / 1e3;
+    return Figures.quantile(windows.stream().mapToLong(micros).toArray(), quantile) / 1e3;
   }
 }

@@ -27,6 +27,7 @@ public final class Report {
     figures.put("subscribers", history.run().subscribers());
     figures.put("changes", evidence.model().log().head());
     FreshnessSection.print(evidence, out, figures).write(folder, "freshness", history);
+    ShortageSection.print(evidence, out).write(folder, "waits", history);
     RefreshSection.print(history, out, figures).write(folder, "refresh", history);
     UsageSection.print(history, out, figures);
     for (var measure : UsageSection.Measure.values()) {

@@ -8,7 +8,6 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -112,15 +111,9 @@ final class UsageSection {
   }
 
   private static List<Double> steady(History history, NavigableMap<Long, Double> series) {
-    long start = history.run().micros();
-    var phases = new TreeMap<Long, String>(Map.of(0L, ""));
-    history
-        .all(Phase.class)
-        .forEach(phase -> phases.put((phase.micros() - start) / 1_000_000, phase.name()));
-    return series.entrySet().stream()
-        .filter(entry ->
-            phases.headMap(entry.getKey(), true).lastEntry().getValue().startsWith("steady"))
-        .map(Map.Entry::getValue)
+    return Span.phases(history).stream()
+        .filter(phase -> phase.name().startsWith("steady"))
+        .flatMap(phase -> phase.of(series).stream())
         .toList();
   }
 

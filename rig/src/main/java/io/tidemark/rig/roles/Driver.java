@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -51,6 +52,7 @@ public final class Driver implements AutoCloseable {
   private final Ledger ledger;
   private final Load load;
   private final Pipeline pipeline;
+  private final Thread meter;
   private final long startMicros = Event.now();
 
   public Driver(Settings settings, Target target, Recorder recorder) throws IOException {
@@ -72,6 +74,20 @@ public final class Driver implements AutoCloseable {
     ledger = new Ledger(workload, recorder);
     load = new Load(writer, ledger, settings.rate());
     pipeline = new Pipeline(target, origins, ledger, settings.work(), settings.patience());
+    meter = Thread.ofPlatform().name("shortages").daemon().start(() -> recordShortages(recorder));
+  }
+
+  /** A driver that waits for a core sends late, which counts against freshness. */
+  private static void recordShortages(Recorder recorder) {
+    try {
+      var shortages = new ShortageMeter(ProcessHandle.current().pid());
+      while (true) {
+        Waits.sleep(Duration.ofSeconds(1));
+        recorder.add(shortages.sample());
+      }
+    } catch (IOException | CancellationException _) {
+      // The driver has closed.
+    }
   }
 
   public Ledger ledger() {
@@ -177,6 +193,7 @@ public final class Driver implements AutoCloseable {
 
   @Override
   public void close() {
+    meter.interrupt();
     load.stop(Duration.ZERO);
     writer.close();
     origins.close();

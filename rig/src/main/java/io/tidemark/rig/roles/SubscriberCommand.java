@@ -125,7 +125,7 @@ public final class SubscriberCommand implements Callable<Integer> {
   }
 
   private void run(Subscriber table, Probe probe, Recorder recorder) throws IOException {
-    var meter = new UsageMeter(ProcessHandle.current().pid(), dir);
+    var meter = new UsageMeter(ProcessHandle.current().pid(), dir, recorder);
     var random = new SplittableRandom();
     Instant leave = Instant.now().plus(leaveAfter);
     long usageDue = Event.now();
@@ -142,7 +142,7 @@ public final class SubscriberCommand implements Callable<Integer> {
           ready = true;
         }
         if (over) {
-          recordUsage(table, meter, recorder);
+          recordUsage(table, meter);
           probe.scanAtRest(table);
         } else if (scanEvery != null && Event.now() >= scanDue) {
           scanDue = Event.now() + scanEvery.toNanos() / 1000;
@@ -160,15 +160,13 @@ public final class SubscriberCommand implements Callable<Integer> {
       }
       if (!over && Event.now() >= usageDue) {
         usageDue = Event.now() + trace.usageEvery.toNanos() / 1000;
-        recordUsage(table, meter, recorder);
+        recordUsage(table, meter);
       }
     }
   }
 
-  private static void recordUsage(Subscriber table, UsageMeter meter, Recorder recorder)
-      throws IOException {
+  private static void recordUsage(Subscriber table, UsageMeter meter) throws IOException {
     Status status = table.status();
-    recorder.add(
-        meter.sample(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads()));
+    meter.record(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads());
   }
 }

@@ -13,3 +13,8 @@ One of 200 rounds (seed 2201) failed `whole-states`: a subscriber showed a wrong
 the rig noted that it would change a byte in that subscriber, and ran on for over 27 ms, through the change. A scan was
 dated by its start, so it fell outside the time allowed for the repair. It is now dated by its end. The time allowed is
 no longer: a scan that ends after it must be right, even if it began inside.
+
+Single reads and a sidecar's dumps had the same flaw, though no round met it. A read cannot simply be dated by its end,
+as `honest-lag` needs its start. Dating scans by their end had also loosened `repairs`: a scan that began before the rot
+and outlasted the time allowed would have counted as proof. So every answer now has both times. A wrong one is excused
+only if it *ended* in the time allowed, and a right table proves a repair only if it *began* after that time.

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  *
  * @param key the row's number in the workload, or {@link #TABLE}
  */
-record Answer(Trace subscriber, long micros, State state, int key, long hash) {
+record Answer(
+    Trace subscriber, long askedMicros, long answeredMicros, State state, int key, long hash) {
   static final int TABLE = -1;
 
   static Stream<Answer> of(Trace subscriber) {
@@ -23,6 +24,7 @@ record Answer(Trace subscriber, long micros, State state, int key, long hash) {
                       new Answer(
                           subscriber,
                           read.micros(),
+                          read.micros() + read.tookMicros(),
                           new State(read.version(), read.position()),
                           (int) read.key(),
                           read.hash()));
@@ -31,6 +33,7 @@ record Answer(Trace subscriber, long micros, State state, int key, long hash) {
                       new Answer(
                           subscriber,
                           all.micros(),
+                          all.micros() + all.tookMicros(),
                           new State(all.version(), all.position()),
                           TABLE,
                           all.hash()));

@@ -27,7 +27,7 @@ public final class Mismatch {
   }
 
   String describe(Evidence evidence) {
-    return evidence.place(answer.subscriber().name(), answer.micros())
+    return evidence.place(answer.subscriber().name(), answer.askedMicros())
         + ": "
         + answer.state()
         + " "
@@ -42,7 +42,7 @@ public final class Mismatch {
             .collect(Collectors.groupingBy(Answer::key));
     return byKey.entrySet().parallelStream()
         .flatMap(entry -> compare(model, entry.getKey(), entry.getValue()).stream())
-        .sorted(Comparator.comparingLong(mismatch -> mismatch.answer.micros()))
+        .sorted(Comparator.comparingLong(mismatch -> mismatch.answer.askedMicros()))
         .toList();
   }
 

@@ -58,7 +58,7 @@ final class Recovery {
         .filter(trace ->
             trace.name().equals(rot.node()) && trace.started().micros() <= rot.fromMicros())
         .flatMap(Answer::of)
-        .filter(answer -> answer.isTable() && answer.micros() > rot.untilMicros())
+        .filter(answer -> answer.isTable() && answer.askedMicros() > rot.untilMicros())
         .anyMatch(answer ->
             evidence.mismatches().stream().noneMatch(wrong -> wrong.answer().equals(answer)));
   }

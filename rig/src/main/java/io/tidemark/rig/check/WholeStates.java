@@ -12,7 +12,8 @@ final class WholeStates {
   static List<String> violations(Evidence evidence) {
     var found = new ArrayList<String>();
     for (Mismatch mismatch : evidence.mismatches()) {
-      if (!evidence.rotten(mismatch.answer().subscriber(), mismatch.answer().micros())) {
+      // By its end, as a byte that the rig changed during the read may be in it.
+      if (!evidence.rotten(mismatch.answer().subscriber(), mismatch.answer().answeredMicros())) {
         found.add(mismatch.describe(evidence));
       }
     }
@@ -23,7 +24,7 @@ final class WholeStates {
         State now = answer.state();
         if (now.version() < before.version() || now.position() < before.position()) {
           found.add(
-              evidence.place(subscriber.name(), answer.micros())
+              evidence.place(subscriber.name(), answer.askedMicros())
                   + ": went back from "
                   + before
                   + " to "

@@ -83,12 +83,25 @@ public sealed interface Event {
   /** A subscriber's reads began to show this version. */
   record Switched(long micros, long version) implements Event {}
 
-  /** One row as a subscriber gave it. The time was taken before asking. */
-  record Read(long micros, long version, long position, long stalenessMillis, long key, long hash)
+  /**
+   * One row as a subscriber gave it. The time was taken before asking, and the answer came {@code
+   * tookMicros} later.
+   */
+  record Read(
+      long micros,
+      long tookMicros,
+      long version,
+      long position,
+      long stalenessMillis,
+      long key,
+      long hash)
       implements Event {}
 
-  /** A subscriber's whole table, as the sum of its rows' hashes. */
-  record Contents(long micros, long version, long position, long hash) implements Event {}
+  /**
+   * A subscriber's whole table, as the sum of its rows' hashes. It is timed as a {@link Read} is.
+   */
+  record Contents(long micros, long tookMicros, long version, long position, long hash)
+      implements Event {}
 
   /** A subscriber that had been ready would not answer a read. */
   record Refused(long micros, String reason) implements Event {}

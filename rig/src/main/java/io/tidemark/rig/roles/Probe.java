@@ -90,24 +90,20 @@ final class Probe implements Listener {
     long asked = Event.now();
     try (View view = from.view()) {
       long staleness = view.staleness().known() ? view.staleness().millis() : Event.UNKNOWN;
+      long hash = RowHash.shortened(hash(view, key));
       recorder.add(
           new Read(
-              asked,
-              view.version(),
-              view.position(),
-              staleness,
-              key,
-              RowHash.shortened(hash(view, key))));
+              asked, Event.now() - asked, view.version(), view.position(), staleness, key, hash));
       return view.get(workload.key(workload.endKey())) != null;
     }
   }
 
   /** Records the whole table from one view, which must be small enough to read in its lifetime. */
   void scan(Subscriber from) {
+    long asked = Event.now();
     try (View view = from.view()) {
       long sum = IntStream.range(0, workload.keys()).mapToLong(key -> hash(view, key)).sum();
-      // Dated by its end, as a byte that the rig changes during the scan may be in it.
-      recorder.add(new Contents(Event.now(), view.version(), view.position(), sum));
+      recordTable(asked, view, sum);
     }
   }
 
@@ -122,8 +118,14 @@ final class Probe implements Listener {
         sum += hash;
         strangers -= hash == 0 ? 0 : 1;
       }
-      recorder.add(new Contents(asked, view.version(), view.position(), sum + strangers));
+      recordTable(asked, view, sum + strangers);
     }
+  }
+
+  private void recordTable(long askedMicros, View view, long hash) {
+    recorder.add(
+        new Contents(
+            askedMicros, Event.now() - askedMicros, view.version(), view.position(), hash));
   }
 
   private long hash(View view, int number) {

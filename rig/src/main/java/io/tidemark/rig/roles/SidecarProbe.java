@@ -80,6 +80,7 @@ public final class SidecarProbe {
         Json.bytes(Map.of("keys", IntStream.of(keys).mapToObj(workload::key).toList()));
     long asked = Event.now();
     JsonNode answer = Json.mapper().readTree(api.call(Call.post("/v1/read").json(request)));
+    long took = Event.now() - asked;
     var state = new State(answer.get("version").asLong(), answer.get("position").asLong());
     JsonNode staleness = answer.get("staleness_ms");
     for (int i = 0; i < keys.length; i++) {
@@ -87,6 +88,7 @@ public final class SidecarProbe {
       add(
           new Read(
               asked,
+              took,
               state.version(),
               state.position(),
               staleness.isNull() ? Event.UNKNOWN : staleness.asLong(),
@@ -113,11 +115,9 @@ public final class SidecarProbe {
 
   private void dump() {
     long asked = Event.now();
-    List<JsonNode> lines =
-        new String(api.call(Call.get("/v1/dump")), UTF_8)
-            .lines()
-            .map(Json.mapper()::readTree)
-            .toList();
+    byte[] dump = api.call(Call.get("/v1/dump"));
+    long took = Event.now() - asked;
+    List<JsonNode> lines = new String(dump, UTF_8).lines().map(Json.mapper()::readTree).toList();
     JsonNode header = lines.getFirst();
     long sum =
         lines.stream()
@@ -128,6 +128,7 @@ public final class SidecarProbe {
     add(
         new Contents(
             asked,
+            took,
             header.get("version").asLong(),
             header.get("position").asLong(),
             sum + miscounted));

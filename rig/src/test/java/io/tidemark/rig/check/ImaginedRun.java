@@ -111,11 +111,13 @@ final class ImaginedRun {
       long staleness = reportedStaleness.applyAsLong(delayMicros / 1000);
       events.add(new Visible(now, position));
       events.add(
-          new Read(now, version, position, staleness, key, RowHash.shortened(hash(served, key))));
+          new Read(
+              now, 0, version, position, staleness, key, RowHash.shortened(hash(served, key))));
       if (position == HEAD) {
         events.add(
             new Contents(
                 now,
+                0,
                 version,
                 position,
                 IntStream.range(0, served.length).mapToLong(each -> hash(served, each)).sum()));

@@ -3,6 +3,7 @@ package io.tidemark.rig.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Event.Contents;
 import io.tidemark.rig.history.Event.Fault;
 import io.tidemark.rig.history.Event.Healed;
 import io.tidemark.rig.history.Event.Read;
@@ -11,6 +12,8 @@ import io.tidemark.rig.history.Event.Saved;
 import io.tidemark.rig.history.Outage;
 import io.tidemark.rig.model.RowHash;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A checker that passes everything is worthless: each fault planted here must be named. */
 class PlantedFaultsTest {
@@ -124,7 +127,7 @@ class PlantedFaultsTest {
   @Test
   void aSubscriberThatGoesBack() {
     long hash = RowHash.shortened(RowHash.of(run.workload.key(150), run.workload.initialRow(150)));
-    run.subscriberAlsoSaw.add(new Read(ImaginedRun.due(2000), 1, 0, Event.UNKNOWN, 150, hash));
+    run.subscriberAlsoSaw.add(new Read(ImaginedRun.due(2000), 0, 1, 0, Event.UNKNOWN, 150, hash));
     assertThat(Promise.WHOLE_STATES.violations(run.evidence()))
         .singleElement()
         .asString()
@@ -138,5 +141,40 @@ class PlantedFaultsTest {
     run.driverAlsoSaw.add(new Fault(ImaginedRun.due(position), "s", Outage.ROT));
     run.driverAlsoSaw.add(new Healed(ImaginedRun.due(500), "s"));
     assertThat(run.broken()).contains(Promise.REPAIRS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The byte is changed at 2000, and must be repaired by 3000.
+    "1990, 1999, true",
+    "1990, 2001, false",
+    "2500, 2501, false",
+    "2990, 3001, true",
+    "1990, 3001, true",
+    "3001, 3002, true"
+  })
+  void aWrongAnswerIsExcusedOnlyIfItEndedWhileTheRigsOwnRotWasAllowed(
+      int asked, int answered, boolean blamed) {
+    rotFrom2000To3000();
+    long at = ImaginedRun.due(asked);
+    long took = ImaginedRun.due(answered) - at;
+    run.subscriberAlsoSaw.add(new Read(at, took, 2, 1000, Event.UNKNOWN, 150, 1));
+    run.subscriberAlsoSaw.add(new Contents(at, took, 2, 1000, 1));
+    assertThat(Promise.WHOLE_STATES.violations(run.evidence())).hasSize(blamed ? 2 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1990, false", "3001, true"})
+  void onlyATableThatWasAskedForAfterTheRotProvesARepair(int asked, boolean proves) {
+    long right = run.evidence().history().all(Contents.class).getFirst().hash();
+    rotFrom2000To3000();
+    long at = ImaginedRun.due(asked);
+    run.subscriberAlsoSaw.add(new Contents(at, ImaginedRun.due(3002) - at, 2, 1000, right));
+    assertThat(Promise.REPAIRS.violations(run.evidence())).hasSize(proves ? 0 : 1);
+  }
+
+  private void rotFrom2000To3000() {
+    run.driverAlsoSaw.add(new Fault(ImaginedRun.due(2000), "s", Outage.ROT));
+    run.driverAlsoSaw.add(new Healed(ImaginedRun.due(3000), "s"));
   }
 }

@@ -21,9 +21,9 @@ class HistoryTest {
   void aTraceCutShortByAKillIsReadAsFarAsItGoes() throws IOException {
     var kept =
         List.of(
-            new Read(5, 1, 9, Event.UNKNOWN, 3, Long.MIN_VALUE),
+            new Read(5, 2, 1, 9, Event.UNKNOWN, 3, Long.MIN_VALUE),
             new Refused(4, "née"),
-            new Read(6, 2, 7, 0, 0, Long.MAX_VALUE));
+            new Read(6, 0, 2, 7, 0, 0, Long.MAX_VALUE));
     try (var recorder = new Recorder(folder, "subscriber", "s")) {
       kept.forEach(recorder::add);
       recorder.add(new Visible(1_000_000, 1_000_000));

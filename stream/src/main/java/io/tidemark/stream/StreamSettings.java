@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param segmentBytes the size of one file of the log
  * @param diskBytes the log that a relay or subscriber keeps on disk. A relay passes it only for the
  *     log that newcomers need
- * @param frameInterval the least time between frames to a subscriber
+ * @param frameInterval the mean time between frames to a subscriber while changes keep coming
  * @param frameTimePerChild what each child adds to the time between frames, once that passes the
  *     least
  * @param patience how long a standby may be ahead before a child switches to it

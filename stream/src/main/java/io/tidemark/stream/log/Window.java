@@ -6,6 +6,7 @@ import io.tidemark.core.io.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The newest batches, without gaps, in memory. All children's cursors share it. */
 public final class Window {
@@ -45,6 +46,11 @@ public final class Window {
   /** The window holds everything after this position. */
   public long after() {
     return start < batches.size() ? batches.get(start).after() : head;
+  }
+
+  /** The batch that ends at the head; null if the window is empty. */
+  public @Nullable Batch newest() {
+    return batches.isEmpty() ? null : batches.getLast();
   }
 
   /** Adds the batch that follows the head. */

@@ -90,9 +90,18 @@ public final class Children {
     // A primary's longest interval stays under its children's patience with it.
     Duration longest = settings.patience().multipliedBy(5).dividedBy(8);
     Duration perChild = settings.frameTimePerChild();
-    relays = new Lane(env, settings.frameInterval().dividedBy(10), longest, perChild, this::serve);
-    subscribers = new Lane(env, settings.frameInterval(), longest, perChild, this::serve);
-    standbys = new Lane(env, Lane.HEARTBEAT, Lane.HEARTBEAT, Duration.ZERO, this::serve);
+    relays =
+        new Lane(
+            env,
+            settings.frameInterval().dividedBy(10),
+            longest,
+            perChild,
+            gap -> gap,
+            this::serve);
+    var cadence = new Cadence(env.clock(), live.window());
+    subscribers = new Lane(env, settings.frameInterval(), longest, perChild, cadence, this::serve);
+    standbys =
+        new Lane(env, Lane.HEARTBEAT, Lane.HEARTBEAT, Duration.ZERO, gap -> gap, this::serve);
   }
 
   /** Starts to take children. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Children that get their frames together. News goes out at once if the lane has been idle, and
@@ -22,22 +23,27 @@ final class Lane {
   private final long leastNanos;
   private final long mostNanos;
   private final long perChildNanos;
+  private final LongUnaryOperator pace;
   private final Consumer<Collection<Child>> serve;
   private final Set<Child> members = new LinkedHashSet<>();
   private long servedNanos;
+  private long gapNanos;
   private boolean woken;
   private boolean beating;
 
+  /** {@code pace} is given the interval as each frame leaves, and may move the next. */
   Lane(
       Env env,
       Duration least,
       Duration most,
       Duration perChild,
+      LongUnaryOperator pace,
       Consumer<Collection<Child>> serve) {
     this.env = env;
     this.leastNanos = least.toNanos();
     this.mostNanos = most.toNanos();
     this.perChildNanos = perChild.toNanos();
+    this.pace = pace;
     this.serve = serve;
   }
 
@@ -63,8 +69,7 @@ final class Lane {
       return;
     }
     woken = true;
-    long interval = Math.max(leastNanos, Math.min(mostNanos, members.size() * perChildNanos));
-    long wait = servedNanos + interval - env.clock().nanos();
+    long wait = servedNanos + gapNanos - env.clock().nanos();
     if (wait > 0) {
       env.loop().schedule(Duration.ofNanos(wait), this::serveAll);
     } else {
@@ -75,6 +80,8 @@ final class Lane {
   private void serveAll() {
     woken = false;
     servedNanos = env.clock().nanos();
+    gapNanos =
+        pace.applyAsLong(Math.max(leastNanos, Math.min(mostNanos, members.size() * perChildNanos)));
     serve.accept(members);
   }
 

@@ -233,12 +233,13 @@ final class Segments {
         finish(growing.getFirst());
       }
       segment = Segment.create(disk, logName, after);
-      byAfter.put(after, segment);
     }
     growing.remove(segment);
     growing.add(segment);
     long before = segment.bytes();
     segment.append(block);
+    // Not before it holds something: an empty one would hide another that grows past its start.
+    byAfter.put(segment.after(), segment);
     bytes.addAndGet(segment.bytes() - before);
     held.add(after, segment.through());
     if (segment.bytes() >= segmentBytes) {

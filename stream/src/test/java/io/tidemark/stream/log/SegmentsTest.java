@@ -68,6 +68,20 @@ class SegmentsTest {
   }
 
   @Test
+  void aWriteThatAFullDiskRefusedHidesNothingThatIsWrittenLater() throws IOException {
+    Segments segments = open(false);
+    host.disk().full(true);
+    assertThatThrownBy(() -> segments.write(log.subList(5, 6))).hasMessageContaining("No space");
+    host.disk().full(false);
+
+    segments.write(log.subList(0, 10));
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(assertReadsRightly(segments, i)).isPositive();
+    }
+  }
+
+  @Test
   void aLogInAnotherFormatIsRefusedByNameAndLeftAlone() throws IOException {
     open(true).write(log.subList(0, 1));
     String name = host.disk().list().getFirst();

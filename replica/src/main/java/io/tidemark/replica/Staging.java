@@ -9,6 +9,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
+import io.tidemark.store.DivergedException;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -150,7 +151,7 @@ final class Staging {
       if (isReplaying() ? pace.chargeRunning(work) : pace.charge(work)) {
         wake();
       }
-    } catch (TableFullException | MalformedException e) {
+    } catch (TableFullException | MalformedException | DivergedException e) {
       fail(e);
     }
   }

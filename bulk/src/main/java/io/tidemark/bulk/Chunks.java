@@ -18,7 +18,12 @@ public interface Chunks {
     /** A table that someone is waiting for. */
     TABLE,
     /** A table that nobody needs yet. */
-    BACKGROUND
+    BACKGROUND;
+
+    /** The more urgent of the two. */
+    Fetch atLeast(Fetch other) {
+      return other.compareTo(this) < 0 ? other : this;
+    }
   }
 
   /** Adds chunks that this node made. Its methods block, and may be called from many workers. */

@@ -116,8 +116,7 @@ final class Holdings {
   Chunks.Fetch urgency() {
     Chunks.Fetch most = wantAll == null ? Chunks.Fetch.BACKGROUND : wantAll;
     for (OpenDownload download : downloads) {
-      most =
-          download.isRemote() && download.urgency().compareTo(most) < 0 ? download.urgency() : most;
+      most = download.isRemote() ? most.atLeast(download.urgency()) : most;
     }
     return most;
   }

@@ -37,7 +37,7 @@ final class Intake {
 
   /** Keeps the window for downloads of this urgency, as one has blocks under way. */
   void claim(Chunks.Fetch urgency) {
-    mostUrgent = urgency.compareTo(mostUrgent) < 0 ? urgency : mostUrgent;
+    mostUrgent = mostUrgent.atLeast(urgency);
   }
 
   void count(int moreBlocks, long moreBytes, long moreMemoryBytes) {

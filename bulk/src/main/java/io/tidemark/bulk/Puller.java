@@ -245,10 +245,7 @@ final class Puller {
 
   /** A chunk that this idle neighbour would deliver sooner than whoever is sending it; or -1. */
   private int lagging(Neighbour source, boolean endgame) {
-    if (isSlow(source) && !endgame) {
-      return -1;
-    }
-    if (!endgame && !anyLate) {
+    if (!endgame && (!anyLate || isSlow(source))) {
       return -1;
     }
     var once = new BitSet();

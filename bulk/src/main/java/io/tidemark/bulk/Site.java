@@ -101,7 +101,7 @@ final class Site {
     return bannedUntil.getOrDefault(banKey(node), 0L) > now();
   }
 
-  /** Credentials vouch for a role but not a name, so a subscriber can take a relay's name. */
+  /** Shared credentials vouch for no name, so a subscriber can take a relay's name. */
   private static String banKey(Node node) {
     return node.role().word() + " " + node.name();
   }

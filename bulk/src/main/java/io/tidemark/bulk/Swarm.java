@@ -116,7 +116,7 @@ final class Swarm implements Holdings.Listener {
     waiting.put(neighbour, new Waiting(join, notBefore));
     if (join.asChild()) {
       children.add(neighbour);
-      childUrgency = join.urgency().compareTo(childUrgency) < 0 ? join.urgency() : childUrgency;
+      childUrgency = childUrgency.atLeast(join.urgency());
       updateDemand();
     } else {
       peers.add(neighbour);
@@ -318,10 +318,8 @@ final class Swarm implements Holdings.Listener {
       childUrgency = Chunks.Fetch.BACKGROUND;
     }
     boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
-    holdings.wantAll(
-        forChildren && (prefetch == null || childUrgency.compareTo(prefetch) < 0)
-            ? childUrgency
-            : prefetch);
+    Chunks.Fetch forAll = prefetch == null ? childUrgency : childUrgency.atLeast(prefetch);
+    holdings.wantAll(forChildren ? forAll : prefetch);
   }
 
   static @Nullable Neighbour refuse(Link link, Message.Refuse refusal) {

@@ -31,8 +31,13 @@ class DiskTest {
   private final SimDisk disk = subscriber.host.disk();
   private final Table table = fleet.publish(100, 20_000);
 
-  private Download local(Member member, Table wanted) {
-    return member.bulk.fetch(wanted.id(), Chunks.Fetch.LOCAL, _ -> true);
+  private Download local(Member member) {
+    return member.bulk.fetch(table.id(), Chunks.Fetch.LOCAL, _ -> true);
+  }
+
+  /** Reads and checks every chunk, from the member's own disk alone. */
+  private void assertHoldsTheTable(Member member) {
+    fleet.finish(fleet.new Load(member, table, local(member), 100));
   }
 
   private <T> T await(CompletableFuture<T> future) {
@@ -52,7 +57,7 @@ class DiskTest {
     await(load.download.stored());
     subscriber.host.powerLoss();
     subscriber.restart();
-    fleet.finish(fleet.new Load(subscriber, table, local(subscriber, table), 100));
+    assertHoldsTheTable(subscriber);
   }
 
   @Test
@@ -76,7 +81,7 @@ class DiskTest {
 
     await(load.download.stored());
     subscriber.restart();
-    fleet.finish(fleet.new Load(subscriber, table, local(subscriber, table), 100));
+    assertHoldsTheTable(subscriber);
   }
 
   @Test
@@ -116,7 +121,7 @@ class DiskTest {
     for (Member member : List.of(origin, subscriber)) {
       member.host.powerLoss();
       member.restart();
-      fleet.finish(fleet.new Load(member, table, local(member, table), 100));
+      assertHoldsTheTable(member);
     }
   }
 
@@ -126,7 +131,7 @@ class DiskTest {
     disk.corrupt(_ -> true);
     await(subscriber.restart().fetch(table).stored());
     subscriber.host.powerLoss();
-    fleet.finish(fleet.new Load(subscriber.restart(), table, local(subscriber, table), 100));
+    assertHoldsTheTable(subscriber.restart());
   }
 
   @Test
@@ -143,17 +148,17 @@ class DiskTest {
       assertThat(fleet.finish(member.load(table))).isLessThan(3);
       fleet.sim.runFor(Duration.ofSeconds(3));
       assertThat(member.bulk.problem()).isNull();
-      fleet.finish(fleet.new Load(member, table, local(member, table), 100));
+      assertHoldsTheTable(member);
     }
   }
 
   @Test
   void aLocalFetchFailsOnAMissingOrDamagedChunk() {
-    assertThatThrownBy(() -> await(local(subscriber, table).manifest()))
+    assertThatThrownBy(() -> await(local(subscriber).manifest()))
         .hasCauseInstanceOf(IOException.class);
     subscriber.write(table);
     disk.corrupt(path -> path.endsWith(".chunks"));
-    Download download = local(subscriber, table);
+    Download download = local(subscriber);
     assertThatThrownBy(
             () -> {
               while (await(download.next()).isPresent()) {}

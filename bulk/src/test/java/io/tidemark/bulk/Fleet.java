@@ -153,6 +153,13 @@ final class Fleet {
         .toList();
   }
 
+  /** Adds subscribers that do not listen. */
+  List<Member> quietSubscribers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Member("quiet" + i, Role.SUBSCRIBER, "zone0", false))
+        .toList();
+  }
+
   Member subscriber() {
     return add(Role.SUBSCRIBER, 1, 1).getFirst();
   }

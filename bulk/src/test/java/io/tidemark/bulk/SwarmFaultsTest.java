@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.bulk.Fleet.Load;
 import io.tidemark.bulk.Fleet.Member;
 import io.tidemark.bulk.Fleet.Table;
+import io.tidemark.simkit.TappedLink;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,7 +45,19 @@ class SwarmFaultsTest {
   void aPeerThatCorruptsWhatItSendsIsDropped() {
     Member liar = subscribers.getFirst();
     var lies = new AtomicInteger();
-    liar.tamper = env -> Tampering.withBlocks(env, () -> lies.incrementAndGet() > 0);
+    liar.tamper =
+        env ->
+            TappedLink.around(
+                env,
+                (_, _) -> true,
+                (frame, link) -> {
+                  byte[] sent = frame.clone();
+                  if (Wire.decode(frame) instanceof Message.Block) {
+                    sent[sent.length - 1] ^= 1;
+                    lies.incrementAndGet();
+                  }
+                  link.send(sent);
+                });
     liar.restart();
     Table table = fleet.publish(300, 20_000);
     fleet.finish(fleet.load(subscribers, table));

@@ -11,7 +11,6 @@ import io.tidemark.bulk.Fleet.Table;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,10 +65,7 @@ class SwarmTest {
   void subscribersThatDoNotListenLoadToo() {
     fleet.add(ORIGIN, 1, 1);
     fleet.add(RELAY, 1, 1);
-    var subscribers = new ArrayList<Member>();
-    for (int i = 0; i < 30; i++) {
-      subscribers.add(fleet.new Member("quiet" + i, SUBSCRIBER, "zone0", false));
-    }
+    List<Member> subscribers = fleet.quietSubscribers(30);
     assertThat(fleet.finish(fleet.load(subscribers, fleet.publish(20, 1000)))).isLessThan(1);
   }
 
@@ -199,10 +195,7 @@ class SwarmTest {
   void aCrowdIsLetInAtAPace() {
     fleet.add(ORIGIN, 1, 1);
     fleet.add(RELAY, 1, 1).getFirst().with(new BulkSettings(Long.MAX_VALUE, 1 << 20, 10));
-    var crowd = new ArrayList<Member>();
-    for (int i = 0; i < 40; i++) {
-      crowd.add(fleet.new Member("quiet" + i, SUBSCRIBER, "zone0", false));
-    }
+    List<Member> crowd = fleet.quietSubscribers(40);
     Table table = fleet.publish(10, 1000);
     assertThat(fleet.finish(fleet.load(crowd, table))).isBetween(3.5, 6.0);
     assertThat(fleet.copies(ORIGIN, SUBSCRIBER, table)).isZero();

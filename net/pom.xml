@@ -65,5 +65,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

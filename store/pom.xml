@@ -13,5 +13,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Plane;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,9 +26,7 @@ class FrameReaderTest {
 
   @Test
   void aFlippedBitOrACutNeverYieldsAWrongOrPartialFrame() {
-    long seed = System.nanoTime();
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     for (int round = 0; round < 3000; round++) {
       var sent = new ArrayList<byte[]>();
       for (int i = 0; i < 5; i++) {

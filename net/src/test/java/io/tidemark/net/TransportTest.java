@@ -9,6 +9,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -95,9 +96,7 @@ class TransportTest {
 
   @Test
   void framesOfEverySizeArriveWholeAndInOrder() throws Exception {
-    long seed = System.nanoTime();
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     byte[][] frames = new byte[400][];
     for (int i = 0; i < frames.length; i++) {
       // Sizes around a slice's put headers at every place near its end.

@@ -71,6 +71,16 @@ public final class Simulation {
     at(nanos + delay.toNanos(), task);
   }
 
+  /** Runs a task outside any host again and again, with this pause before each run. */
+  public void every(Duration pause, Runnable task) {
+    schedule(
+        pause,
+        () -> {
+          task.run();
+          every(pause, task);
+        });
+  }
+
   /** Adds an invariant, which throws to end the run. */
   public void afterEachEvent(Runnable check) {
     checks.add(check);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.simkit.Seed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ class ConcurrentReadsTest {
 
   private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
   private final Table table = new Table(Fixtures.SETTINGS, clock);
-  private final SplittableRandom random = new SplittableRandom(Fixtures.seed());
+  private final SplittableRandom random = new SplittableRandom(Seed.fresh());
   private final BlockingQueue<Scan> scans = new ArrayBlockingQueue<>(2);
   private final AtomicLong checkedViews = new AtomicLong();
   private final AtomicLong expiredViews = new AtomicLong();

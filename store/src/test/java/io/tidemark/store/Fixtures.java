@@ -36,13 +36,6 @@ final class Fixtures {
 
   private Fixtures() {}
 
-  /** A new seed each run, unless {@code -Dseed} replays one. */
-  static long seed() {
-    long seed = Long.getLong("seed", System.nanoTime());
-    System.out.println("-Dseed=" + seed);
-    return seed;
-  }
-
   static Table load(Table table, Model model) {
     Stage stage = table.stage(table.version() + 1, table.position());
     stage.replace(model.snapshot(0, Shards.COUNT));

@@ -10,6 +10,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.simkit.Seed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ class MemoryTest {
   private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
   private final Table table =
       Fixtures.emptyTable(Fixtures.SETTINGS.withMemoryCapBytes(CAP_BYTES), clock);
-  private final SplittableRandom random = new SplittableRandom(Fixtures.seed());
+  private final SplittableRandom random = new SplittableRandom(Seed.fresh());
 
   @AfterEach
   void close() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Change;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -83,7 +84,7 @@ class RotTest {
 
   @Test
   void anyRottedByteOfARowHeaderOrIndexIsFoundAndRepairedWithoutACrash() {
-    var random = new SplittableRandom(Fixtures.seed());
+    var random = new SplittableRandom(Seed.fresh());
     try (Table table = table()) {
       Model truth = model();
       for (int round = 0; round < Integer.getInteger("rounds", 1500); round++) {

@@ -6,6 +6,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ class TableModelTest {
 
   @Test
   void everyViewScanAndStageShowsExactlyTheModelsState() {
-    long seed = Fixtures.seed();
+    long seed = Seed.fresh();
     for (int i = 0; i < Integer.getInteger("histories", 40); i++) {
       try {
         new History(seed + i).run();

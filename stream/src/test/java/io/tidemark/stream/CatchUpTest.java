@@ -8,6 +8,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
+import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.log.Batches;
 import java.time.Duration;
@@ -39,12 +40,7 @@ class CatchUpTest {
 
   @Test
   void aBurstPastTheRelaysLinksIsDrainedWithLittleWaste() {
-    var tree =
-        new Tree(
-            Long.getLong("seed", System.nanoTime()),
-            2,
-            20,
-            Tree.SMALL.withSizes(4 << 20, 256 << 10, 1 << 30));
+    var tree = new Tree(Seed.fresh(), 2, 20, Tree.SMALL.withSizes(4 << 20, 256 << 10, 1 << 30));
     tree.hosts("relay").forEach(host -> host.linkRate(20_000_000));
     int first = tree.origins.log.size();
     long before = tree.hosts("sub").stream().mapToLong(SimHost::bytesReceived).sum();
@@ -113,12 +109,7 @@ class CatchUpTest {
 
   @Test
   void subscribersFarBehindTakeSealedLogThroughTheBulkPlane() {
-    var tree =
-        new Tree(
-            Long.getLong("seed", System.nanoTime()),
-            1,
-            2,
-            Tree.SMALL.withSizes(128 << 10, 256 << 10, 40_000));
+    var tree = new Tree(Seed.fresh(), 1, 2, Tree.SMALL.withSizes(128 << 10, 256 << 10, 40_000));
     tree.origins.changesPerStep = 200;
     tree.sim.runFor(seconds(6.1));
     tree.origins.changesPerStep = 1;

@@ -6,6 +6,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Write;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +19,7 @@ public final class Fuzz {
   private Fuzz() {}
 
   public static SplittableRandom random() {
-    long seed = Long.getLong("seed", System.nanoTime());
-    System.out.println("seed " + seed);
-    return new SplittableRandom(seed);
+    return new SplittableRandom(Seed.fresh());
   }
 
   /** Consecutive batches from position 0, some large enough to be compressed. */

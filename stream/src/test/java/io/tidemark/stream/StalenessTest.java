@@ -3,6 +3,7 @@ package io.tidemark.stream;
 import static io.tidemark.stream.Tree.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.log.Batches;
 import java.time.Duration;
@@ -64,7 +65,7 @@ class StalenessTest {
   /** Also the test of convergence, and of links cut in mid-frame: the readers check every batch. */
   @Test
   void stalenessIsNeverBelowTheTruthUnderRandomFaultsAndWrongClocks() {
-    long first = Long.getLong("seed", System.nanoTime());
+    long first = Seed.fresh();
     for (int run = 0; run < Integer.getInteger("runs", 4); run++) {
       var tree = new Tree(first + run, 3, 5, Tree.SMALL);
       tree.origins.changesPerStep = 5;

@@ -6,6 +6,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
@@ -32,11 +33,11 @@ final class Tree {
   private final StreamSettings settings;
 
   Tree(int relayCount, int subscriberCount) {
-    this(Long.getLong("seed", System.nanoTime()), relayCount, subscriberCount, SMALL);
+    this(Seed.fresh(), relayCount, subscriberCount, SMALL);
   }
 
   Tree(long seed, int relayCount, int subscriberCount, StreamSettings settings) {
-    System.out.println("seed " + seed + " (replay with -Dseed=" + seed + ")");
+
     this.settings = settings;
     sim = new Simulation(seed);
     origins = new FakeOrigins(sim, settings);

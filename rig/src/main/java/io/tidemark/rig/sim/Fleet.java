@@ -71,13 +71,12 @@ final class Fleet {
   }
 
   private void whileQuorum(Duration pause, Runnable task) {
-    sim.schedule(
+    sim.every(
         pause,
         () -> {
           if (hasQuorum()) {
             task.run();
           }
-          whileQuorum(pause, task);
         });
   }
 

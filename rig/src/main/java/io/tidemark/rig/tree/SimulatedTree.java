@@ -88,7 +88,7 @@ final class SimulatedTree {
               directory,
               StreamSettings.defaults()));
     }
-    repeat(BATCH_EVERY, this::save);
+    sim.every(BATCH_EVERY, this::save);
     sim.runFor(Duration.ofSeconds(2));
     for (Node node : nodes(Role.SUBSCRIBER, subscriberCount)) {
       sim.schedule(
@@ -140,7 +140,7 @@ final class SimulatedTree {
     feed.serving(true);
     feeds.add(feed);
     origins.add(host);
-    repeat(TICK_EVERY, () -> feed.tick(new Tick(head, chain, host.clock().nanos())));
+    sim.every(TICK_EVERY, () -> feed.tick(new Tick(head, chain, host.clock().nanos())));
   }
 
   private void startSubscriber(Node node, Directory directory) {
@@ -180,14 +180,5 @@ final class SimulatedTree {
       arrivals.saved(head, sim.nanos());
       feeds.forEach(feed -> feed.append(batch));
     }
-  }
-
-  private void repeat(Duration period, Runnable task) {
-    sim.schedule(
-        period,
-        () -> {
-          task.run();
-          repeat(period, task);
-        });
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.simkit.SimHost;
@@ -23,6 +25,10 @@ abstract sealed class Member permits SimOrigin, SimRelay, SimSubscriber {
   }
 
   abstract void boot();
+
+  final Bulk startBulk() {
+    return new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
+  }
 
   final boolean running() {
     return host.isUp() && !host.isPaused();

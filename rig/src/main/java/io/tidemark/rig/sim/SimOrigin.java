@@ -1,7 +1,6 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
@@ -63,8 +62,7 @@ final class SimOrigin extends Member {
   private final class Life {
     private final Council council;
     private final Env env = host.env();
-    private final Bulk bulk =
-        new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
+    private final Bulk bulk = startBulk();
     private final OriginFeed feed;
     private final Map<ChunkId, Download> held = new LinkedHashMap<>();
     private List<StateDigest> agreed = List.of();
@@ -129,7 +127,7 @@ final class SimOrigin extends Member {
       }
       wanted.forEach(
           id -> held.computeIfAbsent(id, _ -> bulk.fetch(id, Chunks.Fetch.TABLE, _ -> true)));
-      bulk.retain("origin", wanted);
+      bulk.retain(Bulk.VERSIONS_OWNER, wanted);
     }
 
     private void snapshot() {

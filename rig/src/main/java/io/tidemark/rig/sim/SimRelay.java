@@ -1,7 +1,6 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
@@ -18,7 +17,7 @@ final class SimRelay extends Member {
 
   @Override
   void boot() {
-    var bulk = new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
+    Bulk bulk = startBulk();
     Env env = host.env();
     relay =
         new Relay(

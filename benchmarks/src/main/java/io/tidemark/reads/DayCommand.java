@@ -5,12 +5,12 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Kind;
 import io.tidemark.reads.stores.MappedStore;
+import io.tidemark.rig.roles.UsageMeter;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -144,11 +144,7 @@ final class DayCommand extends Measurement {
 
   /** What the kernel counts, which includes the JVM's own code and tables. */
   private static long residentBeyondHeap() throws IOException {
-    String line =
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
-            .filter(each -> each.startsWith("VmRSS"))
-            .findFirst()
-            .orElseThrow();
-    return Long.parseLong(line.replaceAll("\\D", "")) * 1024 - Runtime.getRuntime().totalMemory();
+    return UsageMeter.residentKib(Path.of("/proc/self")) * 1024
+        - Runtime.getRuntime().totalMemory();
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
 import io.tidemark.reads.stores.Contender;
+import io.tidemark.reads.stores.Rows;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ final class Expected {
   private final Workload workload;
   private final Churn churn;
   private final RowEditor editor = new RowEditor();
-  private final Map<Integer, Optional<Tags>> rows = new HashMap<>();
+  private final Map<Integer, Optional<byte[]>> rows = new HashMap<>();
 
   Expected(Workload workload, Churn churn) {
     this.workload = workload;
@@ -26,17 +27,14 @@ final class Expected {
   }
 
   void apply(int key, Change change) {
-    editor.loadAbsent(change.key());
-    rows.computeIfAbsent(key, this::initial)
-        .ifPresent(tags -> editor.apply(Change.put(change.key(), tags)));
-    editor.apply(change);
-    rows.put(key, Optional.ofNullable(editor.tags()));
+    byte[] before = rows.computeIfAbsent(key, this::initial).orElse(null);
+    rows.put(key, Optional.ofNullable(Rows.edit(editor, before, change)));
   }
 
-  private Optional<Tags> initial(int key) {
+  private Optional<byte[]> initial(int key) {
     Optional<Map<String, String>> row = Optional.ofNullable(workload.initialRow(key));
     row.ifPresent(tags -> workload.rebuild(key, tags, churn));
-    return row.map(Tags::of);
+    return row.map(tags -> Tags.of(tags).encoded());
   }
 
   void check(Contender.Reader reader) throws Exception {
@@ -44,7 +42,7 @@ final class Expected {
     for (var row : rows.entrySet()) {
       int length = reader.row(workload.key(row.getKey()).getBytes(UTF_8), buffer);
       byte[] found = length < 0 ? null : Arrays.copyOf(buffer, length);
-      if (!Arrays.equals(found, row.getValue().map(Tags::encoded).orElse(null))) {
+      if (!Arrays.equals(found, row.getValue().orElse(null))) {
         throw new AssertionError("a changed row is wrong");
       }
     }

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Rows as plain keys and values, for the stores that know nothing of tags. */
 public final class Rows {
   /** Takes a key and its encoded tags. */
-  public interface Sink {
+  interface Sink {
     void accept(byte[] key, byte[] tags) throws Exception;
   }
 
   private Rows() {}
 
-  public static void forEach(Iterator<RowChunk> chunks, Sink sink) throws Exception {
+  static void forEach(Iterator<RowChunk> chunks, Sink sink) throws Exception {
     while (chunks.hasNext()) {
       RowChunk chunk = chunks.next();
       for (var at = chunk.cursor(); at.next(); ) {
@@ -30,7 +30,7 @@ public final class Rows {
   }
 
   /** A row's encoded tags after a change; null stands for no row. */
-  static byte @Nullable [] edit(RowEditor editor, byte @Nullable [] tags, Change change) {
+  public static byte @Nullable [] edit(RowEditor editor, byte @Nullable [] tags, Change change) {
     if (tags == null) {
       editor.loadAbsent(change.key());
     } else {

@@ -15,7 +15,6 @@ import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -68,9 +67,7 @@ public final class Driver implements AutoCloseable {
             settings.subscribers(),
             settings.subscriberMbit()));
     origins = new Origins(target.urls(), target.credentials());
-    var writing = Writer.builder().origins(target.urls()).timeout(settings.patience());
-    Optional.ofNullable(target.credentialsFolder()).ifPresent(writing::credentials);
-    writer = writing.connect();
+    writer = target.writer().timeout(settings.patience()).connect();
     ledger = new Ledger(workload, recorder);
     load = new Load(writer, ledger, settings.rate());
     pipeline = new Pipeline(target, origins, ledger, settings.work(), settings.patience());

@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.client.Writer;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Jvms;
@@ -15,6 +16,11 @@ import tools.jackson.databind.JsonNode;
 public record Target(List<String> urls, @Nullable Path credentialsFolder) {
   public @Nullable Credentials credentials() throws IOException {
     return credentialsFolder == null ? null : Credentials.load(credentialsFolder);
+  }
+
+  public Writer.Builder writer() {
+    var builder = Writer.builder().origins(urls);
+    return credentialsFolder == null ? builder : builder.credentials(credentialsFolder);
   }
 
   private List<String> flags() {

@@ -6,6 +6,7 @@ import io.tidemark.client.Writer;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
 import io.tidemark.core.Change;
+import io.tidemark.rig.roles.Target;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
 import io.tidemark.rig.workload.WorkloadOptions;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -52,10 +52,9 @@ public final class WritesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = options.workload();
-    var builder = Writer.builder().origins(cluster.urls());
-    Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
+    var target = new Target(cluster.urls(), cluster.credentialsFolder());
     try (Origins origins = cluster.connect();
-        Writer writer = builder.connect()) {
+        Writer writer = target.writer().connect()) {
       long head = writer.write().join().last();
       long start = System.nanoTime();
       long end = start + warmUp.plus(duration).toNanos();

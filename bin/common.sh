@@ -46,30 +46,31 @@ maven() {
 # Succeeds if the build in folder $1 is newer than every source. Folders count, to see deletions.
 is_current() {
   [[ -f $1/stamp ]] &&
-    [[ -z $(find "$home/pom.xml" "$home"/*/pom.xml "$home"/*/src/main -newer "$1/stamp" -print -quit) ]]
+    [[ -z $(find "$home/pom.xml" "$home"/{,experiments/}*/{pom.xml,src/main} -newer "$1/stamp" -print -quit) ]]
 }
 
 # Sets $lib to the folder with the jars of module $1 and all that it needs, building it if need be.
 # shellcheck disable=SC2034 # The caller reads it.
 find_lib() {
+  local name=${1//\//-}
   lib=$home/lib
   if [[ -f $home/pom.xml ]]; then
-    if ! is_current "$home/out/$1"; then
+    if ! is_current "$home/out/$name"; then
       mkdir -p "$home/out/builds"
       (
         flock 9
-        is_current "$home/out/$1" || build "$1" 9>&-
-      ) 9>"$home/out/$1.lock" </dev/null >&2 || exit 1
+        is_current "$home/out/$name" || build "$1" "$name" 9>&-
+      ) 9>"$home/out/$name.lock" </dev/null >&2 || exit 1
     fi
-    lib=$(readlink -f "$home/out/$1")/lib
+    lib=$(readlink -f "$home/out/$name")/lib
   fi
 }
 
-# Each build has a folder of its own, so nodes that are running keep their jars.
+# Builds module $1 as out/$2. Each build has a folder of its own, so running nodes keep their jars.
 build() {
   local folder old
   echo "tidemark: building, which takes a minute the first time"
-  folder=$(mktemp -d "$home/out/builds/$1.XXXXXX") || exit 1
+  folder=$(mktemp -d "$home/out/builds/$2.XXXXXX") || exit 1
   chmod 755 "$folder"
   touch "$folder/stamp"
   rm -rf "${home:?}/$1/target/lib"
@@ -79,12 +80,19 @@ build() {
     fail "the build failed"
   fi
   cp -r "$home/$1/target/lib" "$folder/lib" && cp "$home/$1"/target/tidemark-*.jar "$folder/lib" || exit 1
-  ln -sfn "builds/${folder##*/}" "$folder.link" && mv -T "$folder.link" "$home/out/$1"
-  for old in "$home/out/builds/$1".*; do
+  ln -sfn "builds/${folder##*/}" "$folder.link" && mv -T "$folder.link" "$home/out/$2"
+  for old in "$home/out/builds/$2".*; do
     if [[ $old != "$folder" ]] && ! grep -qsF "$old/" /proc/[0-9]*/cmdline; then
       rm -rf "$old"
     fi
   done
+}
+
+# Becomes a JVM with module $1 on its class path. The other arguments are the JVM's.
+exec_java() {
+  find_jdk
+  find_lib "$1"
+  exec "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "-Dtidemark.home=$home" -cp "$lib/*" "${@:2}"
 }
 
 # Sets $caches to how the paths begin of the start-up caches of jar $1 for this JDK, and makes them

@@ -13,7 +13,6 @@
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-rig</artifactId>
-      <version>${project.version}</version>
     </dependency>
   </dependencies>
   <build>

@@ -8,3 +8,4 @@
 | `CatchUpTest`, a burst past the links | Subscribers of working relays went to the origins | Old ticks were taken for a stalled parent, although batches were arriving | Look elsewhere only when neither comes |
 | `CatchUpTest`, a crowd, 5 of 60 seeds | The origins sent the log twice | Fetched log could leave a small cache before the periodic write had put it on disk | Write it at once |
 | `QuestionsTest` | An empty compressed body threw an index error | zstd-jni reads the first byte without a check | Refuse it first |
+| Reading the code, then `SegmentsTest` | After a full disk, a relay could not read part of the log that it had refilled, and asked upstream for it each time | A refused write left an empty segment in the index, which hid a later one that grew past its start | Index a segment only once it holds a block |

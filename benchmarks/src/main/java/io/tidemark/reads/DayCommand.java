@@ -5,7 +5,7 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Kind;
 import io.tidemark.reads.stores.MappedStore;
-import io.tidemark.rig.roles.UsageMeter;
+import io.tidemark.rig.roles.ProcStat;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;
@@ -144,7 +144,6 @@ final class DayCommand extends Measurement {
 
   /** What the kernel counts, which includes the JVM's own code and tables. */
   private static long residentBeyondHeap() throws IOException {
-    return UsageMeter.residentKib(Path.of("/proc/self")) * 1024
-        - Runtime.getRuntime().totalMemory();
+    return ProcStat.residentKib(Path.of("/proc/self")) * 1024 - Runtime.getRuntime().totalMemory();
   }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What the {@code stat} file in {@code /proc} says of a process or a thread. */
-record ProcStat(String name, long cpuMillis, int nice, int threads) {
+public record ProcStat(String name, long cpuMillis, int nice, int threads) {
   private static final int MILLIS_PER_TICK = 10;
 
   static ProcStat read(Path folder) throws IOException {
@@ -27,5 +27,9 @@ record ProcStat(String name, long cpuMillis, int nice, int threads) {
         .map(line -> line.substring(field.length() + 1).strip())
         .findFirst()
         .orElseThrow(() -> new IOException("the process has exited"));
+  }
+
+  public static long residentKib(Path folder) throws IOException {
+    return Long.parseLong(status(folder, "VmRSS").replace(" kB", ""));
   }
 }

@@ -33,7 +33,7 @@ final class UsageMeter {
   void record(long bulkSent, long bulkReceived, long snapshotLoads) throws IOException {
     long now = Event.now();
     ProcStat stat = ProcStat.read(proc);
-    long memoryKib = Long.parseLong(ProcStat.status(proc, "VmRSS").replace(" kB", ""));
+    long memoryKib = ProcStat.residentKib(proc);
     String[] descriptors = proc.resolve("fd").toFile().list();
     if (now >= diskDueMicros) {
       diskKib = bytes(dir.toFile()) / 1024;

@@ -11,12 +11,15 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.origin.consensus.ledger.Outcome;
 import io.tidemark.server.origin.consensus.ledger.Proposal;
 import io.tidemark.server.origin.consensus.ledger.Source;
+import io.tidemark.server.origin.consensus.peers.Canvass;
 import io.tidemark.server.origin.consensus.peers.Offer;
 import io.tidemark.server.origin.consensus.peers.PeerLinks;
 import io.tidemark.server.origin.consensus.peers.Request;
 import io.tidemark.server.origin.consensus.peers.Router;
 import io.tidemark.server.origin.consensus.peers.SafeStart;
+import io.tidemark.server.origin.consensus.peers.TailCopier;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
+import io.tidemark.server.origin.consensus.raft.Tail;
 import io.tidemark.server.origin.consensus.writes.Proposer;
 import io.tidemark.server.origin.consensus.writes.Vetting;
 import io.tidemark.server.origin.consensus.writes.WriteRoutes;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -60,6 +64,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   private final SafeStart safeStart;
   private final RaftMember raft;
   private final Upkeep upkeep;
+  private final TailCopier copier;
   private final Redial redial;
   private final Vetting vetting;
   private final Proposer proposer;
@@ -108,9 +113,11 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
             () -> env.loop().execute(this::review));
     links = new PeerLinks(env, others);
     var awaited = others.keySet().stream().filter(name -> !options.startWithout().contains(name));
-    safeStart = new SafeStart(env, links, awaited.toList(), this::offer);
+    var canvass = new Canvass(env, links, awaited.toList(), this::offer);
+    safeStart = new SafeStart(env, canvass);
     raft = new RaftMember(options.raft(), applier, env.workers(), safeStart::floor);
     upkeep = new Upkeep(env, disk, raft, identity, options.reserveBytes());
+    copier = new TailCopier(env, links, canvass, raft, upkeep::extend);
     var tls = options.credentials();
     redial =
         new Redial(
@@ -142,6 +149,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
         })
         .thenCompose(upkeep::open)
         .thenRun(() -> started = true)
+        .thenRun(copier::run)
         .whenComplete((_, failure) -> fail(failure));
   }
 
@@ -162,6 +170,9 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
         safeStart.raise(raise.floor());
         yield CompletableFuture.completedFuture(_ -> {});
       }
+      case Request.AskTail ask ->
+          env.offload(() -> Optional.ofNullable(raft.tailFor(ask.log())))
+              .thenApply(tail -> out -> out.optional(tail.orElse(null), Tail::encode));
       case Request.Forward forward ->
           proposer.submit(forward.proposal()).thenApply(outcome -> outcome::encode);
     };
@@ -274,10 +285,14 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   /** What keeps this member from being caught up, in words; null once it is. */
   @Override
   public @Nullable String waitingFor() {
-    if (!caughtUp() && upkeep.isAwaitingRoom()) {
+    if (caughtUp()) {
+      return null;
+    }
+    if (upkeep.isAwaitingRoom()) {
       return "room on its disk, which is full";
     }
-    String peers = caughtUp() ? null : safeStart.waitingFor();
+    String peers = safeStart.waitingFor();
+    peers = peers != null ? peers : copier.waitingFor();
     return peers != null ? peers : catchUp.waitingFor();
   }
 
@@ -326,6 +341,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     env.loop()
         .execute(() -> {
           safeStart.close();
+          copier.close();
           router.close();
           links.close();
         });

@@ -4,9 +4,11 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
+import io.tidemark.server.origin.consensus.raft.Tail;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,10 +101,24 @@ final class Upkeep {
     }
   }
 
+  /** Stores a peer's entries between two rounds, which would take the pause for a failure. */
+  CompletableFuture<Void> extend(Tail tail) {
+    Callable<Tail> store =
+        () -> {
+          raft.extend(tail);
+          return tail;
+        };
+    round = round.exceptionally(_ -> null).thenCompose(_ -> env.offload(store));
+    return round.thenRun(() -> {});
+  }
+
   private void chores(@Nullable UUID logId) {
     try {
       watchSpace();
       if (!raft.isRunning()) {
+        reopen();
+      } else if (raft.isStranded()) {
+        LOG.warn("The term of an election could not be saved: reopening the Raft log");
         reopen();
       } else if (stalls.isStalled(raft.leader() != null, raft.nextIndex())) {
         LOG.warn(

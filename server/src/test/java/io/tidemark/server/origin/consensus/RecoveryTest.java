@@ -12,8 +12,6 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.net.FileDisk;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,41 +128,7 @@ class RecoveryTest {
   }
 
   private static boolean isPurgedEverywhere(TestCluster cluster) {
-    try {
-      for (String name : cluster.running()) {
-        if (!cluster.raftFiles(name, "log_0-").isEmpty()
-            || !cluster.raftFiles(name, "log_inprogress_0").isEmpty()) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException | UncheckedIOException changedMeanwhile) {
-      return false;
-    }
-  }
-
-  @Test
-  @Execution(CONCURRENT)
-  void aTornEntryAndADamagedTermFileCostOnlyTime() throws Exception {
-    try (var cluster = TestCluster.started(root, 3)) {
-      cluster.write("a", "w", 1, "k").positions();
-      cluster.awaitLog(List.of("k"));
-      cluster.stopLeaderLast(); // A new term could leave a member between two segments.
-      for (String name : List.of("a", "b")) {
-        try (var segment =
-            new RandomAccessFile(
-                cluster.raftFiles(name, "log_inprogress").getFirst().toFile(), "rw")) {
-          segment.seek(segment.length());
-          segment.write(new byte[] {9, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 0, 0, 0, 0, 7});
-        }
-      }
-      Files.writeString(cluster.raftFiles("c", "raft-meta").getFirst(), "rot");
-
-      cluster.startAll().write("c", "w", 2, "l").positions();
-      cluster.awaitLog(List.of("k", "l"));
-      assertThat(cluster.folder("a").resolve("raft/damaged")).doesNotExist();
-      assertThat(cluster.folder("c").resolve("raft/damaged")).exists();
-    }
+    return cluster.running().stream().allMatch(name -> cluster.firstKeptIndex(name) > 0);
   }
 
   @Test

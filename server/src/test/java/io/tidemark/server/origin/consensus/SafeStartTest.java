@@ -1,17 +1,22 @@
 package io.tidemark.server.origin.consensus;
 
 import static io.tidemark.server.origin.consensus.TestCluster.soon;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.net.Address;
+import io.tidemark.net.Transport;
+import io.tidemark.server.origin.consensus.peers.Offer;
+import io.tidemark.server.origin.consensus.peers.PeerLinks;
+import io.tidemark.server.origin.consensus.peers.Request;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,6 +48,20 @@ class SafeStartTest {
     return cluster;
   }
 
+  /** Answers in the place of a, which thus sets the floor, but gives no entries and no vote. */
+  private static Transport onlyTellHowFarAIs(TestCluster cluster) throws IOException {
+    var offer = new Offer("a", null, cluster.standing("a"));
+    var transport = new Transport(Address.parse(cluster.node("a").address()), null, _ -> {});
+    new PeerLinks(transport.newEnv("consensus"), Map.of())
+        .listen(request ->
+            switch (request) {
+              case Request.AskStanding _ -> completedFuture(offer::encode);
+              case Request.RaiseFloor _ -> completedFuture(_ -> {});
+              default -> failedFuture(new IOException("it is going down"));
+            });
+    return transport;
+  }
+
   @ParameterizedTest
   @Execution(CONCURRENT)
   @ValueSource(booleans = {true, false})
@@ -56,12 +75,8 @@ class SafeStartTest {
       assertThat(refusal.status()).isEqualTo(503);
       assertThat(refusal.json().get("message").asString()).contains("waiting for a (");
 
-      // With its Raft port taken, a tells the others how far it is but stands in no election.
-      int raftPort = Address.parse(cluster.node("a").address()).port() + 1;
-      try (var _ = new ServerSocket(raftPort, 1, InetAddress.getLoopbackAddress())) {
-        Consensus a = cluster.start("a").consensus;
-        soon().until(() -> b.raft().isRunning() && c.raft().isRunning() && a.failed().isDone());
-        cluster.stop("a");
+      try (var _ = onlyTellHowFarAIs(cluster)) {
+        soon().until(() -> b.raft().isRunning() && c.raft().isRunning());
         soon()
             .during(SEVERAL_ELECTIONS)
             .atMost(SEVERAL_ELECTIONS.multipliedBy(2))
@@ -90,11 +105,8 @@ class SafeStartTest {
     try (var cluster = onlyAHoldsTheSecondWrite(true)) {
       Consensus b = cluster.start("b").consensus;
       Consensus c = cluster.start("c").consensus;
-      int raftPort = Address.parse(cluster.node("a").address()).port() + 1;
-      try (var _ = new ServerSocket(raftPort, 1, InetAddress.getLoopbackAddress())) {
-        cluster.start("a");
+      try (var _ = onlyTellHowFarAIs(cluster)) {
         soon().until(() -> b.raft().isRunning() && c.raft().isRunning());
-        cluster.stop("a");
       }
       cluster.wipe("a");
 

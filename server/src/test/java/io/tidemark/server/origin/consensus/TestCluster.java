@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.http.Json;
+import io.tidemark.server.origin.consensus.raft.EntryId;
+import io.tidemark.server.origin.consensus.raft.RaftMember;
+import io.tidemark.server.origin.consensus.raft.RaftSettings;
+import io.tidemark.server.origin.consensus.raft.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -145,12 +150,53 @@ public final class TestCluster implements AutoCloseable {
     Arrays.stream(names).map(running::remove).toList().parallelStream().forEach(TestCluster::close);
   }
 
-  /** Stops all, with nobody left for the leader to hand over to, and returns its name. */
-  String stopLeaderLast() {
-    String leader = leader();
-    stop(running().stream().filter(name -> !name.equals(leader)).toArray(String[]::new));
-    stop(leader);
-    return leader;
+  /** Has whoever leads hand over, until this member leads. */
+  TestCluster lead(String name) {
+    soon()
+        .until(() -> {
+          if (!leader().equals(name)) {
+            member(leader()).consensus.raft().handOver(name::equals);
+          }
+          return member(name).consensus.isLeader();
+        });
+    return this;
+  }
+
+  /** While this is open, the member answers its peers when it starts, but cannot join Raft. */
+  ServerSocket takeRaftPort(String name) throws IOException {
+    int port = Address.parse(node(name).address()).port() + 1;
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+
+  EntryId lastEntry(String name) {
+    return standing(name).last();
+  }
+
+  /** From the disk of a member that is stopped. */
+  Standing standing(String name) {
+    Address none = Address.ANY_LOOPBACK_PORT;
+    Path folder = folder(name).resolve("raft");
+    var settings =
+        new RaftSettings(
+            folder, name, Map.of(name, none), none, null, snapshotBytes, Duration.ZERO);
+    try {
+      return new RaftMember(settings, null, Runnable::run, () -> EntryId.NONE).standing();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Where the member's oldest segment starts; 0 if that cannot be told just now. */
+  long firstKeptIndex(String name) {
+    try {
+      return raftFiles(name, "log_").stream()
+          .map(path -> path.getFileName().toString().replaceAll("^\\D+|-\\d+$", ""))
+          .mapToLong(Long::parseLong)
+          .min()
+          .orElse(0);
+    } catch (IOException | UncheckedIOException changedMeanwhile) {
+      return 0;
+    }
   }
 
   private static void close(TestMember member) {

@@ -5,6 +5,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.server.origin.consensus.ledger.Proposal;
 import io.tidemark.server.origin.consensus.raft.EntryId;
+import io.tidemark.server.origin.consensus.raft.Outline;
 
 /** What one member asks of another. */
 public sealed interface Request {
@@ -17,11 +18,15 @@ public sealed interface Request {
   /** Answered with the proposal's outcome. */
   record Forward(Proposal proposal) implements Request {}
 
+  /** Answered with the entries that this log lacks, or with none by a peer that is in Raft. */
+  record AskTail(Outline log) implements Request {}
+
   default void encode(Encoder out) {
     switch (this) {
       case AskStanding _ -> out.u8(0);
       case RaiseFloor request -> request.floor.encode(out.u8(1));
       case Forward request -> request.proposal.encode(out.u8(2));
+      case AskTail request -> request.log.encode(out.u8(3));
     }
   }
 
@@ -30,6 +35,7 @@ public sealed interface Request {
       case 0 -> new AskStanding();
       case 1 -> new RaiseFloor(EntryId.decode(in));
       case 2 -> new Forward(Proposal.decode(in));
+      case 3 -> new AskTail(Outline.decode(in));
       default -> throw new MalformedException("unknown kind of request");
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.server.origin.consensus.peers;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.raft.EntryId;
@@ -10,9 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +31,7 @@ public final class SafeStart {
   private static final Duration QUIET_WAIT = Duration.ofSeconds(3);
 
   private final Env env;
-  private final PeerLinks links;
-  private final List<String> peers;
-  private final Callable<Offer> own;
+  private final Canvass canvass;
   private final CompletableFuture<Long> term = new CompletableFuture<>();
   private final Map<String, String> awaited = new TreeMap<>();
   private volatile EntryId floor = EntryId.NONE;
@@ -46,32 +41,29 @@ public final class SafeStart {
   private long raises;
   private boolean closed;
 
-  /**
-   * @param peers those to wait for
-   * @param own reads this member's offer, on a worker
-   */
-  public SafeStart(Env env, PeerLinks links, List<String> peers, Callable<Offer> own) {
+  public SafeStart(Env env, Canvass canvass) {
     this.env = env;
-    this.links = links;
-    this.peers = peers;
-    this.own = own;
+    this.canvass = canvass;
   }
 
   /** Completes with the highest term that any member has seen, once Raft may start. */
   public CompletableFuture<Long> run() {
     startNanos = env.clock().nanos();
-    peers.forEach(peer -> awaited.put(peer, "no answer yet"));
+    canvass.peers().forEach(peer -> awaited.put(peer, "no answer yet"));
     report();
     attempt();
     return term;
   }
 
   private void attempt() {
-    offers()
+    canvass
+        .offers(this::onAnswer)
         .thenCompose(offers -> {
           raise(best(offers));
           var request = new Request.RaiseFloor(floor);
-          return askAll(request, (_, in) -> in).thenApply(_ -> highestTerm(offers));
+          return canvass
+              .askAll(request, (_, in) -> in, this::onAnswer)
+              .thenApply(_ -> highestTerm(offers));
         })
         .whenComplete((highest, failure) -> {
           report();
@@ -93,11 +85,12 @@ public final class SafeStart {
       return;
     }
     long raisesBefore = raises;
-    env.offload(own)
+    canvass
+        .ownOffer()
         .thenCompose(mine ->
             mine.standing().last().compareTo(floor) >= 0
                 ? CompletableFuture.completedFuture(floor)
-                : offers().thenApply(SafeStart::best))
+                : canvass.offers(this::onAnswer).thenApply(SafeStart::best))
         .whenComplete((best, failure) -> {
           if (failure == null && raises == raisesBefore && best.compareTo(floor) < 0) {
             LOG.info("No origin has {} any more: the floor is now {}", floor, best);
@@ -109,43 +102,8 @@ public final class SafeStart {
         });
   }
 
-  /** This member's offer and its peers', which must all be for the same log. */
-  private CompletableFuture<List<Offer>> offers() {
-    return env.offload(own)
-        .thenCompose(mine -> {
-          var offers = new ArrayList<>(List.of(mine));
-          return askAll(
-                  new Request.AskStanding(),
-                  (peer, in) -> offers.add(checked(peer, Offer.decode(in), offers)))
-              .thenApply(_ -> offers);
-        });
-  }
-
-  private static Offer checked(String peer, Offer offer, List<Offer> others) {
-    if (!offer.name().equals(peer)) {
-      throw new IllegalStateException("its address belongs to " + offer.name());
-    }
-    for (Offer other : others) {
-      if (offer.logId() != null && other.logId() != null && !offer.logId().equals(other.logId())) {
-        throw new IllegalStateException(
-            "it holds log %s but %s holds log %s; empty the folder of the one that is wrong"
-                .formatted(offer.logId(), other.name(), other.logId()));
-      }
-    }
-    return offer;
-  }
-
-  private CompletableFuture<Void> askAll(Request request, BiFunction<String, Decoder, ?> reader) {
-    var answers = new ArrayList<CompletableFuture<?>>();
-    for (String peer : peers) {
-      answers.add(
-          links
-              .call(peer, request, in -> reader.apply(peer, in))
-              .whenComplete((_, failure) ->
-                  awaited.compute(
-                      peer, (_, _) -> failure == null ? null : Failures.describe(failure))));
-    }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+  private void onAnswer(String peer, @Nullable Throwable failure) {
+    awaited.compute(peer, (_, _) -> failure == null ? null : Failures.describe(failure));
   }
 
   private static EntryId best(List<Offer> offers) {

@@ -99,7 +99,7 @@ final class MachineAdapter extends BaseStateMachine {
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
     if (bytesUntilSnapshot <= 0 && snapshotting.isDone() && machine.maySnapshot()) {
-      startSnapshot(new EntryId(entry.getTerm(), entry.getIndex()));
+      startSnapshot(EntryId.of(entry));
     }
     return CompletableFuture.completedFuture(
         Message.valueOf(UnsafeByteOperations.unsafeWrap(answer)));

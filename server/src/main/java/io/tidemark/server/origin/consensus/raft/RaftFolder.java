@@ -5,23 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
-import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ratis's files, while no Ratis server has them open. */
+/** Ratis's folder and term file. They are changed only while no Ratis server has them open. */
 final class RaftFolder {
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tidemark".getBytes(UTF_8)));
@@ -43,8 +35,7 @@ final class RaftFolder {
   }
 
   /**
-   * Checks every file and returns what they amount to. Reading takes no room, so that a member with
-   * a full disk can still tell its peers how far it is.
+   * Checks every file and returns what they amount to. It takes no room.
    *
    * @param mayDiscard whether a damaged folder is set aside, to count as an empty disk
    */
@@ -84,7 +75,7 @@ final class RaftFolder {
    * Ratis empties the term file when it changes terms on a full disk. The entries are unharmed. A
    * new process knows no term, and learns it from its peers, as with an old copy of the disk.
    */
-  private long savedTerm() throws IOException {
+  long savedTerm() throws IOException {
     if (!Files.exists(termFile) || Files.size(termFile) == 0) {
       return 0;
     }
@@ -101,51 +92,12 @@ final class RaftFolder {
     if (!Files.exists(termFile.getParent())) {
       return new Standing(knownTerm, EntryId.NONE);
     }
-    // It is not initialized, which would write a lock file. The node's own lock covers the folder.
-    RaftStorage storage =
-        RaftStorage.newBuilder()
-            .setDirectory(group.toFile())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-            .build();
-    var snapshots = new SimpleStateMachineStorage();
-    snapshots.init(storage);
-    var snapshot = snapshots.getLatestSnapshot();
-    EntryId last = EntryId.NONE;
-    long reached = -1;
-    if (snapshot != null) {
-      Snapshots.read(snapshot);
-      last = new EntryId(snapshot.getTerm(), snapshot.getIndex());
-      reached = snapshot.getIndex();
-    }
-    for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-      List<EntryId> entries = entries(segment);
-      if (!entries.isEmpty()) {
-        if (entries.getFirst().index() > reached + 1) {
-          throw new IOException("entries are missing before " + segment.getPath().getFileName());
-        }
-        reached = Math.max(reached, entries.getLast().index());
-        last = last.max(entries.getLast());
-      }
-    }
+    EntryId last = log().last();
     long term = Math.max(knownTerm, savedTerm());
     return new Standing(Math.max(term, last.term()), last);
   }
 
-  private static List<EntryId> entries(LogSegmentPath segment) throws IOException {
-    String name = segment.getPath().getFileName().toString();
-    boolean open = name.contains("inprogress");
-    var entries = new ArrayList<EntryId>();
-    LogSegment.readSegmentFile(
-        segment.getPath().toFile(),
-        segment.getStartEnd(),
-        RatisProperties.ENTRY_LIMIT,
-        open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
-        null,
-        entry -> entries.add(new EntryId(entry.getTerm(), entry.getIndex())));
-    if (!open && (entries.isEmpty() || !name.endsWith("-" + entries.getLast().index()))) {
-      throw new IOException(name + " is cut short");
-    }
-    return entries;
+  LogFiles log() throws IOException {
+    return new LogFiles(group);
   }
 }

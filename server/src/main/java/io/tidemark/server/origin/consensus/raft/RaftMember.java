@@ -28,7 +28,6 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +70,10 @@ public final class RaftMember {
     var division = running;
     if (division != null && isRunning()) {
       var snapshot = division.getStateMachine().getLatestSnapshot();
-      EntryId last = id(division.getRaftLog().getLastEntryTermIndex());
+      EntryId last = EntryId.of(division.getRaftLog().getLastEntryTermIndex());
       return new Standing(
           division.getInfo().getCurrentTerm(),
-          snapshot == null ? last : last.max(id(snapshot.getTermIndex())));
+          snapshot == null ? last : last.max(EntryId.of(snapshot.getTermIndex())));
     }
     if (closed) {
       throw new IOException("this member is shutting down");
@@ -86,8 +85,47 @@ public final class RaftMember {
     return onDisk;
   }
 
-  private static EntryId id(@Nullable TermIndex entry) {
-    return entry == null ? EntryId.NONE : new EntryId(entry.getTerm(), entry.getIndex());
+  /** Of the running server's log. */
+  public Outline outline() throws IOException {
+    return Outline.of(runningDivision());
+  }
+
+  private RaftServer.Division runningDivision() throws IOException {
+    var division = running;
+    if (division == null) {
+      throw new IOException("Raft is not running");
+    }
+    return division;
+  }
+
+  /** The entries that another log lacks; null while this member can stand for election itself. */
+  public synchronized @Nullable Tail tailFor(Outline other) throws IOException {
+    if (isRunning() || closed) {
+      return null;
+    }
+    stop();
+    return folder.log().tailFor(other);
+  }
+
+  /**
+   * Stores a peer's entries, with Ratis stopped so that no leader appends meanwhile. It does
+   * nothing if a leader has turned up.
+   */
+  public synchronized void extend(Tail tail) throws IOException {
+    if (!isRunning() || leader() != null) {
+      return;
+    }
+    Outline log = outline();
+    if (!tail.improves(log)) {
+      throw new IOException(tail + " do not continue this log");
+    }
+    stop();
+    Standing found = inspectAgain();
+    if (found.last().equals(log.last())) {
+      syncedIndex = Math.min(syncedIndex, tail.entries().getFirst().getIndex() - 1);
+      folder.log().append(tail, settings);
+    }
+    open(Math.max(found.term(), tail.last().term()));
   }
 
   /** Starts Ratis in at least this term, and with no vote left in it. */
@@ -114,18 +152,34 @@ public final class RaftMember {
     }
   }
 
-  /**
-   * Starts Ratis again after it has stopped. The floor that was agreed at the start covers no entry
-   * since, so any loss is an error here.
-   */
+  /** Starts Ratis again after it has stopped. */
   public synchronized void reopen() throws IOException {
     if (!closed) {
       stop();
-      Standing found = folder.inspect(false);
-      if (found.last().index() < syncedIndex) {
-        throw new IOException("entries that were synced are gone; restart this origin");
-      }
-      open(found.term());
+      open(inspectAgain().term());
+    }
+  }
+
+  /** The floor that was agreed at the start covers no entry since, so any loss is an error here. */
+  private Standing inspectAgain() throws IOException {
+    Standing found = folder.inspect(false);
+    if (found.last().index() < syncedIndex) {
+      throw new IOException("entries that were synced are gone; restart this origin");
+    }
+    return found;
+  }
+
+  /**
+   * Whether this member stood for election and could not save its new term. Ratis then stays a
+   * candidate for good, and never asks for a vote again. Blocks.
+   */
+  public boolean isStranded() throws IOException {
+    var division = running;
+    if (division == null || !division.getInfo().isCandidate()) {
+      return false;
+    }
+    synchronized (division) { // Under this lock Ratis raises the term and saves it.
+      return folder.savedTerm() < division.getInfo().getCurrentTerm();
     }
   }
 
@@ -201,11 +255,8 @@ public final class RaftMember {
 
   /** Commits an entry and returns the machine's answer. A failure leaves the outcome unknown. */
   public CompletableFuture<byte[]> commit(byte[] entry, int length) {
-    var division = running;
     try {
-      if (division == null) {
-        throw new IOException("Raft is not running");
-      }
+      var division = runningDivision();
       var request =
           RaftClientRequest.newBuilder()
               .setClientId(clientId)

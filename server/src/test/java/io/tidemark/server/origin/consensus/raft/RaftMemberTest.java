@@ -31,18 +31,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Ratis's known ways of going wrong, mostly provoked on one member whose leader is the test. */
-class RaftMemberTest implements Machine {
+class RaftMemberTest {
   private static final long TERM = 5;
 
   @TempDir Path folder;
   private RaftMember member;
-  private volatile Runnable onApply = () -> {};
+  private final IdleMachine machine = new IdleMachine();
 
   private void open(boolean alone, Duration closeLimit) throws IOException {
     Address own = Address.ANY_LOOPBACK_PORT;
     var members = alone ? Map.of("a", own) : Map.of("a", own, "b", own, "c", own);
     var settings = new RaftSettings(folder, "a", members, own, null, 1L << 30, closeLimit);
-    member = new RaftMember(settings, this, Runnable::run, () -> EntryId.NONE);
+    member = new RaftMember(settings, machine, Runnable::run, () -> EntryId.NONE);
     member.open(1);
     soon().until(() -> !alone || member.isLeader());
   }
@@ -144,7 +144,7 @@ class RaftMemberTest implements Machine {
     open(true, Duration.ofMillis(200));
     var applying = new CompletableFuture<Void>();
     var released = new CompletableFuture<Void>();
-    onApply =
+    machine.onApply =
         () -> {
           applying.complete(null);
           released.join();
@@ -175,7 +175,7 @@ class RaftMemberTest implements Machine {
         var settings =
             new RaftSettings(
                 folder.resolve(name), name, members, members.get(name), null, 1L << 30, closeLimit);
-        both.add(new RaftMember(settings, this, Runnable::run, () -> EntryId.NONE));
+        both.add(new RaftMember(settings, machine, Runnable::run, () -> EntryId.NONE));
         both.getLast().open(1);
       }
       soon().until(() -> both.stream().anyMatch(RaftMember::isLeader));
@@ -187,31 +187,4 @@ class RaftMemberTest implements Machine {
       assertThat(leader.stuck()).isNotDone();
     }
   }
-
-  @Override
-  public byte[] apply(long index, byte[] entry) {
-    onApply.run();
-    return new byte[0];
-  }
-
-  @Override
-  public byte[] snapshot() {
-    return new byte[0];
-  }
-
-  @Override
-  public void restore(byte[] snapshot) {}
-
-  @Override
-  public boolean maySnapshot() {
-    return false;
-  }
-
-  @Override
-  public CompletableFuture<Void> sync() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public void onLeaderChange() {}
 }

@@ -4,6 +4,7 @@ import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.TagCursor;
+import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,9 @@ final class Answers {
   private final TagCursor tags = new TagCursor();
   private final byte[] scratch = new byte[4096];
   private @Nullable View view;
+
+  /** Set once INFO has said that there is no view, so that the same transaction gets none later. */
+  private @Nullable Status notReady;
 
   Answers(Subscriber subscriber, Replies out) {
     this.subscriber = subscriber;
@@ -67,6 +71,9 @@ final class Answers {
   }
 
   private View view() {
+    if (notReady != null) {
+      throw new NotReadyException("the subscriber is not ready: " + notReady.health().reason());
+    }
     if (view == null) {
       view = subscriber.view();
     }
@@ -75,6 +82,7 @@ final class Answers {
 
   /** Closes the view, so that the next command reads the newest state. */
   void release() {
+    notReady = null;
     if (view != null) {
       view.close();
       view = null;
@@ -160,8 +168,9 @@ final class Answers {
 
   /** In a transaction, the version, position and staleness are those of its other reads. */
   private String info() {
-    Status status = subscriber.status();
-    boolean ready = status.ready();
+    Status status = notReady != null ? notReady : subscriber.status();
+    boolean ready = view != null || status.ready();
+    notReady = ready ? null : status;
     return String.join(
         "\r\n",
         "# Tidemark",

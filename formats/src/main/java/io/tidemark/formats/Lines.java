@@ -4,9 +4,6 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +15,6 @@ public final class Lines {
   /** The largest row with every byte escaped as six. */
   private static final int LINE_BYTES = 7 * Limits.ROW_BYTES;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
   private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   /** Takes one line that is not blank, with its number counted from 1. */
@@ -111,9 +105,9 @@ public final class Lines {
   private static int lineEnd(byte[] bytes, int from, int limit) {
     int end = from;
     for (; end <= limit - Long.BYTES; end += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, end) ^ ('\n' * ONES);
-      if (((word - ONES) & ~word & (ONES << 7)) != 0) {
-        break; // One of these eight bytes is a line feed.
+      long feeds = ByteWords.equalTo(ByteWords.at(bytes, end), '\n');
+      if (feeds != 0) {
+        return end + ByteWords.first(feeds);
       }
     }
     while (end < limit && bytes[end] != '\n') {

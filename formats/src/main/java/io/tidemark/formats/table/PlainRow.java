@@ -1,9 +1,7 @@
 package io.tidemark.formats.table;
 
+import io.tidemark.formats.ByteWords;
 import io.tidemark.formats.RowBuilder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class PlainRow {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
+
   private static final byte[] KEY = {'k', 'e', 'y'};
   private static final byte[] TAGS = {'t', 'a', 'g', 's'};
 
@@ -90,18 +86,14 @@ final class PlainRow {
       return false;
     }
     for (int next = at; next < end && next <= bytes.length - Long.BYTES; next += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, next);
-      // The first top bit to be set is that of the first quote, backslash, control or non-ASCII
-      // byte.
+      long word = ByteWords.at(bytes, next);
       long stops =
-          (((word ^ ('"' * ONES)) - ONES)
-                  | ((word ^ ('\\' * ONES)) - ONES)
-                  | (word - ' ' * ONES)
-                  | word)
-              & (ONES << 7);
+          ByteWords.equalTo(word, '"')
+              | ByteWords.equalTo(word, '\\')
+              | ByteWords.unprintable(word);
       if (stops != 0) {
         from = at;
-        to = next + Long.numberOfTrailingZeros(stops) / Byte.SIZE;
+        to = next + ByteWords.first(stops);
         if (to < end && bytes[to] == '"') {
           at = to + 1;
           return true;

@@ -83,10 +83,6 @@ public final class Credentials {
     }
   }
 
-  public Path folder() {
-    return folder;
-  }
-
   public X509Certificate certificate() {
     return current().chain().getFirst();
   }

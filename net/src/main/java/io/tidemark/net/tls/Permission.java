@@ -15,9 +15,7 @@ public enum Permission {
   /** Cuts and new versions. */
   PUBLISH(Grant.PUBLISH, Grant.ADMIN, Grant.ORIGIN),
   /** Steering rollouts, rolling back, forgetting and adopting. */
-  ADMIN(Grant.ADMIN, Grant.ORIGIN),
-  /** Calls between origins. */
-  ORIGIN(Grant.ORIGIN);
+  ADMIN(Grant.ADMIN, Grant.ORIGIN);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of makes an immutable set.
   private final Set<Grant> holders;

@@ -219,7 +219,7 @@ class TlsTest {
             Grant.WRITE, " WRITE",
             Grant.PUBLISH, " READ PUBLISH",
             Grant.ADMIN, " READ WRITE PUBLISH ADMIN",
-            Grant.ORIGIN, " READ WRITE PUBLISH ADMIN ORIGIN");
+            Grant.ORIGIN, " READ WRITE PUBLISH ADMIN");
     for (Grant grant : Grant.values()) {
       assertThat(permissions(as(grant), server))
           .as("%s", grant)
@@ -309,9 +309,10 @@ class TlsTest {
   @Test
   void aSidecarKeepsOneCopyOfItsCredentialsForAllItsPorts() throws Exception {
     var origins = List.of(web(as(Grant.ORIGIN)).url());
-    Credentials own = as(Grant.SUBSCRIBER);
+    Path folder = issue("ca", "sidecar", Grant.SUBSCRIBER, DAY);
+    Credentials own = Credentials.load(folder);
     // A second copy, which would reload and log by itself, could not be loaded now.
-    Files.delete(own.folder().resolve("tls.key"));
+    Files.delete(folder.resolve("tls.key"));
     var sidecar =
         SidecarNode.start(
             NodeOptions.loopback(dir.resolve("data"), "s", origins).withCredentials(own));
@@ -338,16 +339,15 @@ class TlsTest {
 
   @Test
   void theAuthorityIsReplacedWithoutARestartAndItsOldCertificatesAreCutOff() throws Exception {
-    Credentials own = as(Grant.ORIGIN);
+    Credentials own = Credentials.load(issue("ca", "own", Grant.ORIGIN, DAY));
     Transport origin = node(own);
     HttpServer server = web(own);
     Probe old = dial(node(as(Grant.RELAY)), origin, Plane.STREAM);
     assertThat(old.served()).isTrue();
 
     Credentials renewed = Credentials.load(issue("new-ca", "renewed", Grant.RELAY, DAY));
-    Files.writeString(
-        own.folder().resolve("tls.key"), Files.readString(renewed.folder().resolve("tls.key")));
-    Credentials admin = as(Grant.ADMIN);
+    Files.writeString(dir.resolve("own/tls.key"), Files.readString(dir.resolve("renewed/tls.key")));
+    Credentials admin = Credentials.load(issue("ca", "admin", Grant.ADMIN, DAY));
     var longLived = new Origins(List.of(server.url()), admin);
     opened.push(longLived);
     longLived.call(Call.get("/WRITE"));
@@ -355,8 +355,8 @@ class TlsTest {
         .during(Duration.ofMillis(1200))
         .until(() -> permissions(admin, server).contains("ADMIN"));
 
-    issue("new-ca", own.folder().getFileName().toString(), Grant.ORIGIN, DAY);
-    issue("new-ca", admin.folder().getFileName().toString(), Grant.ADMIN, DAY);
+    issue("new-ca", "own", Grant.ORIGIN, DAY);
+    issue("new-ca", "admin", Grant.ADMIN, DAY);
     Transport newcomer = node(renewed);
     await().until(() -> dial(newcomer, origin, Plane.STREAM).served());
     assertThat(permissions(renewed, server)).contains("READ");

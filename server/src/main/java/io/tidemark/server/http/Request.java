@@ -59,6 +59,17 @@ public final class Request {
     return value;
   }
 
+  /** False if it is missing. */
+  public boolean queryFlag(String name) {
+    return switch (query(name)) {
+      case "", "true", "1" -> true;
+      case "false", "0" -> false;
+      case null -> false;
+      default ->
+          throw ApiException.badRequest("the query parameter '" + name + "' must be true or false");
+    };
+  }
+
   /** A required whole number that is not negative. */
   public long queryLong(String name) {
     String value = requiredQuery(name);

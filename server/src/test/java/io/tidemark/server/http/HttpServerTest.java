@@ -338,4 +338,14 @@ class HttpServerTest {
                 .filter(line -> !line.startsWith("#")))
         .containsExactly("tidemark_offset{source=\"a\\\"} 1\\nforged 2\"} 3.0");
   }
+
+  @Test
+  void aFlagIsSetOnlyWhenItSaysSo() {
+    server.get("/flag", READ, request -> Response.json(request.queryFlag("on")));
+    Map.of("", false, "?on=false", false, "?on=0", false, "?on", true, "?on=true", true)
+        .forEach((query, set) ->
+            assertThat(caller.call(Call.get("/flag" + query))).asString().isEqualTo(set + "\n"));
+    assertThatThrownBy(() -> caller.call(Call.get("/flag?on=no")))
+        .hasMessageContaining("true or false");
+  }
 }

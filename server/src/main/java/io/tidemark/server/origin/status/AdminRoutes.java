@@ -76,7 +76,7 @@ public record AdminRoutes(
             .start(
                 "rollback-" + (polls ? id : UUID.randomUUID()),
                 request.queryLong("to", 0),
-                request.query("one_wave") != null)
+                request.queryFlag("one_wave"))
             .thenApply(Optional::of);
     return Answers.await(
             polls

@@ -32,7 +32,7 @@ public record StatusRoutes(Observer observer, Timeline timeline, Proposer propos
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */
   private Response fleet(Request request) {
-    if (request.query("current") != null && !observer.informed()) {
+    if (request.queryFlag("current") && !observer.informed()) {
       throw ApiException.unavailable(
           "this origin has only just started, or is cut off from the others");
     }

@@ -34,7 +34,11 @@ public final class Rollbacks {
       return CompletableFuture.completedFuture(done.get());
     }
     if (last != null && last.id().equals(id)) {
-      return last.result();
+      CompletableFuture<Published> known = last.result();
+      if (known.isCompletedExceptionally()) {
+        last = null; // The caller hears of the failure, and its next try builds again.
+      }
+      return known;
     }
     if (last != null && !last.result().isDone()) {
       throw new RefusedException(
@@ -45,7 +49,7 @@ public final class Rollbacks {
     threads.execute(() -> {
       try {
         result.complete(rebuilder.rebuild(control.history().next(), terms));
-      } catch (Exception e) {
+      } catch (Exception | Error e) {
         result.completeExceptionally(e);
       }
     });

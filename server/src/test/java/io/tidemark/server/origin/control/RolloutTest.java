@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.server.origin.control.Published.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RolloutTest {
@@ -251,5 +254,30 @@ class RolloutTest {
 
     story.actors.values().forEach(actor -> actor.state = Health.State.LIVE);
     story.runUntil(() -> story.catalog().adoptShare() == 0);
+  }
+
+  @Test
+  void aRollbackThatFailedIsReportedAndThenBuiltAgainUnderItsId() {
+    Story story = serving(3);
+    story.refresh();
+    var builds = new AtomicInteger();
+    Rebuilder failsOnce =
+        (_, terms) -> {
+          if (builds.incrementAndGet() == 1) {
+            throw new IOException("no majority");
+          }
+          return story.version(story.publish(terms));
+        };
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var rollbacks = new Rollbacks(story.state, failsOnce, threads);
+      assertThatThrownBy(rollbacks.start("again", 0, false)::join)
+          .hasMessageContaining("no majority");
+      assertThat(rollbacks.start("again", 0, false))
+          .as("for a caller that polls")
+          .isCompletedExceptionally();
+      assertThat(rollbacks.start("again", 0, false).join().number()).isEqualTo(3);
+      assertThat(rollbacks.start("again", 0, false).join().number()).isEqualTo(3);
+    }
+    assertThat(builds).hasValue(2);
   }
 }

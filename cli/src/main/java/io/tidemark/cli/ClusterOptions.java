@@ -35,7 +35,7 @@ public final class ClusterOptions {
 
   /** The origins' URLs. It is wrong usage to have none, or one that cannot be called. */
   public List<String> urls() {
-    List<String> given = given(options -> options.origins);
+    List<String> given = given("--origin", options -> options.origins);
     if (given == null) {
       throw new CommandLine.ParameterException(
           spec.commandLine(), "give --origin URL[,URL...], or set TIDEMARK_ORIGIN");
@@ -49,7 +49,7 @@ public final class ClusterOptions {
   }
 
   public @Nullable Path credentialsFolder() {
-    return given(options -> options.credentials);
+    return given("--credentials", options -> options.credentials);
   }
 
   public @Nullable Credentials credentials() throws IOException {
@@ -62,17 +62,19 @@ public final class ClusterOptions {
     return new Origins(urls(), credentials());
   }
 
-  /** A flag may also come before a subcommand, as in {@code cut --origin URL list}. */
-  private <T> @Nullable T given(Function<ClusterOptions, @Nullable T> flag) {
-    T own = flag.apply(this);
-    if (own == null && spec.parent() != null) {
+  /**
+   * A flag may also come before a subcommand, as in {@code cut --origin URL list}. It then wins
+   * over the environment, from which the subcommand has taken its default.
+   */
+  private <T> @Nullable T given(String name, Function<ClusterOptions, @Nullable T> flag) {
+    if (spec.parent() != null && !spec.commandLine().getParseResult().hasMatchedOption(name)) {
       for (CommandSpec mixin : spec.parent().mixins().values()) {
         if (mixin.userObject() instanceof ClusterOptions above) {
-          return above.given(flag);
+          return above.given(name, flag);
         }
       }
     }
-    return own;
+    return flag.apply(this);
   }
 
   /** Makes one call, and reads its answer as JSON. */

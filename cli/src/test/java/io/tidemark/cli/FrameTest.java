@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Role;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -132,5 +135,23 @@ class FrameTest {
         LogLines.format(Instant.EPOCH, Level.INFO, "a.Source", name, new IOException(name));
     assertThat(lines).doesNotContain("\u001b");
     assertThat(lines.lines().filter(line -> !line.startsWith(" "))).hasSize(1);
+  }
+
+  @Test
+  void aFlagBeforeASubcommandWinsOverTheEnvironmentToo() throws IOException {
+    try (var usual = listing("usual");
+        var other = listing("other")) {
+      var environment = Map.of("TIDEMARK_ORIGIN", usual.url(), "TIDEMARK_JSON", "true");
+      assertThat(run(environment, "cut", "list").out()).contains("usual");
+      assertThat(run(environment, "cut", "--origin", other.url(), "list").out()).contains("other");
+      assertThat(run(environment, "cut", "list", "--origin", other.url()).out()).contains("other");
+    }
+  }
+
+  private static HttpServer listing(String name) throws IOException {
+    var origin = new HttpServer();
+    origin.get("/v1/cuts", Permission.OBSERVE, _ -> Response.json(Map.of("from", name)));
+    origin.start();
+    return origin;
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.server.http.Json;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -30,7 +27,7 @@ public abstract class Action implements Callable<Integer> {
 
   /** Prints the result for a program (a map, record or tree) or for people, and returns 0. */
   protected final int result(Object forPrograms, String forPeople) {
-    out().println(json() ? new String(Json.bytes(forPrograms), UTF_8).strip() : forPeople);
+    out().println(json() ? Text.json(forPrograms) : forPeople);
     return 0;
   }
 

@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -163,10 +164,13 @@ public final class Main {
     }
     // Parsing may have stopped before it reached the flag.
     if (List.of(args).contains("--json")) {
-      byte[] error = Json.bytes(Json.object("error", "usage", "message", problem.getMessage()));
-      command.getOut().println(new String(error, UTF_8).strip());
+      command.getOut().println(errorJson("usage", problem.getMessage()));
     }
     return CommandLine.ExitCode.USAGE;
+  }
+
+  private static String errorJson(String code, @Nullable String message) {
+    return Text.json(Json.object("error", code, "message", message));
   }
 
   private static int failed(Throwable thrown, CommandLine command) {
@@ -192,12 +196,12 @@ public final class Main {
         };
     command.getErr().println("tidemark: " + Text.printable(message));
     if (command.getCommand() instanceof Action action && action.json()) {
-      boolean hasJson = failure instanceof RefusedException e && !e.code().startsWith("http_");
-      byte[] error =
-          hasJson
-              ? ((RefusedException) failure).body()
-              : Json.bytes(Json.object("error", "failed", "message", message));
-      command.getOut().println(new String(error, UTF_8).strip());
+      command
+          .getOut()
+          .println(
+              failure instanceof RefusedException e && !e.code().startsWith("http_")
+                  ? new String(e.body(), UTF_8).strip()
+                  : errorJson("failed", message));
     }
     return CommandLine.ExitCode.SOFTWARE;
   }

@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.server.http.Json;
 import java.util.Locale;
 
 /** Text for terminals and logs. */
@@ -16,11 +19,18 @@ public final class Text {
                 Character.FORMAT,
                 Character.LINE_SEPARATOR,
                 Character.PARAGRAPH_SEPARATOR ->
-                safe.append("\\u%04x".formatted(point));
+                Character.toString(point)
+                    .chars()
+                    .forEach(unit -> safe.append("\\u%04x".formatted(unit)));
             default -> safe.appendCodePoint(point);
           }
         });
     return safe.toString();
+  }
+
+  /** A map, record or tree as one line of JSON, without a line break. */
+  public static String json(Object value) {
+    return new String(Json.bytes(value), UTF_8).strip();
   }
 
   /** "NoSuchFile" as "no such file". */

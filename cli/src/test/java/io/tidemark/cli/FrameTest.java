@@ -7,6 +7,7 @@ import io.tidemark.core.Role;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -153,5 +154,11 @@ class FrameTest {
     origin.get("/v1/cuts", Permission.OBSERVE, _ -> Response.json(Map.of("from", name)));
     origin.start();
     return origin;
+  }
+
+  @Test
+  void escapedJsonStillSpellsItsText() {
+    String flag = "\uD83C\uDFF4\uDB40\uDC67\u202E";
+    assertThat(Json.mapper().readTree(Text.printable(Text.json(flag))).asString()).isEqualTo(flag);
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.cli.fleet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
@@ -59,8 +57,7 @@ public final class GetCommand extends Action {
     JsonNode tags = answer.path("rows").path(0);
     JsonNode staleness = answer.path("staleness_ms");
     Map<String, @Nullable Object> row = Json.object("key", wanted, "tags", tags);
-    String text =
-        tags.isNull() ? "no such row" : Text.printable(new String(Json.bytes(row), UTF_8).strip());
+    String text = tags.isNull() ? "no such row" : Text.printable(Text.json(row));
     if (!json()) {
       progress(
           "version %s at position %s, %s"

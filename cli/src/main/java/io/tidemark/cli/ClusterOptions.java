@@ -3,7 +3,6 @@ package io.tidemark.cli;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.net.tls.Credentials;
-import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -80,7 +79,7 @@ public final class ClusterOptions {
   /** Makes one call, and reads its answer as JSON. */
   public JsonNode ask(Call call) throws IOException {
     try (Origins origins = connect()) {
-      return Json.mapper().readTree(origins.call(call));
+      return Replies.tree(origins.call(call));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.demo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
 import io.tidemark.cli.local.LocalNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -24,7 +25,7 @@ record Fleet(Origins caller, List<LocalNode> subscribers) {
   private static final byte[] ONE_KEY = Json.bytes(Map.of("keys", List.of(DemoTable.key(0))));
 
   JsonNode status(LocalNode node) {
-    return Json.mapper().readTree(caller.callAt(URI.create(node.http()), Call.get("/v1/status")));
+    return Replies.tree(caller.callAt(URI.create(node.http()), Call.get("/v1/status")));
   }
 
   /** The sum of a field of the subscribers' status. */
@@ -39,10 +40,7 @@ record Fleet(Origins caller, List<LocalNode> subscribers) {
     long start = System.nanoTime();
     Call read = Call.post("/v1/read").json(ONE_KEY).retryFor(LIMIT);
     for (LocalNode node : subscribers) {
-      while (Json.mapper()
-              .readTree(caller.callAt(URI.create(node.http()), read))
-              .path("position")
-              .asLong()
+      while (Replies.tree(caller.callAt(URI.create(node.http()), read)).path("position").asLong()
           < position) {
         if (System.nanoTime() - start > LIMIT.toNanos()) {
           throw new Failure(

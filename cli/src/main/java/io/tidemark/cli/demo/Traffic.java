@@ -1,5 +1,6 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.server.http.Json;
@@ -50,7 +51,7 @@ final class Traffic implements AutoCloseable {
       try {
         byte[] saved =
             origins.call(Call.post("/v1/changes").json(write).retryFor(Duration.ofSeconds(30)));
-        position = Json.mapper().readTree(saved).path("last").asLong();
+        position = Replies.tree(saved).path("last").asLong();
         Arrays.stream(users).forEach(user -> model.seen()[user]++);
       } finally {
         writing.unlock();

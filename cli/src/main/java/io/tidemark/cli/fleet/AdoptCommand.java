@@ -3,7 +3,6 @@ package io.tidemark.cli.fleet;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,12 +21,10 @@ public final class AdoptCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    try (Origins origins = cluster.connect()) {
-      JsonNode answer = Replies.tree(origins.call(Call.post("/v1/adopt")));
-      return result(
-          answer,
-          "Adoption is open, and closes by itself. %s subscribers of a former log are heard from."
-              .formatted(answer.path("subscribers")));
-    }
+    JsonNode answer = cluster.ask(Call.post("/v1/adopt"));
+    return result(
+        answer,
+        "Adoption is open, and closes by itself. %s subscribers of a former log are heard from."
+            .formatted(answer.path("subscribers")));
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;

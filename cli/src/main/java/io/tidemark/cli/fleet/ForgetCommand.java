@@ -4,7 +4,6 @@ import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,9 +20,8 @@ public final class ForgetCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    try (Origins origins = cluster.connect()) {
-      byte[] answer = origins.call(Call.post("/v1/forget").query("name", name));
-      return result(Replies.tree(answer), Text.printable(name) + " no longer counts.");
-    }
+    return result(
+        cluster.ask(Call.post("/v1/forget").query("name", name)),
+        Text.printable(name) + " no longer counts.");
   }
 }

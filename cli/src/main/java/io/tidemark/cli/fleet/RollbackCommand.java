@@ -2,6 +2,7 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.io.IOException;
@@ -10,9 +11,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -24,7 +23,7 @@ import tools.jackson.databind.JsonNode;
       "  tidemark rollback --to 41 --one-wave"
     })
 public final class RollbackCommand extends Action {
-  @Spec CommandSpec command;
+
   @Mixin ClusterOptions cluster;
 
   @Option(
@@ -65,7 +64,7 @@ public final class RollbackCommand extends Action {
       }
       long version = answer.path("version").asLong();
       if (await) {
-        RolloutWait.await(origins, version, timeout, command.commandLine().getErr());
+        RolloutWait.await(origins, version, timeout, this::progress);
       }
       return result(
           answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));

@@ -1,16 +1,16 @@
 package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Failure;
-import io.tidemark.cli.Text;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
 import io.tidemark.server.origin.status.RolloutStatus;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What {@code --wait} waits for. */
 public final class RolloutWait {
@@ -28,7 +28,8 @@ public final class RolloutWait {
    *
    * @throws Failure if the rollout is halted, the whole fleet stays away, or the time runs out
    */
-  public static void await(Origins origins, long version, Duration timeout, PrintWriter progress)
+  public static void await(
+      Origins origins, long version, Duration timeout, Consumer<String> progress)
       throws InterruptedException {
     long started = System.nanoTime();
     Duration toldAt = Duration.ZERO;
@@ -46,7 +47,7 @@ public final class RolloutWait {
         }
         line = FleetText.rollout(rollout);
         if (rollout.done()) {
-          progress.println(Text.printable(line));
+          progress.accept(line);
           return;
         }
         if (rollout.subscribers() > 0 || rollout.away() == 0) {
@@ -68,7 +69,7 @@ public final class RolloutWait {
             "version %d is published, but the wait for it timed out: %s".formatted(version, line));
       }
       if (!line.equals(told) && waited.minus(toldAt).compareTo(PROGRESS) > 0) {
-        progress.println(Text.printable(line));
+        progress.accept(line);
         told = line;
         toldAt = waited;
       }

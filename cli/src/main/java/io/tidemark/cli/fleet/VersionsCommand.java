@@ -2,8 +2,8 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
 import io.tidemark.server.origin.status.VersionList;
 import io.tidemark.server.origin.status.Words;
 import java.io.IOException;
@@ -21,10 +21,7 @@ public final class VersionsCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    JsonNode answer;
-    try (Origins origins = cluster.connect()) {
-      answer = Replies.tree(origins.call(Call.get("/v1/versions")));
-    }
+    JsonNode answer = cluster.ask(Call.get("/v1/versions"));
     List<VersionList.Entry> versions = Replies.as(VersionList.class, answer).versions();
     var table =
         new Columns("VERSION", "STATE", "PUBLISHED", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");

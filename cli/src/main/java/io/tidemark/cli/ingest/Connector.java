@@ -3,12 +3,12 @@ package io.tidemark.cli.ingest;
 import static io.tidemark.cli.ingest.Topic.KAFKA_LIMIT;
 
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
-import io.tidemark.server.http.Json;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -205,8 +205,7 @@ final class Connector implements ConsumerRebalanceListener {
 
   private Map<String, Long> offsetsAtOrigins() {
     var offsets = new HashMap<String, Long>();
-    for (var source :
-        Json.mapper().readTree(origins.call(Call.get("/v1/sources"))).path("sources")) {
+    for (var source : Replies.tree(origins.call(Call.get("/v1/sources"))).path("sources")) {
       topic.checkSource(source.path("name").asString(), source.path("identity").asString(""));
       offsets.put(source.path("name").asString(), source.path("offset").asLong());
     }

@@ -1,12 +1,12 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.cli.Replies;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.write.Courier;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
-import io.tidemark.server.http.Json;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,9 +93,7 @@ final class Partition {
         return;
       } catch (RefusedException refusal) {
         int change =
-            refusal.status() == 400
-                ? Json.mapper().readTree(refusal.body()).path("change").asInt(-1)
-                : -1;
+            refusal.status() == 400 ? Replies.tree(refusal.body()).path("change").asInt(-1) : -1;
         if (change < 0) {
           throw refusal;
         }

@@ -1,11 +1,11 @@
 package io.tidemark.cli.local;
 
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
-import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -31,7 +31,7 @@ record Readiness(Origins caller) {
         await(
             node,
             () -> {
-              JsonNode fleet = Json.mapper().readTree(caller.call(once("/v1/fleet")));
+              JsonNode fleet = Replies.tree(caller.call(once("/v1/fleet")));
               for (String list : List.of("relays", "subscribers")) {
                 fleet.path(list).forEach(entry -> listed.add(entry.path("name").asString()));
               }

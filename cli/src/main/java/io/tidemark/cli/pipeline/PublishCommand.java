@@ -3,6 +3,7 @@ package io.tidemark.cli.pipeline;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
 import io.tidemark.cli.fleet.RolloutWait;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Origins;
@@ -133,7 +134,6 @@ public final class PublishCommand extends Action {
   TableFile.@Nullable Format format;
 
   @Mixin ClusterOptions cluster;
-  @CommandLine.Spec CommandLine.Model.CommandSpec spec;
 
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
@@ -152,15 +152,14 @@ public final class PublishCommand extends Action {
         forPrograms = Json.object("version", version, "already_published", true);
         forPeople = "Version " + version + " was already published with this id.";
       } else {
-        PublishResult result =
-            Json.mapper().treeToValue(outcome.path("result"), PublishResult.class);
+        PublishResult result = Replies.as(PublishResult.class, outcome.path("result"));
         version = Objects.requireNonNullElse(result.version(), 0L);
         forPrograms = result;
         forPeople = Summary.of(result);
       }
       if (waits && !dryRun) {
         progress("version " + version + " is durable; waiting for the fleet");
-        RolloutWait.await(origins, version, left(), spec.commandLine().getErr());
+        RolloutWait.await(origins, version, left(), this::progress);
       }
       return result(forPrograms, forPeople);
     }

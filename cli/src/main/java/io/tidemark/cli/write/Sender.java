@@ -1,12 +1,12 @@
 package io.tidemark.cli.write;
 
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
-import io.tidemark.server.http.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -68,7 +68,7 @@ final class Sender {
     }
     String problem = String.valueOf(refusal.getMessage());
     if (problem.startsWith("changes[")) {
-      int change = Json.mapper().readTree(refusal.body()).path("change").asInt();
+      int change = Replies.tree(refusal.body()).path("change").asInt();
       problem =
           "line "
               + lines.get(change)

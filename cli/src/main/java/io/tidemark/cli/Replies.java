@@ -1,19 +1,19 @@
-package io.tidemark.cli.fleet;
+package io.tidemark.cli;
 
 import io.tidemark.server.http.Json;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 
-/** Reads the origins' JSON. */
-final class Replies {
+/** Reads the nodes' JSON. */
+public final class Replies {
   private Replies() {}
 
-  static JsonNode tree(byte[] body) {
+  public static JsonNode tree(byte[] body) {
     return Json.mapper().readTree(body);
   }
 
   /** Passes over fields that a later release has added. */
-  static <T> T as(Class<T> type, JsonNode tree) {
+  public static <T> T as(Class<T> type, JsonNode tree) {
     return Json.mapper()
         .readerFor(type)
         .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

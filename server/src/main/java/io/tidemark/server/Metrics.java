@@ -43,6 +43,12 @@ public final class Metrics {
     add(name, help, true, value);
   }
 
+  /** The chunk traffic, which every role counts. */
+  public void bulkBytes(DoubleSupplier sent, DoubleSupplier received) {
+    counter("bulk_sent_bytes_total", "Chunk bytes sent.", sent);
+    counter("bulk_received_bytes_total", "Chunk bytes received.", received);
+  }
+
   /** One series for each entry, whose key is the label's value and may be any text. */
   public synchronized void gauge(
       String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {

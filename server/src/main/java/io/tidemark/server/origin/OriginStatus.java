@@ -50,8 +50,7 @@ record OriginStatus(
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
     metrics.gauge("log_bytes", "The size of the log on disk.", feed::bytes);
     metrics.gauge("children", "Nodes that this one is the primary parent of.", feed::children);
-    metrics.counter("bulk_sent_bytes_total", "Chunk bytes sent.", bulk::bytesSent);
-    metrics.counter("bulk_received_bytes_total", "Chunk bytes received.", bulk::bytesReceived);
+    metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
     metrics.gauge(
         "origin_table_rows",
         "Rows in each table in service.",

@@ -91,8 +91,7 @@ public final class RelayNode implements RunningNode {
         "disk_problem",
         "1 while the disk is full or broken.",
         () -> bulk.problem() == null ? 0 : 1);
-    metrics.counter("bulk_sent_bytes_total", "Bytes of chunks sent.", bulk::bytesSent);
-    metrics.counter("bulk_received_bytes_total", "Bytes of chunks received.", bulk::bytesReceived);
+    metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
   }
 
   @Override

@@ -51,9 +51,7 @@ final class SidecarMetrics {
         "change_anomalies_total",
         "Changes that met a non-number, saturated, or passed the row limit.",
         from.read(Status::anomalies));
-    metrics.counter("bulk_sent_bytes_total", "Chunk bytes sent.", from.read(Status::bulkBytesSent));
-    metrics.counter(
-        "bulk_received_bytes_total", "Chunk bytes received.", from.read(Status::bulkBytesReceived));
+    metrics.bulkBytes(from.read(Status::bulkBytesSent), from.read(Status::bulkBytesReceived));
   }
 
   private DoubleSupplier read(ToLongFunction<Status> field) {

@@ -26,6 +26,7 @@ final class ListenerThread {
   private final Listener listener;
   private final Thread thread;
   private volatile boolean dropping;
+  private volatile boolean closed;
   private boolean hasThrown;
 
   ListenerThread(Listener listener) {
@@ -62,19 +63,20 @@ final class ListenerThread {
   }
 
   private void run() {
-    try {
-      while (true) {
+    while (!closed) {
+      try {
         deliver(queue.take());
+      } catch (InterruptedException e) {
+        // Only closing ends the thread: a listener may also have set the flag.
       }
-    } catch (InterruptedException e) {
-      queue.clear();
     }
+    queue.clear();
   }
 
   private void deliver(Event event) {
     try {
       event.call().accept(listener);
-    } catch (RuntimeException e) {
+    } catch (Exception | Error e) {
       if (!hasThrown) {
         log.warn("a listener threw; it stays registered, and later exceptions are not logged", e);
       }
@@ -84,6 +86,7 @@ final class ListenerThread {
   }
 
   void close() {
+    closed = true;
     thread.interrupt();
   }
 }

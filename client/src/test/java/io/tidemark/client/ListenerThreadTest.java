@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.core.Change;
@@ -14,9 +15,11 @@ class ListenerThreadTest {
   private final List<String> heard = new CopyOnWriteArrayList<>();
 
   @Test
-  void aListenerThatThrowsStillHearsWhatFollows() {
+  void aListenerThatThrowsOrInterruptsItselfStillHearsWhatFollows() {
     var thread = new ListenerThread(new Listener() {});
     thread.offer(_ -> Integer.parseInt("no number"), List.of());
+    thread.offer(_ -> fail("an error, not an exception"), List.of());
+    thread.offer(_ -> Thread.currentThread().interrupt(), List.of());
     thread.offer(_ -> heard.add("next"), List.of());
     await().untilAsserted(() -> assertThat(heard).containsExactly("next"));
     thread.close();

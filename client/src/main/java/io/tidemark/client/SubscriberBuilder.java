@@ -12,7 +12,7 @@ import io.tidemark.store.TableSettings;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Subscriber}. Only the origins and the directory are required. */
 public final class SubscriberBuilder {
+  private static final Address EVERY_INTERFACE = new Address("0.0.0.0", 0);
+
   private final List<Listener> listeners = new ArrayList<>();
   private List<String> origins = List.of();
   private @Nullable Path directory;
@@ -163,7 +165,7 @@ public final class SubscriberBuilder {
     try {
       Credentials loaded = credentials == null ? shared : Credentials.load(credentials);
       List<URI> urls = Origins.parse(origins, loaded != null);
-      Address address = listen == null ? defaultListen(urls.getFirst()) : listen;
+      Address address = listen == null ? defaultListen(urls) : listen;
       address.requireSafeToListen(loaded != null, insecure);
       String ownName = name == null ? defaultName(directory) : name;
       Node.checkNames(ownName, zone);
@@ -189,9 +191,15 @@ public final class SubscriberBuilder {
     }
   }
 
-  private static Address defaultListen(URI origin) throws IOException {
-    boolean local = InetAddress.getAllByName(origin.getHost())[0].isLoopbackAddress();
-    return local ? Address.ANY_LOOPBACK_PORT : new Address("0.0.0.0", 0);
+  /** Goes by the first origin whose name resolves: that of one which is down may be gone. */
+  static Address defaultListen(List<URI> origins) {
+    for (URI origin : origins) {
+      var found = new InetSocketAddress(origin.getHost(), 0);
+      if (!found.isUnresolved()) {
+        return found.getAddress().isLoopbackAddress() ? Address.ANY_LOOPBACK_PORT : EVERY_INTERFACE;
+      }
+    }
+    return EVERY_INTERFACE;
   }
 
   private static String defaultName(Path directory) throws IOException {

@@ -8,9 +8,11 @@ import io.tidemark.core.Health;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FakeSubscriberTest {
@@ -60,5 +62,20 @@ class FakeSubscriberTest {
       table.awaitPosition(2, Duration.ofSeconds(30));
       assertThat(table.status().health().position()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void itServesRowsOfEveryShardUntilItIsClosed() {
+    var rows = new HashMap<String, Map<String, String>>();
+    IntStream.range(0, 10_000).forEach(n -> rows.put("u" + n, Map.of("n", "" + n)));
+    var table = new FakeSubscriber();
+    try (table) {
+      table.publish(rows);
+      try (View view = table.view()) {
+        rows.forEach((key, tags) -> assertThat(view.get(key).tags().toMap()).isEqualTo(tags));
+      }
+    }
+    assertThat(table.isReady()).isFalse();
+    assertThatThrownBy(table::view).isInstanceOf(NotReadyException.class);
   }
 }

@@ -1,0 +1,20 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.net.Address;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscriberBuilderTest {
+  /** No machine has this interface, so the host fails to resolve without a name server. */
+  private static final URI GONE = URI.create("http://[::1%gone]:7402");
+
+  @Test
+  void anOriginWhoseNameIsGoneDoesNotKeepASubscriberFromChoosingItsPort() {
+    assertThat(SubscriberBuilder.defaultListen(List.of(GONE, URI.create("http://127.0.0.1:7402"))))
+        .isEqualTo(Address.ANY_LOOPBACK_PORT);
+    assertThat(SubscriberBuilder.defaultListen(List.of(GONE))).isEqualTo(new Address("0.0.0.0", 0));
+  }
+}

@@ -2,7 +2,6 @@ package io.tidemark.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.net.http.Body;
 import java.net.URLEncoder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * One request. It may be sent more than once, so it must be safe to repeat.
  *
  * @param target the path and the query
- * @param stream a body that is produced anew for each attempt, in place of {@code bytes}
  * @param patience how long an attempt may go without progress before the next origin is tried
  * @param retryFor how long to keep going round the origins; each is tried once in any case
  */
@@ -20,15 +18,13 @@ public record Call(
     String target,
     String contentType,
     byte[] bytes,
-    @Nullable Body stream,
     Duration patience,
     Duration retryFor) {
   public static final String JSON = "application/json";
   public static final String BINARY = "application/octet-stream";
 
   public static Call of(String method, String path) {
-    return new Call(
-        method, path, JSON, new byte[0], null, Duration.ofSeconds(5), Duration.ofSeconds(10));
+    return new Call(method, path, JSON, new byte[0], Duration.ofSeconds(5), Duration.ofSeconds(10));
   }
 
   public static Call get(String path) {
@@ -46,7 +42,7 @@ public record Call(
     }
     String pair = name + "=" + URLEncoder.encode(value.toString(), UTF_8);
     String longer = target + (target.contains("?") ? "&" : "?") + pair;
-    return new Call(method, longer, contentType, bytes, stream, patience, retryFor);
+    return new Call(method, longer, contentType, bytes, patience, retryFor);
   }
 
   public Call json(byte[] body) {
@@ -54,19 +50,14 @@ public record Call(
   }
 
   public Call body(String type, byte[] body) {
-    return new Call(method, target, type, body, null, patience, retryFor);
-  }
-
-  /** The body is produced only once a server has agreed to take it. */
-  public Call streaming(Body body) {
-    return new Call(method, target, BINARY, bytes, body, patience, retryFor);
+    return new Call(method, target, type, body, patience, retryFor);
   }
 
   public Call patience(Duration limit) {
-    return new Call(method, target, contentType, bytes, stream, limit, retryFor);
+    return new Call(method, target, contentType, bytes, limit, retryFor);
   }
 
   public Call retryFor(Duration limit) {
-    return new Call(method, target, contentType, bytes, stream, patience, limit);
+    return new Call(method, target, contentType, bytes, patience, limit);
   }
 }

@@ -9,15 +9,11 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.tidemark.net.http.Body;
-import io.tidemark.net.http.BodyInput;
 import io.tidemark.net.http.BodyOutput;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -48,68 +44,47 @@ record Exchange(
 
   private Reply send() throws IOException {
     var method = HttpMethod.valueOf(call.method());
-    Body stream = call.stream();
-    if (stream == null && call.bytes().length <= WHOLE_BYTES) {
+    if (call.bytes().length <= WHOLE_BYTES) {
       var content = Unpooled.wrappedBuffer(call.bytes());
       writeHead(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, call.target(), content));
       return reply(readHead(), true);
     }
     writeHead(new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, call.target()));
-    if (stream != null) {
-      HttpResponse first = readHead();
-      if (first.status().code() != 100) {
-        return reply(first, false);
-      }
-      new BodyInput(connection, call.patience()).readAllBytes();
-    }
-    boolean whole = writeBody(stream != null ? stream : out -> out.write(call.bytes()));
+    boolean whole = writeBody();
     return reply(readHead(), whole);
   }
 
   private void writeHead(HttpRequest head) throws IOException {
     head.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, call.contentType());
-    if (call.stream() == null) {
-      HttpUtil.setContentLength(head, call.bytes().length);
-    } else {
-      HttpUtil.setTransferEncodingChunked(head, true);
-      HttpUtil.set100ContinueExpected(head, true);
-    }
+    HttpUtil.setContentLength(head, call.bytes().length);
     connection.write(head, call.patience());
   }
 
   /** Returns false if the server answered or hung up before the end. */
-  private boolean writeBody(Body body) throws IOException {
+  private boolean writeBody() throws IOException {
     var out =
         new BodyOutput(connection, call.patience()) {
-          boolean stalled;
 
           @Override
           protected void beforePiece() throws IOException {
-            stalled = true;
+
             connection.flush(call.patience());
             if (connection.hasInput()) {
               throw new IOException("the server answered early");
             }
-            stalled = false;
           }
         };
     try {
-      body.writeTo(out);
+      out.write(call.bytes());
       out.finish();
       connection.flush(call.patience());
       return true;
-    } catch (Exception e) {
+    } catch (IOException e) {
       if (connection.hasInput()) {
         return false;
       }
-      if (out.stalled || e instanceof SocketTimeoutException) {
-        throw new IOException(e.getMessage(), e);
-      }
-      // The body's own source failed, which another origin would not cure.
-      throw e instanceof RuntimeException own
-          ? own
-          : new UncheckedIOException(e.getMessage(), new IOException(e));
+      throw e;
     }
   }
 

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls whichever origin answers, starting with the last that did. No answer, 408, 429 and 5xx move
- * on to the next; 307 is followed. Any other error is a {@link RefusedException}, and running out
- * of time, or of origins with which certificates are trusted, is an {@link UnavailableException}.
- * Calls block, and any number of threads may make them.
+ * on to the next. Any other error is a {@link RefusedException}, and running out of time, or of
+ * origins with which certificates are trusted, is an {@link UnavailableException}. Calls block, and
+ * any number of threads may make them.
  */
 public final class Origins implements AutoCloseable {
-  private static final int MAX_REDIRECTS = 3;
+
   private static final int ERROR_BYTES = 1 << 20;
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final long LONGEST_PAUSE_MILLIS = 200;
@@ -117,9 +117,9 @@ public final class Origins implements AutoCloseable {
           throw new UnavailableException("stopped before an answer came", last);
         }
         try {
-          Reply reply = follow(server, call, only == null && urls.size() > 1);
+          Reply reply = Exchange.send(caller, server, call, only == null && urls.size() > 1);
           if (reply.status() < 300) {
-            preferred = only == null ? reply.server() : preferred;
+            preferred = only == null ? server : preferred;
             return reader.read(reply);
           }
           askedMillis = Math.max(askedMillis, retryAfterMillis(reply));
@@ -156,24 +156,6 @@ public final class Origins implements AutoCloseable {
       Collections.rotate(order, -1);
     }
     return order;
-  }
-
-  private Reply follow(URI first, Call call, boolean hasChoice) throws IOException {
-    URI server = first;
-    for (int hops = 0; hops <= MAX_REDIRECTS; hops++) {
-      Reply reply = Exchange.send(caller, server, call, hasChoice);
-      String location = reply.header("Location");
-      if (reply.status() != 307 || location == null) {
-        return reply;
-      }
-      whole(reply);
-      try {
-        server = HttpCaller.serverUrl(location, credentials != null);
-      } catch (IllegalArgumentException e) {
-        throw new IOException("redirected badly: " + e.getMessage(), e);
-      }
-    }
-    throw new IOException("redirected in a circle");
   }
 
   /** Returns an error that is worth another try, and throws any other. */

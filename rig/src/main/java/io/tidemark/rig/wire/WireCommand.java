@@ -76,17 +76,13 @@ public final class WireCommand implements Callable<Integer> {
   }
 
   private static double upload(Origins caller) {
-    byte[] megabyte = new byte[1_000_000];
+    Call megabyte = Call.post("/").body(Call.BINARY, new byte[1_000_000]);
     long start = System.nanoTime();
-    byte[] counted =
-        caller.call(
-            Call.post("/")
-                .streaming(out -> {
-                  for (int i = 0; i < UPLOAD_MEGABYTES; i++) {
-                    out.write(megabyte);
-                  }
-                }));
-    return Long.parseLong(new String(counted, UTF_8).strip()) * 1e3 / (System.nanoTime() - start);
+    long counted = 0;
+    for (int i = 0; i < UPLOAD_MEGABYTES; i++) {
+      counted += Long.parseLong(new String(caller.call(megabyte), UTF_8).strip());
+    }
+    return counted * 1e3 / (System.nanoTime() - start);
   }
 
   private static double smallCalls(Origins caller) {

@@ -27,12 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class HttpServerTest {
   private static final Duration SHORT = Duration.ofMillis(300);
+  private static final String CHUNKED = " HTTP/1.1\nTransfer-Encoding: chunked\n";
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final HttpServer server = server(HttpLimits.defaults());
@@ -72,6 +72,13 @@ class HttpServerTest {
     }
   }
 
+  /** Chunks of a mebibyte, without the empty one that ends a body. */
+  private static void sendChunks(Socket socket, int count) throws IOException {
+    socket
+        .getOutputStream()
+        .write(("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(count).getBytes(UTF_8));
+  }
+
   private String post(String headers) throws IOException {
     return raw(
         server, "POST /echo HTTP/1.1\n" + headers + "\nConnection: close\nContent-Length: 2\n\nhi");
@@ -91,10 +98,7 @@ class HttpServerTest {
                 out.write(new byte[(int) bytes]);
               });
         });
-    Call call =
-        Call.post("/count/a%20b")
-            .query("q", "é&")
-            .streaming(out -> out.write(new byte[30_000_000]));
+    Call call = Call.post("/count/a%20b").query("q", "é&").body(Call.BINARY, new byte[30_000_000]);
     for (int again = 0; again < 2; again++) {
       try (var reply = caller.open(call)) {
         assertThat(new String(reply.body().readNBytes(6), UTF_8)).isEqualTo("a bé&");
@@ -129,7 +133,7 @@ class HttpServerTest {
   }
 
   @Test
-  void aBodyThatFailsHalfwayIsNeverTakenForWhole() {
+  void aBodyThatFailsHalfwayIsNeverTakenForWhole() throws IOException {
     var outcome = new CompletableFuture<Long>();
     Body failing =
         out -> {
@@ -156,22 +160,38 @@ class HttpServerTest {
         });
     assertThatThrownBy(() -> caller.call(Call.get("/half").retryFor(Duration.ZERO)))
         .isInstanceOf(UnavailableException.class);
-    assertThatThrownBy(() -> caller.call(Call.post("/half").streaming(failing)))
-        .hasMessageContaining("disk error");
+    try (var socket = connect(server, "POST /half" + CHUNKED + "\n")) {
+      sendChunks(socket, 1);
+    }
     assertThat(outcome.orTimeout(20, TimeUnit.SECONDS).join()).isEqualTo(-1);
   }
 
   @Test
-  void anOversizedBodyIsRefusedWhetherOrNotItsLengthIsDeclared() {
-    for (Call call :
-        List.of(
-            Call.post("/echo").json(new byte[20 << 20]),
-            Call.post("/echo").streaming(out -> out.write(new byte[100 << 20])))) {
-      assertThatThrownBy(() -> caller.call(call))
+  void anOversizedBodyIsRefusedWhetherOrNotItsLengthIsDeclared() throws IOException {
+    for (int mebibytes : List.of(20, 100)) {
+      assertThatThrownBy(() -> caller.call(Call.post("/echo").json(new byte[mebibytes << 20])))
           .isInstanceOfSatisfying(
               RefusedException.class, e -> assertThat(e.code()).isEqualTo("too_large"));
+      assertThat(caller.call(Call.post("/echo").json(new byte[3]))).hasSize(3);
     }
-    assertThat(caller.call(Call.post("/echo").json(new byte[3]))).hasSize(3);
+    try (var socket = connect(server, "POST /echo" + CHUNKED + "\n")) {
+      sendChunks(socket, 3);
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
+    }
+  }
+
+  @Test
+  void aCallerThatWaitsToBeAskedForItsBodyIsAskedOnlyIfItIsWanted() throws IOException {
+    String waits = CHUNKED + "Connection: close\nExpect: 100-continue\n\n";
+    assertThat(raw(server, "POST /nothing" + waits)).startsWith("HTTP/1.1 404");
+    try (var socket = connect(server, "POST /echo" + waits)) {
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+      socket.getOutputStream().write("2\r\nhi\r\n0\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString()
+          .contains("HTTP/1.1 200")
+          .endsWith("hi");
+    }
   }
 
   @Test
@@ -272,16 +292,12 @@ class HttpServerTest {
         "/job",
         READ,
         _ -> {
-          throw new ApiException(307, "elsewhere", "moved")
-              .header("Location", server.url() + "/job");
+          throw ApiException.unavailable("no leader");
         });
     server.post("/job", READ, request -> Response.of(Response.BINARY, request.bytes(10)));
-    var produced = new AtomicInteger();
-    Call call =
-        Call.post("/job")
-            .patience(Duration.ofSeconds(1))
-            .streaming(out -> out.write(produced.incrementAndGet()));
-    assertThat(caller(down, starting, frozen, follower).call(call)).containsExactly(1);
+
+    Call call = Call.post("/job").patience(Duration.ofSeconds(1)).body(Call.BINARY, new byte[] {1});
+    assertThat(caller(down, starting, frozen, follower, server).call(call)).containsExactly(1);
     thaw.complete(Response.json(Map.of()));
   }
 

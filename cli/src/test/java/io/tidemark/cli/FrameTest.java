@@ -10,8 +10,6 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,17 +23,8 @@ import org.slf4j.event.Level;
 class FrameTest {
   @TempDir Path dir;
 
-  private record Outcome(int code, String out, String err) {}
-
-  private static Outcome run(Map<String, String> environment, String... args) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int code = Main.run(environment, new PrintWriter(out), new PrintWriter(err), args);
-    return new Outcome(code, out.toString(), err.toString());
-  }
-
   private static Outcome run(String... args) {
-    return run(Map.of(), args);
+    return Outcome.of(Map.of(), args);
   }
 
   @Test
@@ -92,8 +81,8 @@ class FrameTest {
   @Test
   void flagsComeFromTheEnvironmentUnlessGiven() {
     var environment = Map.of("TIDEMARK_DIR", "/nowhere/a");
-    assertThat(run(environment, "local", "down").err()).contains("/nowhere/a");
-    assertThat(run(environment, "local", "down", "--dir", "/nowhere/b").err())
+    assertThat(Outcome.of(environment, "local", "down").err()).contains("/nowhere/a");
+    assertThat(Outcome.of(environment, "local", "down", "--dir", "/nowhere/b").err())
         .contains("/nowhere/b");
   }
 
@@ -143,9 +132,11 @@ class FrameTest {
     try (var usual = listing("usual");
         var other = listing("other")) {
       var environment = Map.of("TIDEMARK_ORIGIN", usual.url(), "TIDEMARK_JSON", "true");
-      assertThat(run(environment, "cut", "list").out()).contains("usual");
-      assertThat(run(environment, "cut", "--origin", other.url(), "list").out()).contains("other");
-      assertThat(run(environment, "cut", "list", "--origin", other.url()).out()).contains("other");
+      assertThat(Outcome.of(environment, "cut", "list").out()).contains("usual");
+      assertThat(Outcome.of(environment, "cut", "--origin", other.url(), "list").out())
+          .contains("other");
+      assertThat(Outcome.of(environment, "cut", "list", "--origin", other.url()).out())
+          .contains("other");
     }
   }
 

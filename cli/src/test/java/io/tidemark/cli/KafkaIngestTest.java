@@ -86,10 +86,10 @@ class KafkaIngestTest {
     return arguments;
   }
 
-  private static OneOrigin.Outcome ingestToEnd(String topic, String... more) {
+  private static Outcome ingestToEnd(String topic, String... more) {
     List<String> arguments = arguments(topic, more);
     arguments.add("--until-end");
-    return origin.run(arguments.toArray(String[]::new));
+    return origin.run(arguments.toArray());
   }
 
   private static JsonNode source(String name) {

@@ -12,8 +12,6 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.server.http.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,19 +46,15 @@ final class LiveCluster implements AutoCloseable {
 
   /** Runs a command that must succeed, and returns what it printed. */
   String run(String... args) {
-    OneOrigin.Outcome outcome = attempt(args);
+    Outcome outcome = attempt(args);
     assertThat(outcome.code()).as("%s", outcome.err()).isZero();
     return outcome.out();
   }
 
-  OneOrigin.Outcome attempt(String... args) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int code =
-        Main.run(
-            Map.of("TIDEMARK_ORIGIN", origins()), new PrintWriter(out), new PrintWriter(err), args);
-    System.out.print(err);
-    return new OneOrigin.Outcome(code, out.toString(), err.toString());
+  Outcome attempt(String... args) {
+    Outcome outcome = Outcome.at(origins(), args);
+    System.out.print(outcome.err());
+    return outcome;
   }
 
   JsonNode get(String path) {

@@ -1,7 +1,7 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -10,48 +10,55 @@ import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** A one-member cluster with a published table, and the commands that talk to it. */
-final class OneOrigin implements AutoCloseable {
-  record Outcome(int code, String out, String err) {}
-
+/** A real one-member cluster in this process, and the commands that talk to it. */
+public final class OneOrigin implements AutoCloseable {
   private final OriginNode node;
-  private final Origins origins;
+  private final Origins http;
 
-  OneOrigin(Path dir, String table) throws IOException {
+  /** Its data is in {@code dir/origin}. Returns once it is ready, with no table yet. */
+  public OneOrigin(Path dir) throws IOException {
     node =
         OriginNode.start(
             NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
-            OriginOptions.of(Map.of()));
-    origins = new Origins(List.of(url()), null);
-    Path file = Files.writeString(dir.resolve("table.jsonl"), table);
-    Outcome published = run("publish", file.toString(), "--at", "0");
-    assertThat(published.code()).as(published.err()).isZero();
-    await().until(() -> call(Call.get("/v1/status")).has("head"));
+            OriginOptions.of(Map.of()).withTimes(Duration.ofHours(1), Duration.ZERO));
+    http = new Origins(List.of(url()), null);
+    http.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
   }
 
-  String url() {
+  /** Starts with these lines as its first table. */
+  OneOrigin(Path dir, String table) throws IOException {
+    this(dir);
+    Outcome published =
+        run("publish", Files.writeString(dir.resolve("table.jsonl"), table), "--at", 0);
+    assertThat(published.code()).as(published.err()).isZero();
+  }
+
+  public String url() {
     return node.node().http();
   }
 
-  Outcome run(String... args) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int code =
-        Main.run(
-            Map.of("TIDEMARK_ORIGIN", url()), new PrintWriter(out), new PrintWriter(err), args);
-    return new Outcome(code, out.toString(), err.toString());
+  public Origins http() {
+    return http;
+  }
+
+  public Outcome run(Object... args) {
+    return Outcome.at(url(), Stream.of(args).map(Object::toString).toArray(String[]::new));
   }
 
   JsonNode call(Call call) {
-    return Json.mapper().readTree(origins.call(call));
+    return Replies.tree(http.call(call));
+  }
+
+  public void write(String json) {
+    http.call(Call.post("/v1/changes").json(json.getBytes(UTF_8)));
   }
 
   long head() {
@@ -60,14 +67,19 @@ final class OneOrigin implements AutoCloseable {
 
   /** Every change in the log. */
   List<JsonNode> log() {
-    Outcome log = run("log", "--after", "0", "--through", "" + head());
+    Outcome log = run("log", "--after", 0, "--through", head());
     assertThat(log.code()).as(log.err()).isZero();
     return log.out().lines().map(Json.mapper()::readTree).toList();
   }
 
+  /** The live version's rows now, as JSON Lines. */
+  public List<String> rows() {
+    return run("export", "--at", run("cut", "--quiet").out().strip()).out().lines().toList();
+  }
+
   @Override
   public void close() {
-    origins.close();
+    http.close();
     node.close();
   }
 }

@@ -28,7 +28,7 @@ class WriteCommandTest {
     origin.close();
   }
 
-  private static OneOrigin.Outcome write(String content, String flag) throws IOException {
+  private static Outcome write(String content, String flag) throws IOException {
     return origin.run(
         "write", Files.writeString(dir.resolve("changes.jsonl"), content).toString(), flag);
   }

@@ -4,19 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.cli.Main;
+import io.tidemark.cli.Outcome;
 import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
 import io.tidemark.core.Failures;
 import io.tidemark.net.Address;
 import io.tidemark.server.NodeOptions;
-import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -35,12 +32,6 @@ import tools.jackson.databind.JsonNode;
 /** Real origins, a relay and subscribers in this process, driven through the commands. */
 final class Cluster implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  record Result(int code, String out, String err) {
-    JsonNode json() {
-      return Json.mapper().readTree(out);
-    }
-  }
 
   final Map<String, OriginNode> origins = new TreeMap<>();
   final List<Subscriber> subscribers = new ArrayList<>();
@@ -121,29 +112,21 @@ final class Cluster implements AutoCloseable {
     return subscriber;
   }
 
-  Result run(String... args) {
-    return runAt(String.join(",", urls()), args);
-  }
-
-  static Result runAt(String urls, String... args) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int code =
-        Main.run(Map.of("TIDEMARK_ORIGIN", urls), new PrintWriter(out), new PrintWriter(err), args);
-    return new Result(code, out.toString(), err.toString());
+  Outcome run(String... args) {
+    return Outcome.at(String.join(",", urls()), args);
   }
 
   /** The answer of a command that must succeed. */
   JsonNode json(String... args) {
     var all = new ArrayList<>(List.of(args));
     all.add("--json");
-    Result result = run(all.toArray(String[]::new));
+    Outcome result = run(all.toArray(String[]::new));
     assertThat(result.code()).as("%s: %s", all, result.err()).isZero();
     return result.json();
   }
 
   /** Publishes, at a fresh cut, a table whose every row has this one tag. */
-  Result publish(String night, String... flags) throws IOException {
+  Outcome publish(String night, String... flags) throws IOException {
     var rows = new ArrayList<String>();
     for (int row = 0; row < 200; row++) {
       rows.add("{\"key\": \"user-%d\", \"tags\": {\"night\": \"%s\"}}".formatted(row, night));
@@ -175,7 +158,7 @@ final class Cluster implements AutoCloseable {
     await()
         .atMost(PATIENCE)
         .untilAsserted(() -> {
-          Result check = run("check");
+          Outcome check = run("check");
           assertThat(check.code()).as(check.out()).isEqualTo(code);
         });
   }

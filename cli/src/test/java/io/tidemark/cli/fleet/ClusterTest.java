@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.cli.Outcome;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
@@ -35,7 +36,7 @@ class ClusterTest {
         .until(() -> cluster.json("status").path("version").asLong() == version);
   }
 
-  private static void succeeds(Cluster.Result result) {
+  private static void succeeds(Outcome result) {
     assertThat(result.code()).as(result.err()).isZero();
   }
 
@@ -61,11 +62,11 @@ class ClusterTest {
       // Every origin shows a write as soon as it is acknowledged.
       for (String url : cluster.urls()) {
         writer.write(Change.setTags("user-1", Map.of("via", url))).join();
-        JsonNode row = Cluster.runAt(url, "get", "user-1", "--json").json();
+        JsonNode row = Outcome.at(url, "get", "user-1", "--json").json();
         assertThat(row.path("tags").path("via").asString()).isEqualTo(url);
       }
 
-      Cluster.Result vetoed = cluster.publish("bad", "--wait");
+      Outcome vetoed = cluster.publish("bad", "--wait");
       assertThat(vetoed.code()).isEqualTo(1);
       assertThat(vetoed.err()).contains("prices are off");
       awaitLive(cluster, 3);
@@ -98,8 +99,7 @@ class ClusterTest {
       cluster.start(leader);
       cluster.awaitCheck(0);
       String returned = cluster.origins.get(leader).node().http();
-      assertThat(Cluster.runAt(returned, "get", "user-3").out())
-          .contains("monday", "\"seen\":\"5\"");
+      assertThat(Outcome.at(returned, "get", "user-3").out()).contains("monday", "\"seen\":\"5\"");
       assertThat(cluster.run("forget", "a").err()).contains("still reports");
     }
   }
@@ -124,7 +124,7 @@ class ClusterTest {
       assertThat(tag(newcomer, "user-7", "night")).isEqualTo("monday");
       assertThat(tag(newcomer, "user-7", "seen")).isEqualTo("1");
       cluster.awaitCheck(0);
-      assertThat(Cluster.runAt(cluster.origins.get(leader).node().http(), "get", "user-7").out())
+      assertThat(Outcome.at(cluster.origins.get(leader).node().http(), "get", "user-7").out())
           .contains("{\"night\":\"monday\",\"seen\":\"1\"}");
     }
   }
@@ -136,7 +136,7 @@ class ClusterTest {
       Subscriber subscriber = cluster.subscribe("a", _ -> Optional.empty());
       succeeds(cluster.publish("old", "--wait"));
       cluster.stop("origin-1");
-      Cluster.Result check = cluster.run("check");
+      Outcome check = cluster.run("check");
       assertThat(check.code()).isEqualTo(3);
       assertThat(check.out()).startsWith("UNKNOWN");
 
@@ -148,8 +148,7 @@ class ClusterTest {
           .atMost(Cluster.PATIENCE)
           .until(() -> cluster.run("status").out().contains("tidemark adopt"));
       String table = dir.resolve("new.jsonl").toString();
-      Cluster.Result unseen =
-          cluster.run("publish", table, "--at", "0", "--wait", "--timeout", "2s");
+      Outcome unseen = cluster.run("publish", table, "--at", "0", "--wait", "--timeout", "2s");
       assertThat(unseen.code()).isEqualTo(1);
       assertThat(unseen.err()).contains("version 2 is published", "1 more silent or cut off");
       assertThat(tag(subscriber, "user-0", "night")).isEqualTo("old");

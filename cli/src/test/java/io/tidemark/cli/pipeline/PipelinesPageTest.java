@@ -3,6 +3,7 @@ package io.tidemark.cli.pipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.OneOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ class PipelinesPageTest {
             .map(match -> match.group(1))
             .toList();
     assertThat(examples).hasSize(3);
-    try (var origin = new LocalOrigin(folder.resolve("origin"))) {
+    try (var origin = new OneOrigin(folder)) {
       run(examples.get(0), origin);
       var night = new FutureTask<>(() -> run(examples.get(1), origin));
       Thread.startVirtualThread(night);
@@ -66,20 +67,20 @@ class PipelinesPageTest {
         .formatted(segment, seen);
   }
 
-  private static void feed(LocalOrigin origin, String source, long after, long offset, int by) {
+  private static void feed(OneOrigin origin, String source, long after, long offset, int by) {
     origin.write(
         "{\"source\": \"%s\", \"after\": %d, \"through\": %d, \"changes\": [%s]}"
             .formatted(source, after, offset, INCREMENT.formatted(by, ", \"offset\": " + offset)));
   }
 
-  private String run(String example, LocalOrigin origin) throws IOException, InterruptedException {
+  private String run(String example, OneOrigin origin) throws IOException, InterruptedException {
     var shell =
         new ProcessBuilder("bash", "-c", PRELUDE + example)
             .directory(folder.toFile())
             .redirectErrorStream(true);
     shell.environment().put("JAVA", ProcessHandle.current().info().command().orElseThrow());
     shell.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    shell.environment().put("TIDEMARK_ORIGIN", origin.url);
+    shell.environment().put("TIDEMARK_ORIGIN", origin.url());
     Process process = shell.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.cli.pipeline.LocalOrigin.Outcome;
+import io.tidemark.cli.OneOrigin;
+import io.tidemark.cli.Outcome;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Reply;
 import io.tidemark.net.tls.Permission;
@@ -33,11 +34,11 @@ import tools.jackson.databind.JsonNode;
 class PublishCommandTest {
   @TempDir static Path folder;
 
-  private static LocalOrigin origin;
+  private static OneOrigin origin;
 
   @BeforeAll
   static void start() throws IOException {
-    origin = new LocalOrigin(folder.resolve("origin"));
+    origin = new OneOrigin(folder);
     assertThat(origin.run("publish", table(10, "first"), "--at", 0, "--wait").code()).isZero();
   }
 
@@ -107,7 +108,7 @@ class PublishCommandTest {
               "--at",
               0,
               "--origin",
-              dying.url() + "," + origin.url,
+              dying.url() + "," + origin.url(),
               "--json");
       assertThat(outcome.err()).contains("starting again");
       assertThat(outcome.json().path("rows").asLong())
@@ -130,7 +131,7 @@ class PublishCommandTest {
             return Response.json(Map.of("earlier", 77));
           });
       other.start();
-      String both = origin.url + "," + other.url();
+      String both = origin.url() + "," + other.url();
       Object[] command = {"publish", table(10, "v"), "--at", 0, "--origin", both, "--dry-run"};
       assertThat(origin.run(command).out()).contains("Version 77");
       willing.set(false);
@@ -152,13 +153,16 @@ class PublishCommandTest {
     var request =
         new PublishRequest(
             "gone", 0, null, List.of("t line"), null, true, true, false, false, false);
-    try (Reply reply = origin.http.open(Call.post("/v1/publish").json(Json.bytes(request)))) {
+    try (Reply reply = origin.http().open(Call.post("/v1/publish").json(Json.bytes(request)))) {
       String first = new BufferedReader(new InputStreamReader(reply.body(), UTF_8)).readLine();
       var block = new UploadBlock();
       block.add(0, 1, new byte[] {1, 'k'}, 2);
       String upload = Json.mapper().readTree(first).path("upload").asString();
-      origin.http.call(
-          Call.post("/v1/publish/" + upload + "/rows").body(Call.BINARY, block.pack().getFirst()));
+      origin
+          .http()
+          .call(
+              Call.post("/v1/publish/" + upload + "/rows")
+                  .body(Call.BINARY, block.pack().getFirst()));
       assertThat(folder.resolve("origin/scratch")).isNotEmptyDirectory();
     }
     assertNothingIsLeft();

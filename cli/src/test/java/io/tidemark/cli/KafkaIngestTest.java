@@ -111,7 +111,7 @@ class KafkaIngestTest {
 
   @Test
   void everyRecordIsSavedOnceAndInOrderThroughKillsRebalancesAndARival() throws Exception {
-    long seed = System.nanoTime();
+    long seed = Long.getLong("seed", System.nanoTime());
     System.out.println("seed " + seed);
     var random = new Random(seed);
     Path config =

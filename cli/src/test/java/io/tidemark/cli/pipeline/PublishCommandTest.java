@@ -107,12 +107,14 @@ class PublishCommandTest {
               table(10, "moved"),
               "--at",
               0,
+              "--wait",
               "--origin",
               dying.url() + "," + origin.url(),
               "--json");
       assertThat(outcome.err()).contains("starting again");
-      assertThat(outcome.json().path("rows").asLong())
-          .isBetween(9L, 10L); // Another test deletes one.
+      assertThat(outcome.json().path("rows").asLong()).isEqualTo(origin.rows().size());
+      assertThat(origin.rows()).hasSizeBetween(9, 10); // Another test deletes one.
+      assertThat(origin.rows()).anyMatch(row -> row.contains("moved"));
       assertThat(outcome.json().path("version").asLong()).isGreaterThan(1);
     }
   }

@@ -3,7 +3,6 @@ package io.tidemark.server.authority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.RefusedException;
@@ -20,11 +19,11 @@ import io.tidemark.server.RunningNode;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
+import io.tidemark.server.origin.consensus.TestCluster;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.server.sidecar.SidecarNode;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -35,7 +34,6 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import javax.net.ssl.KeyManager;
@@ -74,7 +72,7 @@ class PortsTest {
       CREDENTIALS.put(grant, Credentials.load(folder));
     }
     var peers = new TreeMap<String, String>();
-    List.of("a", "b", "c").forEach(name -> peers.put(name, withFreeNeighbour().toString()));
+    List.of("a", "b", "c").forEach(name -> peers.put(name, "127.0.0.1:" + TestCluster.freePorts()));
     for (var peer : peers.entrySet()) {
       var options =
           NodeOptions.loopback(dir.resolve(peer.getKey()), peer.getKey(), List.of())
@@ -90,21 +88,6 @@ class PortsTest {
     try (var caller = new Origins(List.of(origin.node().http()), CREDENTIALS.get(Grant.MONITOR))) {
       caller.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
     }
-  }
-
-  /** Raft listens one port above the node. */
-  private static Address withFreeNeighbour() {
-    return await()
-        .ignoreExceptions()
-        .until(
-            () -> {
-              var loopback = InetAddress.getLoopbackAddress();
-              try (var first = new ServerSocket(0, 1, loopback);
-                  var _ = new ServerSocket(first.getLocalPort() + 1, 1, loopback)) {
-                return Address.ANY_LOOPBACK_PORT.withPort(first.getLocalPort());
-              }
-            },
-            Objects::nonNull);
   }
 
   private static NodeOptions options(Grant grant) {

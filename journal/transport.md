@@ -16,6 +16,9 @@ four runs, the cold first one included.
 | One HTTP upload | 596 to 834 MB/s | 540 to 691 MB/s | 672 to 708 MB/s |
 | 200-byte requests from 32 callers | 23,800 to 36,400/s | 18,700 to 35,900/s | 17,500 to 23,200/s |
 
+The upload was then one chunked request. `publish` now sends slices, so the client has lost that form, and the command
+uploads in requests of 1 MB.
+
 So one core sends 1,000 children about 90 frames a second, or 65 with TLS. That is the ceiling for the
 stream's frame rate. Taking away the optimising compiler changes nothing for frames, which says that
 the time is in the kernel, and that there is little left to win in Java.

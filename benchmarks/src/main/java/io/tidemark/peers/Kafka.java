@@ -1,164 +1,118 @@
 package io.tidemark.peers;
 
+import static io.tidemark.peers.KafkaBrokers.PARTITION;
+
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.rig.cluster.Commands;
-import io.tidemark.rig.cluster.Jvms;
-import io.tidemark.rig.workload.Changes;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Three brokers and one partition, which gives every reader the same order. The controller is a
- * fourth process that is never struck, so a failover waits for no election of its own.
+ * A write is one record, and each reader is a consumer that applies it to a table of its own. The
+ * followers stand in for relays: a third of the consumers fetch from each.
  */
 final class Kafka implements Peer {
-  private static final TopicPartition PARTITION = new TopicPartition("changes", 0);
-  private static final List<Integer> BROKERS = List.of(1, 2, 3);
-
-  private final Peers.Setup setup;
+  private final Setup setup;
+  private final KafkaBrokers brokers;
   private final List<Sightings> sightings = new ArrayList<>();
-  private final List<MapTable> tables = new ArrayList<>();
+  private final List<Table> tables = new ArrayList<>();
+  private final AtomicInteger answered = new AtomicInteger();
   private final AtomicInteger failed = new AtomicInteger();
-  private final KafkaProducer<byte[], byte[]> producer;
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
 
-  Kafka(Peers.Setup setup) throws IOException, InterruptedException, ExecutionException {
+  /** With {@code fromLeader}, no consumer fetches from a follower. */
+  Kafka(Setup setup, boolean fromLeader) throws IOException {
     this.setup = setup;
-    for (int id = 0; id <= BROKERS.size(); id++) {
-      startServer(id);
-    }
-    try (var admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
-      setup.servers().await("the brokers", () -> brokers(admin) == BROKERS.size());
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, BROKERS)))).all().get();
-    }
-    producer =
-        new KafkaProducer<>(
-            clientSettings(Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0")),
-            new ByteArraySerializer(),
-            new ByteArraySerializer());
-    var initial = MapTable.initial(setup.workload());
+    brokers = new KafkaBrokers(setup);
+    Table initial = Table.initial(setup.workload());
     for (int reader = 0; reader < setup.readers(); reader++) {
-      var table = new MapTable(initial);
-      var seen = new Sightings(setup.changes());
+      String rack = fromLeader ? "" : relays().get(reader % Setup.RELAYS).toString();
+      Table table = initial.copy();
+      var seen = new Sightings();
       tables.add(table);
       sightings.add(seen);
-      Thread.ofPlatform().daemon().start(() -> consume(table, seen));
+      Thread.ofPlatform().daemon().start(() -> consume(rack, table, seen));
     }
-  }
-
-  private static int brokers(Admin admin) {
-    return admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size();
-  }
-
-  private String address(int id) {
-    return Servers.HOST + ":" + (setup.port() + id);
-  }
-
-  private String bootstrap() {
-    return String.join(",", BROKERS.stream().map(this::address).toList());
-  }
-
-  /** The controller is number 0. */
-  private void startServer(int id) throws IOException {
-    Path folder = setup.servers().folder(setup.port() + id);
-    long timeout = setup.timeoutMillis();
-    List<String> settings =
-        List.of(
-            "node.id=" + id,
-            "process.roles=" + (id == 0 ? "controller" : "broker"),
-            "listeners=" + (id == 0 ? "CONTROLLER" : "PLAINTEXT") + "://" + address(id),
-            "controller.listener.names=CONTROLLER",
-            "controller.quorum.voters=0@" + address(0),
-            "log.dirs=" + folder.resolve("data"),
-            "min.insync.replicas=2",
-            "broker.session.timeout.ms=" + timeout,
-            "broker.heartbeat.interval.ms=" + timeout / 5,
-            "replica.fetch.wait.max.ms=" + timeout / 5,
-            "replica.fetch.backoff.ms=20");
-    String file = Files.write(folder.resolve("server.properties"), settings).toString();
-    Commands.run(
-        Jvms.java(
-            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
-            "kafka.tools.StorageTool",
-            List.of("format", "--cluster-id", "dGlkZW1hcmstcGVlcnMtMQ", "--config", file)),
-        "");
-    // The collector's flags are those of Kafka's own start script.
-    List<String> flags =
-        List.of(
-            "-Xms1g",
-            "-Xmx1g",
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=20",
-            "-XX:InitiatingHeapOccupancyPercent=35");
-    setup.servers().start(setup.port() + id, Jvms.java(flags, "kafka.Kafka", List.of(file)));
-  }
-
-  private Map<String, Object> clientSettings(Map<String, String> more) {
-    var settings = new HashMap<String, Object>(more);
-    settings.put("bootstrap.servers", bootstrap());
-    settings.put("request.timeout.ms", Long.toString(setup.timeoutMillis()));
-    settings.put("enable.metrics.push", "false");
-    for (String backoff : List.of("retry", "reconnect")) {
-      settings.put(backoff + ".backoff.ms", "20");
-      settings.put(backoff + ".backoff.max.ms", "50");
-    }
-    return settings;
   }
 
   /** Outside any group, so that no coordinator has to fail over. */
-  private void consume(MapTable table, Sightings seen) {
+  private void consume(String rack, Table table, Sightings seen) {
     Map<String, String> settings =
         Map.of(
-            "auto.offset.reset", "earliest",
-            "fetch.min.bytes", "1",
-            "fetch.max.wait.ms", Long.toString(setup.timeoutMillis() / 5));
+            "client.rack",
+            rack,
+            "auto.offset.reset",
+            "earliest",
+            "fetch.min.bytes",
+            "1",
+            "fetch.max.wait.ms",
+            Integer.toString(setup.timeoutMillis() / 5));
     var bytes = new ByteArrayDeserializer();
-    try (var consumer = new KafkaConsumer<>(clientSettings(settings), bytes, bytes)) {
+    try (var consumer = new KafkaConsumer<>(brokers.clientSettings(settings), bytes, bytes)) {
       consumer.assign(List.of(PARTITION));
-      for (int applied = 0; applied < setup.changes(); ) {
+      for (int applied = 0; ; seen.reached(applied)) {
         for (var record : consumer.poll(Duration.ofSeconds(1))) {
-          table.apply(Decoder.whole(record.value(), Change::decode));
+          Decoder.whole(record.value(), in -> in.list(Change::decode)).forEach(table::apply);
           applied++;
         }
-        seen.reached(applied);
       }
     }
   }
 
   @Override
-  public void send(int after, int through) {
-    for (int number = after; number < through; number++) {
-      var out = new Encoder();
-      Changes.of(setup.workload(), number).encode(out);
-      producer.send(
-          new ProducerRecord<>(PARTITION.topic(), 0, null, out.toBytes()),
-          (_, failure) -> failed.addAndGet(failure == null ? 0 : 1));
-    }
+  public void connect() {
+    var settings = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0");
+    var bytes = new ByteArraySerializer();
+    producer = new KafkaProducer<>(brokers.clientSettings(settings), bytes, bytes);
   }
 
   @Override
-  public void strike(Fault fault) throws IOException {
-    if (fault != Fault.NONE) {
-      int leader = producer.partitionsFor(PARTITION.topic()).getFirst().leader().port();
-      setup.servers().signal(leader, fault == Fault.KILL_LEADER ? "KILL" : "STOP");
-    }
+  public void send(List<Change> changes) {
+    byte[] value = new Encoder().list(changes, Change::encode).toBytes();
+    Objects.requireNonNull(producer)
+        .send(
+            new ProducerRecord<>(PARTITION.topic(), 0, null, value),
+            (_, failure) -> {
+              answered.incrementAndGet();
+              failed.addAndGet(failure == null ? 0 : 1);
+            });
+  }
+
+  @Override
+  public int acknowledged() {
+    return answered.get();
+  }
+
+  @Override
+  public int leader() {
+    return Objects.requireNonNull(producer)
+        .partitionsFor(PARTITION.topic())
+        .getFirst()
+        .leader()
+        .port();
+  }
+
+  @Override
+  public List<Integer> relays() {
+    return brokers.followers();
+  }
+
+  /** Consumers return to their own follower unasked. */
+  @Override
+  public void rejoin(List<Integer> ports) {
+    brokers.awaitUsualRoles();
   }
 
   @Override
@@ -167,8 +121,10 @@ final class Kafka implements Peer {
   }
 
   @Override
-  public Map<String, Map<String, String>> rows(int reader) {
-    return tables.get(reader).rows();
+  public long rightReaders(Map<String, Map<String, String>> expected) {
+    var right = new Table();
+    expected.forEach((key, row) -> right.apply(Change.put(key, row)));
+    return tables.parallelStream().filter(right::sameRows).count();
   }
 
   @Override

@@ -1,30 +1,36 @@
 package io.tidemark.peers;
 
+import io.tidemark.core.Change;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
-/** A running system that carries changes to readers. */
+/** A running system that carries writes to readers. Each reader starts with the initial table. */
 interface Peer {
-  enum Fault {
-    NONE,
-    KILL_LEADER,
-    FREEZE_LEADER,
-    /** Kills one relay and freezes another. */
-    RELAYS
-  }
+  /** Starts the threads that write and that watch the servers. They inherit the caller's cores. */
+  void connect();
 
-  /** Sends the changes after the first position, through the second. One thread calls it. */
-  void send(int after, int through);
+  /** Sends the next write, which readers show whole. It never waits for an answer. */
+  void send(List<Change> changes);
 
-  void strike(Fault fault) throws IOException;
+  /** The number of the last write that was acknowledged. */
+  int acknowledged();
 
-  /** For each reader, when it showed each change. */
+  /** The port of the server that takes writes. */
+  int leader();
+
+  /** The ports of the other servers, which readers read from. */
+  List<Integer> relays();
+
+  /** Once struck servers run again, waits for them and spreads the readers as at the start. */
+  void rejoin(List<Integer> ports) throws IOException;
+
+  /** For each reader, when it showed each write. */
   List<Sightings> sightings();
 
-  /** A reader's rows at the end. */
-  Map<String, Map<String, String>> rows(int reader);
+  /** How many readers hold exactly these rows, once writes have become empty. */
+  long rightReaders(Map<String, Map<String, String>> expected);
 
   /** Further figures, as {@code key=value}. */
-  String figures();
+  String figures() throws IOException;
 }

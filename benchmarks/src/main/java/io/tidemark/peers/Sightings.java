@@ -1,28 +1,29 @@
 package io.tidemark.peers;
 
-/** When one reader first showed each change. One thread records, and any may read. */
+import java.util.Arrays;
+
+/** When one reader first showed each write. One thread records, and any may read. */
 final class Sightings {
-  private final long[] nanos;
-  private volatile int position;
+  private volatile long[] nanos = new long[1 << 15];
+  private volatile int last;
 
-  Sightings(int changes) {
-    nanos = new long[changes + 1];
-  }
-
-  void reached(int through) {
-    long now = System.nanoTime();
-    for (int next = position + 1; next <= through; next++) {
-      nanos[next] = now;
+  void reached(int write) {
+    if (write <= last) {
+      return;
     }
-    position = Math.max(position, through);
+    if (write >= nanos.length) {
+      nanos = Arrays.copyOf(nanos, 2 * write);
+    }
+    Arrays.fill(nanos, last + 1, write + 1, System.nanoTime());
+    last = write;
   }
 
-  int position() {
-    return position;
+  int last() {
+    return last;
   }
 
-  /** A change that was never shown counts until now. */
-  long nanos(int change) {
-    return change <= position ? nanos[change] : System.nanoTime();
+  /** When a write, up to the last, was first shown. */
+  long nanos(int write) {
+    return nanos[write];
   }
 }

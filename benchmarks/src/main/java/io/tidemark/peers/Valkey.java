@@ -1,121 +1,107 @@
 package io.tidemark.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Change;
 import io.tidemark.rig.roles.Waits;
-import io.tidemark.rig.workload.Operation;
+import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import redis.clients.jedis.AbstractTransaction;
+import java.util.Objects;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisPubSub;
 import redis.clients.jedis.Response;
 import redis.clients.jedis.exceptions.JedisException;
 
 /**
- * Each reader is a leaf replica, and a row is a hash. Every transaction ends by publishing its
- * position, which replication carries in order, so a leaf announces a change once it shows it.
+ * Each reader is a leaf replica, and a row is a hash. Every transaction ends by publishing its last
+ * write's number, which replication carries in order, so a leaf announces a write once it shows it.
  */
 final class Valkey implements Peer {
-  private static final String POSITION = "position";
+  private static final int PATIENCE_MILLIS = 120_000;
 
-  private final Peers.Setup setup;
+  private final ValkeyServers servers;
   private final ValkeyTree tree;
+  private final ValkeyWriter writer;
   private final List<Sightings> sightings = new ArrayList<>();
-  private Jedis primary;
-  private int lost;
 
-  Valkey(Peers.Setup setup) throws IOException {
-    this.setup = setup;
-    tree = new ValkeyTree(setup);
-    primary = ValkeyTree.connect(tree.primary(), 10_000);
-    try (var pipeline = primary.pipelined()) {
-      MapTable.initial(setup.workload()).forEach(pipeline::hset);
-      pipeline.set(POSITION, "0");
-    }
-    for (int reader = 0; reader < setup.readers(); reader++) {
-      Jedis leaf = ValkeyTree.connect(tree.leaf(reader), 10_000);
-      setup.servers().await("a leaf's table", () -> leaf.exists(POSITION));
-      var seen = new Sightings(setup.changes());
+  Valkey(Setup setup) throws IOException {
+    servers = new ValkeyServers(setup);
+    servers.startPrimary();
+    load(setup.workload(), servers.upper().getFirst());
+    servers.startRest();
+    tree = new ValkeyTree(servers);
+    writer = new ValkeyWriter(servers, setup.timeoutMillis());
+    for (int port : servers.leaves()) {
+      var seen = new Sightings();
       sightings.add(seen);
-      Thread.ofPlatform().daemon().start(() -> listen(leaf, seen));
+      Thread.ofPlatform().daemon().start(() -> listen(port, seen));
     }
-    reconnect();
   }
 
-  private void listen(Jedis leaf, Sightings seen) {
-    leaf.subscribe(
-        new JedisPubSub() {
-          @Override
-          public void onMessage(String channel, String position) {
-            seen.reached(Integer.parseInt(position));
-            if (seen.position() == setup.changes()) {
-              unsubscribe();
+  /** Before any replica starts, so that each takes the table as one file. */
+  private static void load(Workload workload, int port) {
+    try (Jedis primary = ValkeyServers.connect(port, PATIENCE_MILLIS);
+        var pipeline = primary.pipelined()) {
+      for (int key = 0; key < workload.rows(); key++) {
+        pipeline.hset(workload.key(key), Objects.requireNonNull(workload.initialRow(key)));
+      }
+      pipeline.set(ValkeyWriter.LAST, "0");
+    }
+  }
+
+  private static void listen(int port, Sightings seen) {
+    try (Jedis leaf = ValkeyServers.connect(port, PATIENCE_MILLIS)) {
+      leaf.subscribe(
+          new JedisPubSub() {
+            @Override
+            public void onMessage(String channel, String write) {
+              seen.reached(Integer.parseInt(write));
             }
-          }
-        },
-        POSITION);
-  }
-
-  private void reconnect() {
-    primary = ValkeyTree.connect(tree.primary(), (int) setup.timeoutMillis());
-  }
-
-  /** After a failure it resumes from what the primary holds, and counts what that one lacks. */
-  @Override
-  public void send(int after, int through) {
-    for (boolean first = true; ; first = false) {
-      try {
-        int from = after;
-        if (!first) {
-          reconnect();
-          from = Integer.parseInt(primary.get(POSITION));
-        }
-        write(from, through);
-        lost += Math.max(0, after - from);
-        return;
-      } catch (JedisException e) {
-        primary.getConnection().setBroken();
-        Waits.sleep(Duration.ofMillis(20));
-      }
+          },
+          ValkeyWriter.LAST);
+    } catch (JedisException ended) {
+      // Leaves end with the run. If one ends sooner, the run gives up waiting for its readers.
     }
-  }
-
-  private void write(int after, int through) {
-    AbstractTransaction transaction = primary.multi();
-    for (int number = after; number < through; number++) {
-      Operation operation = setup.workload().operation(number);
-      String key = setup.workload().key(operation.key());
-      String[] names = operation.tags().keySet().toArray(String[]::new);
-      switch (operation.kind()) {
-        case PUT -> {
-          transaction.del(key);
-          transaction.hset(key, operation.tags());
-        }
-        case DELETE -> transaction.del(key);
-        case SET_TAGS -> transaction.hset(key, operation.tags());
-        case REMOVE_TAGS -> transaction.hdel(key, names);
-        case INCREMENT -> transaction.hincrBy(key, names[0], operation.by());
-      }
-    }
-    transaction.set(POSITION, Integer.toString(through));
-    transaction.publish(POSITION, Integer.toString(through));
-    transaction.exec();
   }
 
   @Override
-  public void strike(Fault fault) throws IOException {
-    switch (fault) {
-      case NONE -> {}
-      case KILL_LEADER -> setup.servers().signal(tree.primary(), "KILL");
-      case FREEZE_LEADER -> setup.servers().signal(tree.primary(), "STOP");
-      case RELAYS -> {
-        setup.servers().signal(tree.relay(0), "KILL");
-        setup.servers().signal(tree.relay(1), "STOP");
-      }
-    }
+  public void connect() {
+    tree.watch();
+    writer.start();
+  }
+
+  @Override
+  public void send(List<Change> changes) {
+    writer.add(changes);
+  }
+
+  @Override
+  public int acknowledged() {
+    return writer.acknowledged();
+  }
+
+  @Override
+  public int leader() {
+    return servers.primary();
+  }
+
+  @Override
+  public List<Integer> relays() {
+    return servers.relays();
+  }
+
+  @Override
+  public void rejoin(List<Integer> ports) {
+    ports.forEach(servers::rejoin);
+    // A leaf that is ahead of its new relay would need a full copy.
+    Waits.sleep(Duration.ofSeconds(1));
+    tree.spread();
+    servers.resetSentinels();
   }
 
   @Override
@@ -123,12 +109,35 @@ final class Valkey implements Peer {
     return sightings;
   }
 
+  /**
+   * Compares one leaf row by row, and the others with it by a digest of all its data. Reading every
+   * leaf's rows would take minutes. A hash with no fields does not exist.
+   */
   @Override
-  public Map<String, Map<String, String>> rows(int reader) {
+  public long rightReaders(Map<String, Map<String, String>> expected) {
+    var withTags = new HashMap<>(expected);
+    withTags.values().removeIf(Map::isEmpty);
+    int first = servers.leaves().getFirst();
+    String right = digest(first);
+    return rows(first).equals(withTags)
+        ? ValkeyServers.onEach(servers.leaves(), Valkey::digest).stream()
+            .filter(right::equals)
+            .count()
+        : 0;
+  }
+
+  private static String digest(int port) {
+    try (Jedis server = ValkeyServers.connect(port, PATIENCE_MILLIS)) {
+      return new String(
+          (byte[]) server.sendCommand(() -> "DEBUG".getBytes(UTF_8), "DIGEST"), UTF_8);
+    }
+  }
+
+  private static Map<String, Map<String, String>> rows(int port) {
     var replies = new HashMap<String, Response<Map<String, String>>>();
-    try (Jedis leaf = ValkeyTree.connect(tree.leaf(reader), 10_000)) {
-      var keys = leaf.keys("u*");
-      try (var pipeline = leaf.pipelined()) {
+    try (Jedis server = ValkeyServers.connect(port, PATIENCE_MILLIS)) {
+      var keys = server.keys("u*");
+      try (var pipeline = server.pipelined()) {
         keys.forEach(key -> replies.put(key, pipeline.hgetAll(key)));
       }
     }
@@ -138,7 +147,8 @@ final class Valkey implements Peer {
   }
 
   @Override
-  public String figures() {
-    return "acknowledged_then_lost=" + lost + " leaves_moved=" + tree.moves();
+  public String figures() throws IOException {
+    return "acknowledged_then_lost=%d leaves_evicted=%d leaf_reloads=%d"
+        .formatted(writer.lost(), tree.evicted(), servers.leafReloads());
   }
 }

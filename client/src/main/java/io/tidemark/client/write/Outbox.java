@@ -9,7 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The writes that wait to be sent, in order, with a bound on all that are not yet answered. A full
- * request is due at once, and a smaller one when all before it are answered.
+ * request is due at once, and smaller ones at a steady pace, without waiting for the answers.
  */
 final class Outbox {
   private static final int REQUEST_BYTES = 256 << 10;
@@ -20,6 +20,9 @@ final class Outbox {
    */
   private static final long GAP_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** Enough to keep that pace between zones. More would only be more to resend after a fault. */
+  private static final int SMALL_IN_FLIGHT = 4;
+
   private final long capacityBytes;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasRoom = lock.newCondition();
@@ -27,7 +30,9 @@ final class Outbox {
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
   private long heldBytes;
   private long queuedBytes;
-  private long notBeforeNanos = System.nanoTime();
+  private int inFlight;
+  private long takenNanos;
+  private boolean tookSeveral;
   private boolean woken;
   private boolean closed;
 
@@ -83,8 +88,11 @@ final class Outbox {
     if (queuedBytes >= REQUEST_BYTES) {
       return 0;
     }
-    boolean inFlight = heldBytes > queuedBytes;
-    return queue.isEmpty() || inFlight ? Long.MAX_VALUE : notBeforeNanos - System.nanoTime();
+    if (queue.isEmpty() || inFlight >= SMALL_IN_FLIGHT) {
+      return Long.MAX_VALUE;
+    }
+    // A lone caller that waits for each answer would gain nothing from the gap.
+    return inFlight > 0 || tookSeveral ? takenNanos + GAP_NANOS - System.nanoTime() : 0;
   }
 
   /** As many writes as fit in one request. */
@@ -101,26 +109,31 @@ final class Outbox {
         bytes += taken.getLast().bytes();
       }
       queuedBytes -= bytes;
-      // A lone caller that waits for each answer would gain nothing from the gap.
-      notBeforeNanos = System.nanoTime() + (taken.size() > 1 ? GAP_NANOS : 0);
+      inFlight += taken.isEmpty() ? 0 : 1;
+      takenNanos = System.nanoTime();
+      tookSeveral = taken.size() > 1;
       return taken;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Puts writes that were taken back at the front. */
+  /** Puts the writes of one {@link #take} back at the front. */
   void putBack(List<Pending> writes) {
     change(() -> {
       writes.reversed().forEach(queue::addFirst);
       queuedBytes += bytes(writes);
+      inFlight -= writes.isEmpty() ? 0 : 1;
     });
   }
 
-  /** Frees the room of writes that have their answer. */
+  /** Frees the room of a request that has its answer. */
   void release(List<Pending> writes) {
     long bytes = bytes(writes);
-    change(() -> heldBytes -= bytes);
+    change(() -> {
+      heldBytes -= bytes;
+      inFlight--;
+    });
   }
 
   private static long bytes(List<Pending> writes) {

@@ -18,7 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the outbox's requests, keeps a few full ones in flight, and answers the callers. */
+/** Sends the outbox's requests, keeps a few in flight, and answers the callers. */
 public final class Pipeline {
   private static final int IN_FLIGHT = 6;
 

@@ -127,11 +127,12 @@ public final class HttpCaller implements AutoCloseable {
   private synchronized @Nullable HttpConnection takeIdle(URI server) {
     var waiting = idle.get(server);
     while (waiting != null && !waiting.isEmpty()) {
-      Idle last = waiting.removeLast();
-      if (System.nanoTime() - last.sinceNanos() < IDLE_NANOS && !last.connection().hasInput()) {
-        return last.connection();
+      // In turn, so that those needed only in a slow moment are still open when it comes.
+      Idle next = waiting.removeFirst();
+      if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS && !next.connection().hasInput()) {
+        return next.connection();
       }
-      last.connection().close();
+      next.connection().close();
     }
     return null;
   }

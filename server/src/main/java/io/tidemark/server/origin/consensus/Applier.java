@@ -166,6 +166,10 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     return summary.marks;
   }
 
+  synchronized long lastSeq(String writer) {
+    return ledger.lastSeq(writer);
+  }
+
   synchronized List<Source> sources() {
     return ledger.sources();
   }

@@ -318,6 +318,11 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
   }
 
   @Override
+  public long lastSeq(String writer) {
+    return applier.lastSeq(writer);
+  }
+
+  @Override
   public List<Source> sources() {
     return applier.sources();
   }

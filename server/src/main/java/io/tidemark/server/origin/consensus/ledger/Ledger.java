@@ -164,6 +164,11 @@ public final class Ledger {
     return marks;
   }
 
+  /** The number of a writer's last saved write; 0 if there is none. */
+  public long lastSeq(String writer) {
+    return writers.lastSeq(writer);
+  }
+
   public List<Source> sources() {
     return sources.list();
   }

@@ -73,6 +73,10 @@ final class WriterHistory {
     return 2 * (int) ((seq - 1) % kept);
   }
 
+  long lastSeq() {
+    return lastSeq;
+  }
+
   long usedAtMillis() {
     return usedAtMillis;
   }

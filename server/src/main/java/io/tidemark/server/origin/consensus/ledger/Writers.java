@@ -47,6 +47,11 @@ final class Writers {
     }
   }
 
+  long lastSeq(String writer) {
+    WriterHistory history = generated.getOrDefault(writer, named.get(writer));
+    return history == null ? 0 : history.lastSeq();
+  }
+
   /** The outcome that the claim alone settles, or null if this is the writer's next write. */
   @Nullable Outcome settle(Claim.Numbered claim, int namedCap) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);

@@ -29,7 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Proposer {
   private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
-  private static final int ENTRIES_IN_FLIGHT = 2;
+
+  /** Enough that a write between zones waits neither for the one before nor for a tick. */
+  private static final int ENTRIES_IN_FLIGHT = 6;
 
   /** Small enough that the table applies one entry while the next is being checked. */
   private static final int ENTRY_BYTES = 256 << 10;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Puts a writer's pipelined requests back in order. They travel on separate connections, so a small
@@ -13,11 +14,22 @@ import java.util.function.Supplier;
  */
 final class Turnstile {
   private static final int WRITERS = 4096;
-  private static final Duration WAIT = Duration.ofMillis(100);
+  private static final long LOOK_NANOS = Duration.ofMillis(2).toNanos();
 
+  private final ToLongFunction<String> lastSaved;
+  private final Duration patience;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition passed = lock.newCondition();
   private final LinkedHashMap<String, Long> latest = new LinkedHashMap<>();
+
+  /**
+   * @param lastSaved a writer's last number in the ledger, which tells of requests that went by way
+   *     of another origin
+   */
+  Turnstile(ToLongFunction<String> lastSaved, Duration patience) {
+    this.lastSaved = lastSaved;
+    this.patience = patience;
+  }
 
   /**
    * Runs the action, which must be quick, after that of the number before or after a short wait.
@@ -26,9 +38,12 @@ final class Turnstile {
       throws InterruptedException {
     lock.lock();
     try {
-      long leftNanos = pipelined ? WAIT.toNanos() : 0;
-      while (leftNanos > 0 && latest.getOrDefault(writer, 0L) < seq - 1) {
-        leftNanos = passed.awaitNanos(leftNanos);
+      long deadline = System.nanoTime() + patience.toNanos();
+      while (pipelined
+          && latest.getOrDefault(writer, 0L) < seq - 1
+          && lastSaved.applyAsLong(writer) < seq - 1
+          && System.nanoTime() - deadline < 0) {
+        passed.awaitNanos(LOOK_NANOS);
       }
       latest.putLast(writer, Math.max(seq, latest.getOrDefault(writer, 0L)));
       if (latest.size() > WRITERS) {

@@ -43,16 +43,20 @@ public final class WriteRoutes {
     /** Completes once this member has applied all that was saved before the call. */
     CompletableFuture<?> current();
 
+    /** The number of a writer's last write that was applied here; 0 if there is none. */
+    long lastSeq(String writer);
+
     List<Source> sources();
 
     long wallMillis();
   }
 
   private final Member member;
-  private final Turnstile turnstile = new Turnstile();
+  private final Turnstile turnstile;
 
   public WriteRoutes(Member member) {
     this.member = member;
+    this.turnstile = new Turnstile(member::lastSeq, Duration.ofMillis(100));
   }
 
   public void addTo(HttpServer server) {

@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param frameTimePerChild what each child adds to the time between frames, once that passes the
  *     least
  * @param patience how long a standby may be ahead before a child switches to it
+ * @param askedBytesPerSecond what a standby spends on children whose primary is late
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
  * @param originSubscribers how many subscribers an origin admits while the cluster has relays
@@ -26,6 +27,7 @@ public record StreamSettings(
     Duration frameInterval,
     Duration frameTimePerChild,
     Duration patience,
+    long askedBytesPerSecond,
     long historyBytesPerSecond,
     long sealedChanges,
     int originSubscribers) {
@@ -38,6 +40,7 @@ public record StreamSettings(
         Duration.ofMillis(20),
         Duration.ofNanos(50_000),
         Duration.ofMillis(80),
+        16 << 20,
         32 << 20,
         1 << 17,
         32);
@@ -52,6 +55,7 @@ public record StreamSettings(
         frameInterval,
         frameTimePerChild,
         patience,
+        askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
         originSubscribers);
@@ -65,6 +69,7 @@ public record StreamSettings(
         interval,
         timePerChild,
         patience,
+        askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
         originSubscribers);

@@ -6,9 +6,12 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.simkit.TappedLink;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +32,9 @@ final class Tree {
   final Map<String, Relay> relays = new LinkedHashMap<>();
   final Map<String, Reader> readers = new LinkedHashMap<>();
   final Map<String, Bulk> relayBulks = new LinkedHashMap<>();
+
+  /** How many messages relays have sent their children. */
+  long messagesDown;
 
   private final StreamSettings settings;
 
@@ -83,8 +89,23 @@ final class Tree {
     relays.put(
         name,
         new Relay(
-            host.env(), relayBulks.get(name), host.disk().folder("log"), node, origins, settings));
+            counted(host.env()),
+            relayBulks.get(name),
+            host.disk().folder("log"),
+            node,
+            origins,
+            settings));
     return relays.get(name);
+  }
+
+  private Env counted(Env env) {
+    return TappedLink.around(
+        env,
+        (plane, end) -> plane == Plane.STREAM && end == TappedLink.End.ACCEPTED,
+        (message, link) -> {
+          messagesDown++;
+          link.send(message);
+        });
   }
 
   Reader startReader(String name) {

@@ -30,6 +30,9 @@ final class Child implements Link.Receiver {
   @Nullable Catalog sentCatalog;
   boolean following;
 
+  /** Whether, while this node is its standby, it wants a head only in reply to a ping. */
+  boolean polls;
+
   /** It has, or has been sent, everything through this position. */
   long cursor;
 
@@ -112,6 +115,9 @@ final class Child implements Link.Receiver {
         if (link.queuedBytes() < 2L * Limits.BATCH_BYTES) {
           link.send(new Down.Pong(ping.childNanos(), heardNanos).toBytes());
         }
+        if (polls && !following) {
+          owner.serveNow(this);
+        }
       }
       case Up.Follow follow -> {
         // What was sent before a spell as standby still arrives, in order, so it is not sent again.
@@ -119,10 +125,13 @@ final class Child implements Link.Receiver {
         owner.assign(this, true);
         owner.serveNow(this);
       }
-      case Up.Standby _ -> owner.assign(this, false);
+      case Up.Standby _ -> {
+        polls |= !following;
+        owner.assign(this, false);
+      }
       case Up.Ask ask -> {
         cursor = Math.max(cursor, ask.after());
-        owner.answerSoon(this);
+        owner.onAsk(this);
       }
       case Up.Reports up -> {
         for (Report report : up.reports()) {

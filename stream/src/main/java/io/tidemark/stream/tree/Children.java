@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -9,46 +8,24 @@ import io.tidemark.core.io.Plane;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Window;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the live stream to children. Each has only a cursor into the shared window, so a slow one
- * costs no memory and holds up nobody, and those at the same position share one encoded frame.
+ * costs no memory and holds up nobody. One for which this node is a standby is sent nothing unless
+ * it polls or asks.
  */
 public final class Children {
-  private static final int FRAME_BYTES = 60 << 10;
-
-  /**
-   * A child further behind jumps to the head, and fetches the rest as history, behind live traffic.
-   */
-  private static final long CATCH_UP_BYTES = 2 << 20;
-
-  /** A child that lacks more has a full link, and a second copy would only add to its load. */
-  private static final long MOST_ASKED_BYTES = 256 << 10;
-
-  /** A parent with more children has no time for another's, and would only make its own late. */
-  private static final int MOST_FOLLOWING_TO_ANSWER = 500;
-
   private static final int MOST_CONNECTIONS = 10_000;
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
   private static final Duration RETRY_LATER = Duration.ofSeconds(3);
-
-  /** The frame for children at one position, and the position that it takes them to. */
-  private record Encoded(List<byte[]> wire, long cursor) {}
-
-  /** Stands in for the cursor of a child that is sent no batches. */
-  private static final long HEAD_ONLY = Long.MAX_VALUE;
 
   private final Env env;
   private final Node self;
@@ -59,19 +36,14 @@ public final class Children {
   private final Set<Child> all = new LinkedHashSet<>();
   private final Lane relays;
   private final Lane subscribers;
+
+  /** The standby children that do not poll, being of an earlier release. They are sent heads. */
   private final Lane standbys;
 
-  /** The standby children that wait for an answer to an {@link Up.Ask}. */
-  private final Set<Child> asking = new LinkedHashSet<>();
-
-  /** The frames made for the children being served, by the cursor they are for. */
-  private final Map<Long, Encoded> frames = new HashMap<>();
-
-  private @Nullable Catalog encodedCatalog;
-  private List<byte[]> catalogWire = List.of();
+  private final Frames frames;
+  private final Asks asks;
   private volatile int following;
   private boolean draining;
-  private boolean answerDue;
 
   /** {@code rooted} tells whether this node is, or hears from, an origin that is in service. */
   public Children(
@@ -87,6 +59,8 @@ public final class Children {
     this.rooted = rooted;
     this.reports = reports;
     this.originSubscribers = settings.originSubscribers();
+    frames = new Frames(env.clock(), live, rooted, () -> draining);
+    asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
     // A primary's longest interval stays under its children's patience with it.
     Duration longest = settings.patience().multipliedBy(5).dividedBy(8);
     Duration perChild = settings.frameTimePerChild();
@@ -122,7 +96,7 @@ public final class Children {
     relays.wake();
     subscribers.wake();
     standbys.wake();
-    answerSoon();
+    asks.wake();
   }
 
   /** How many children this node is the primary of. Safe on any thread. */
@@ -153,48 +127,26 @@ public final class Children {
     } else {
       child.node = node;
       assign(child, false);
-      sendCatalog(child);
+      frames.sendCatalog(child);
       serveNow(child);
     }
   }
 
   void assign(Child child, boolean follows) {
     leaveLane(child);
-    Lane lane = !follows ? standbys : child.isRelay() ? relays : subscribers;
     child.following = follows;
-    child.lane = lane;
-    lane.add(child);
+    if (follows || !child.polls) {
+      Lane lane = !follows ? standbys : child.isRelay() ? relays : subscribers;
+      child.lane = lane;
+      lane.add(child);
+    }
     following = relays.size() + subscribers.size();
   }
 
-  void answerSoon(Child child) {
-    if (!child.following && following <= MOST_FOLLOWING_TO_ANSWER) {
-      asking.add(child);
-      answerSoon();
+  void onAsk(Child child) {
+    if (!child.following) {
+      asks.add(child);
     }
-  }
-
-  private void answerSoon() {
-    if (!answerDue && !asking.isEmpty()) {
-      answerDue = true;
-      env.loop().execute(this::answer);
-    }
-  }
-
-  private void answer() {
-    answerDue = false;
-    Window window = live.window();
-    for (Child child : List.copyOf(asking)) {
-      if (child.cursor < window.head() && child.hasRoom()) {
-        asking.remove(child);
-        if (window.bytesAfter(child.cursor) <= MOST_ASKED_BYTES) {
-          sendBatches(child);
-        } else {
-          child.send(frame(HEAD_ONLY).wire());
-        }
-      }
-    }
-    frames.clear();
   }
 
   void serveNow(Child child) {
@@ -212,9 +164,10 @@ public final class Children {
   }
 
   private void leaveLane(Child child) {
-    asking.remove(child);
+    asks.remove(child);
     if (child.lane != null) {
       child.lane.remove(child);
+      child.lane = null;
     }
   }
 
@@ -227,67 +180,17 @@ public final class Children {
   }
 
   private void serve(Collection<Child> children) {
-    Window window = live.window();
     for (Child child : children) {
       if (!child.hasRoom()) {
         continue;
       }
-      if (!child.following) {
-        child.send(frame(HEAD_ONLY).wire());
-        continue;
+      if (child.following) {
+        frames.sendNews(child);
+      } else {
+        frames.sendHead(child);
       }
-      sendCatalog(child);
-      if (!frames.containsKey(child.cursor) && window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
-        child.cursor = window.head();
-        child.send(new Down.Jump(window.head(), window.chain()).toWire());
-      }
-      sendBatches(child);
     }
-    frames.clear();
-  }
-
-  private void sendBatches(Child child) {
-    do {
-      Encoded frame = frame(child.cursor);
-      child.send(frame.wire());
-      child.cursor = frame.cursor();
-    } while (child.cursor < live.head() && child.hasRoom());
-  }
-
-  private Encoded frame(long cursor) {
-    return frames.computeIfAbsent(
-        cursor,
-        _ -> {
-          Window window = live.window();
-          List<Batch> batches = window.read(cursor, Long.MAX_VALUE, FRAME_BYTES);
-          var frame =
-              new Down.Frame(
-                  env.clock().nanos(),
-                  rooted.getAsBoolean(),
-                  draining,
-                  window.head(),
-                  window.chain(),
-                  live.newestTick(),
-                  cursor == HEAD_ONLY ? List.of() : live.lastDigests(),
-                  batches);
-          return new Encoded(
-              frame.toWire(), batches.isEmpty() ? cursor : batches.getLast().through());
-        });
-  }
-
-  /** Compares by identity, as it runs for every child and frame, and a catalog is large. */
-  @SuppressWarnings("ReferenceEquality")
-  private void sendCatalog(Child child) {
-    Catalog catalog = live.catalog();
-    if (catalog == null || child.sentCatalog == catalog) {
-      return;
-    }
-    if (encodedCatalog != catalog) {
-      encodedCatalog = catalog;
-      catalogWire = new Down.NewCatalog(catalog).toWire();
-    }
-    child.sentCatalog = catalog;
-    child.send(catalogWire);
+    frames.endRound();
   }
 
   private void dropSilent() {

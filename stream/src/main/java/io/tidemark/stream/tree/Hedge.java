@@ -10,24 +10,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a standby for the next batches when they are late, and then the other. That is harmless if
- * the log is only idle, so it need not wait until the primary is known to be at fault.
+ * the log is only idle, so it need not wait until the primary is known to be at fault. If neither
+ * has answered and the primary is quiet too, it polls them, to learn whether they live.
  */
 final class Hedge {
   private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
+  private static final int WAITS_BEFORE_POLL = 3;
 
   private final Env env;
   private final Live live;
   private final Supplier<List<Parent>> standbys;
+  private final Supplier<@Nullable Parent> primary;
   private final long mostNanos;
-  private final Runnable ask = this::ask;
+  private final Runnable onLate = this::onLate;
   private long usualGapNanos;
   private long lastSentNanos;
+  private int waits;
   private Loop.@Nullable Timer timer;
 
   /** {@code standbys} gives those that may be asked, the best first. */
-  Hedge(Env env, Live live, Supplier<List<Parent>> standbys, Duration longestWait) {
+  Hedge(
+      Env env,
+      Live live,
+      Supplier<@Nullable Parent> primary,
+      Supplier<List<Parent>> standbys,
+      Duration longestWait) {
     this.env = env;
     this.live = live;
+    this.primary = primary;
     this.standbys = standbys;
     this.mostNanos = longestWait.toNanos();
     this.usualGapNanos = mostNanos;
@@ -45,29 +55,51 @@ final class Hedge {
   void restart() {
     if (timer != null) {
       timer.cancel();
+      timer = null;
     }
-    arm();
+    start();
   }
 
-  /** Starts a wait unless one is running, as some parent has more. */
+  /** Starts a wait unless one is running, as some parent has more or is new. */
   void start() {
     if (timer == null) {
+      waits = 0;
       arm();
     }
   }
 
-  private void arm() {
-    long wait = Math.min(mostNanos, usualGapNanos * 3 / 2 + SLACK_NANOS);
-    timer = env.loop().schedule(Duration.ofNanos(wait), ask);
+  private long waitNanos() {
+    return Math.min(mostNanos, usualGapNanos * 3 / 2 + SLACK_NANOS);
   }
 
-  private void ask() {
+  private void arm() {
+    timer = env.loop().schedule(Duration.ofNanos(waitNanos()), onLate);
+  }
+
+  private void onLate() {
     timer = null;
+    waits++;
+    Parent current = primary.get();
+    if (current != null && current.isMidFrame()) {
+      return;
+    }
+    long now = env.clock().nanos();
+    if (waits == WAITS_BEFORE_POLL
+        && current != null
+        && current.quietNanos(now) > 2 * waitNanos()) {
+      standbys.get().forEach(standby -> standby.poll(0, now));
+    }
+    if (askOne() || waits < WAITS_BEFORE_POLL) {
+      arm();
+    }
+  }
+
+  private boolean askOne() {
     for (Parent standby : standbys.get()) {
       if (standby.ask(live.head())) {
-        arm();
-        return;
+        return true;
       }
     }
+    return false;
   }
 }

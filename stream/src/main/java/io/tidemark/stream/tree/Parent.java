@@ -28,13 +28,18 @@ final class Parent implements Link.Receiver {
     void onLost(Parent parent, String reason, Duration retryAfter);
   }
 
-  /** A parent that lives sends a frame at least twice in this time. */
+  /** In this time a primary that lives sends at least two frames, and a standby meets a poll. */
   static final long SILENT_NANOS = Duration.ofMillis(400).toNanos();
 
   private static final long PING_EVERY_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long NOT_OWING = Long.MAX_VALUE;
+  private static final long NOT_ASKED = -1;
 
   final Node node;
   final DelayMeter delay = new DelayMeter();
+
+  /** How much older its tick was than this node's newest, at its last frame. */
+  long lagNanos;
 
   /** How often it was the primary and a standby took over. */
   int timesOvertaken;
@@ -49,13 +54,19 @@ final class Parent implements Link.Receiver {
   private @Nullable Encoder parts;
   private @Nullable Tick tick;
   private long head;
-  private boolean answered;
+  private long frames;
   private boolean rooted;
   private boolean draining;
+  private boolean followed;
   private long heardNanos;
-  private long pingDueNanos;
-  private long pingGapNanos = SILENT_NANOS;
-  private long askedAfter = -1;
+  private long tickAgeNanos = Long.MAX_VALUE;
+
+  /** Since when it has owed this node a message: a primary always does, a standby once polled. */
+  private long owingSinceNanos;
+
+  private long pingedNanos;
+  private long askedAfter = NOT_ASKED;
+  private boolean heardSinceAsk = true;
   private boolean closed;
 
   Parent(Env env, Node self, Node node, Owner owner) {
@@ -64,10 +75,11 @@ final class Parent implements Link.Receiver {
     this.owner = owner;
     this.link = env.network().connect(node.address(), Plane.STREAM, this);
     openedNanos = env.clock().nanos();
-    heardNanos = openedNanos;
+    owingSinceNanos = openedNanos;
     // The ping goes first, so that every frame comes after a pong and its tick can be converted.
-    pingIfDue(openedNanos);
+    ping(openedNanos);
     send(new Up.Hello(self));
+    send(new Up.Standby());
   }
 
   /** Its catalog, which comes before its first frame. */
@@ -84,13 +96,23 @@ final class Parent implements Link.Receiver {
     return tick == null ? Live.NEVER : tick.atNanos();
   }
 
+  /** How old its tick was when its last frame came. */
+  long tickAgeNanos() {
+    return tickAgeNanos;
+  }
+
   long head() {
     return head;
   }
 
   /** Whether a frame has come. */
   boolean hasAnswered() {
-    return answered;
+    return frames > 0;
+  }
+
+  /** Whether its first frame is its only one so far. */
+  boolean isNew() {
+    return frames == 1;
   }
 
   boolean isRooted() {
@@ -106,8 +128,9 @@ final class Parent implements Link.Receiver {
     return parts != null;
   }
 
+  /** For how long it has owed a message. */
   long quietNanos(long now) {
-    return now - heardNanos;
+    return owingSinceNanos == NOT_OWING ? 0 : now - owingSinceNanos;
   }
 
   long ageNanos(long now) {
@@ -116,31 +139,60 @@ final class Parent implements Link.Receiver {
 
   /** A new connection gets longer, for its handshakes. */
   boolean isSilent(long now) {
-    return quietNanos(now) > (answered ? SILENT_NANOS : 2 * SILENT_NANOS);
+    return quietNanos(now) > (hasAnswered() ? SILENT_NANOS : 2 * SILENT_NANOS);
   }
 
   /** Forgives its silence, when it was this node that stood still. */
   void excuse(long now) {
-    heardNanos = now;
+    if (owingSinceNanos != NOT_OWING) {
+      owingSinceNanos = now;
+    }
+  }
+
+  /** Makes it the primary, which sends the batches after this position. */
+  void follow(long after, long now) {
+    followed = true;
+    owingSinceNanos = Math.min(owingSinceNanos, now);
+    askedAfter = NOT_ASKED;
+    send(new Up.Follow(after));
+  }
+
+  /** Makes it a standby again. The poll lets it show that it lives, if it does. */
+  void standDown(long now) {
+    followed = false;
+    send(new Up.Standby());
+    ping(now);
   }
 
   /**
-   * Early pings come sooner, as the first one waited for the handshakes and so gives a loose bound.
+   * Keeps the primary's clock in view. Early pings come sooner, as the first one waited for the
+   * handshakes and so gives a loose bound.
    */
   void pingIfDue(long now) {
-    if (now >= pingDueNanos) {
-      pingDueNanos = now + pingGapNanos;
-      pingGapNanos = Math.min(2 * pingGapNanos, PING_EVERY_NANOS);
-      send(new Up.Ping(now));
+    if (now - pingedNanos
+        >= Math.clamp(pingedNanos - openedNanos, SILENT_NANOS, PING_EVERY_NANOS)) {
+      ping(now);
     }
   }
 
-  /** Asks for the batches after a position, and returns false if it was asked just that before. */
+  /** Polls a standby for its head, unless the last poll is unanswered or more recent than this. */
+  void poll(long gapNanos, long now) {
+    if (owingSinceNanos == NOT_OWING && now - pingedNanos >= gapNanos) {
+      owingSinceNanos = now;
+      ping(now);
+    }
+  }
+
+  /**
+   * Asks for the batches after a position. Returns false if that question is still open, or if
+   * nothing has come since the last one, as from a standby that has no time for it.
+   */
   boolean ask(long after) {
-    if (askedAfter == after) {
+    if (askedAfter == after || !heardSinceAsk) {
       return false;
     }
     askedAfter = after;
+    heardSinceAsk = false;
     send(new Up.Ask(after));
     return true;
   }
@@ -164,6 +216,7 @@ final class Parent implements Link.Receiver {
       return;
     }
     heardNanos = env.clock().nanos();
+    owingSinceNanos = followed || !hasAnswered() ? heardNanos : NOT_OWING;
     try {
       handle(Down.fromBytes(frame));
     } catch (MalformedException e) {
@@ -178,6 +231,11 @@ final class Parent implements Link.Receiver {
     }
   }
 
+  private void ping(long now) {
+    pingedNanos = now;
+    send(new Up.Ping(now));
+  }
+
   private void handle(Down message) {
     switch (message) {
       case Down.Refusal refusal ->
@@ -186,7 +244,7 @@ final class Parent implements Link.Receiver {
       case Down.Pong pong -> {
         Decoder.require(pong.childNanos() <= heardNanos, "a pong to no ping");
         if (!clock.isAnchored()) {
-          send(new Up.Ping(heardNanos));
+          ping(heardNanos);
         }
         clock.sample(pong.childNanos(), pong.parentNanos());
       }
@@ -195,7 +253,7 @@ final class Parent implements Link.Receiver {
         catalog = news.catalog();
       }
       case Down.Jump jump -> {
-        Decoder.require(answered, "a jump before any frame");
+        Decoder.require(hasAnswered(), "a jump before any frame");
         owner.onJump(this, jump);
       }
       case Down.Frame frame -> receive(frame);
@@ -212,8 +270,16 @@ final class Parent implements Link.Receiver {
           atNanos <= heardNanos, "a tick from the future: its clock or this one has jumped");
       tick = new Tick(sent.position(), sent.chain(), atNanos);
     }
-    answered = true;
+    if (!followed) {
+      owingSinceNanos = NOT_OWING;
+    }
+    frames++;
+    tickAgeNanos = heardNanos - tickNanos();
     head = frame.head();
+    heardSinceAsk = true;
+    if (head > askedAfter) {
+      askedAfter = NOT_ASKED;
+    }
     rooted = frame.rooted();
     draining = frame.draining();
     delay.onFrame(frame.sentNanos(), heardNanos);

@@ -42,6 +42,7 @@ final class Parents implements Parent.Owner {
   private final Scouting scouting;
   private final Return homing;
   private final Hedge hedge;
+  private final Watch watch;
   private final Map<Node, Parent> connected = new LinkedHashMap<>();
   private final Map<Node, Lead> leads = new HashMap<>();
 
@@ -69,7 +70,8 @@ final class Parents implements Parent.Owner {
     this.patience = new Patience(live, settings.patience());
     this.shunned = new Shunned(env);
     this.homing = new Return(env);
-    this.hedge = new Hedge(env, live, this::askable, settings.patience());
+    this.hedge = new Hedge(env, live, this::primary, this::askable, settings.patience());
+    this.watch = new Watch(live);
     this.scouting = new Scouting(env, self.role());
   }
 
@@ -121,11 +123,12 @@ final class Parents implements Parent.Owner {
     long now = env.clock().nanos();
     boolean stoodStill = now - reviewedNanos > Parent.SILENT_NANOS;
     reviewedNanos = now;
+    long pollGapNanos = watch.gapNanos(now);
     for (Parent parent : List.copyOf(connected.values())) {
       if (stoodStill) {
         parent.excuse(now);
       }
-      inspect(parent, now);
+      inspect(parent, pollGapNanos, now);
     }
     replan(now);
   }
@@ -140,12 +143,13 @@ final class Parents implements Parent.Owner {
       }
       return;
     }
+    parent.lagNanos = live.newestTickNanos() - parent.tickNanos();
     if (isPrimary(parent) && !frame.batches().isEmpty()) {
       hedge.onPrimaryBatches(frame.sentNanos());
     }
     if (live.head() > before) {
       hedge.restart();
-    } else if (frame.head() > before) {
+    } else if (frame.head() > before || parent.isNew()) {
       hedge.start();
     }
     if (isPrimary(parent) || !parent.equals(connected.get(parent.node))) {
@@ -163,10 +167,14 @@ final class Parents implements Parent.Owner {
             .onFrame(parent, current, live, now)
         >= patience.nanos(current, now)) {
       patience.onSwitch(now);
+      promote(parent, "it is ahead");
       if (current != null) {
         current.timesOvertaken++;
+        if (current.isMidFrame()) {
+          // The rest would share the link with the new primary's copy.
+          drop(current, "it was overtaken in a large frame", Duration.ZERO);
+        }
       }
-      promote(parent, "it is ahead");
     }
   }
 
@@ -188,9 +196,6 @@ final class Parents implements Parent.Owner {
 
   /** The parents to ask for late batches, the furthest first. */
   private List<Parent> askable() {
-    if (primary != null && primary.isMidFrame()) {
-      return List.of();
-    }
     long now = env.clock().nanos();
     return connected.values().stream()
         .filter(parent -> !isPrimary(parent) && isSound(parent, now))
@@ -198,7 +203,7 @@ final class Parents implements Parent.Owner {
         .toList();
   }
 
-  private void inspect(Parent parent, long now) {
+  private void inspect(Parent parent, long pollGapNanos, long now) {
     if (parent.quietNanos(now) > (parent.hasAnswered() ? DEAD_NANOS : UNANSWERED_NANOS)) {
       drop(parent, "it went silent", Duration.ZERO);
     } else if (!isPrimary(parent)
@@ -207,7 +212,12 @@ final class Parents implements Parent.Owner {
         && parent.ageNanos(now) > DEAD_NANOS) {
       drop(parent, "it is behind", Duration.ZERO);
     } else {
-      parent.pingIfDue(now);
+      if (isPrimary(parent)) {
+        parent.pingIfDue(now);
+      } else {
+        // The child returns to its first choice on a frame from it.
+        parent.poll(parent.node.equals(wantedPrimary) ? 0 : pollGapNanos, now);
+      }
       if (parent.ageNanos(now) > PROVEN_NANOS && isSound(parent, now)) {
         shunned.forgive(parent.node);
       }
@@ -268,7 +278,8 @@ final class Parents implements Parent.Owner {
     }
     boolean hurry =
         current.isDraining() || current.isSilent(now) || !candidates.usual().contains(current.node);
-    if (hurry || now - Math.min(first.tickNanos(), live.newestTickNanos()) < Parent.SILENT_NANOS) {
+    if (hurry
+        || Math.max(first.tickAgeNanos(), now - live.newestTickNanos()) < Parent.SILENT_NANOS) {
       homing.plan(first, hurry, now);
     } else {
       homing.cancel();
@@ -319,9 +330,10 @@ final class Parents implements Parent.Owner {
 
   private void promote(Parent parent, String reason) {
     Parent former = primary;
-    parent.send(new Up.Follow(live.head()));
+    long now = env.clock().nanos();
+    parent.follow(live.head(), now);
     if (former != null) {
-      former.send(new Up.Standby());
+      former.standDown(now);
     }
     LOG.info(
         "primary {} -> {} at position {}: {}",
@@ -372,7 +384,7 @@ final class Parents implements Parent.Owner {
   }
 
   private boolean isLagging(Parent parent) {
-    return live.newestTickNanos() - parent.tickNanos() > LAGGING_NANOS;
+    return parent.lagNanos > LAGGING_NANOS;
   }
 
   private boolean isSound(@Nullable Parent parent, long now) {

@@ -14,13 +14,16 @@ public sealed interface Up {
   /** The first message. */
   record Hello(Node node) implements Up {}
 
-  /** Asks for a {@link Down.Pong}. */
+  /** Asks for a {@link Down.Pong}, and polls a standby for its head. */
   record Ping(long childNanos) implements Up {}
 
   /** Makes this parent the primary: it sends the batches after this position. */
   record Follow(long after) implements Up {}
 
-  /** Makes this parent a standby again. */
+  /**
+   * Makes the primary a standby again. To a parent that is one already, it says that this child
+   * polls and needs no other heads. Releases that do not know that meaning ignore it.
+   */
   record Standby() implements Up {}
 
   /** Asks a standby for the batches after this position, once, as soon as it has any. */

@@ -61,7 +61,7 @@ final class Crowd {
 
   static void main(String[] arguments) throws IOException {
     Plan plan = Plan.parse(arguments);
-    var transport = new Transport(null, null, Trial::crash);
+    Transport transport = plan.transport(null);
     // No folder can be made under a file, so the children write no log: a thousand would swamp the
     // disk.
     var noDisk = new FileDisk(Files.createFile(plan.dir.resolve("no-disk")));

@@ -3,20 +3,28 @@ package io.tidemark.experiments.stream;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.net.Address;
+import io.tidemark.net.Transport;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.server.authority.Authority;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What a trial runs. Every process of it parses the same flags. */
 final class Plan {
   static final long SECOND = 1_000_000_000L;
-  static final int WARM_UP_SECONDS = 10;
 
   /** What a standby sends. */
   enum Standby {
@@ -50,6 +58,15 @@ final class Plan {
   @Option(names = "--seconds", description = "How long to measure.")
   int seconds = 12;
 
+  @Option(names = "--warm-up", description = "The seconds before that.")
+  int warmUpSeconds = 10;
+
+  @Option(names = "--tls")
+  boolean tls;
+
+  @Option(names = "--relay-cpus", split = ",", description = "One core for each relay.")
+  List<String> relayCpus = List.of();
+
   @Option(names = "--standby")
   Standby standby = Standby.HEAD;
 
@@ -78,6 +95,22 @@ final class Plan {
     var plan = new Plan();
     new picocli.CommandLine(plan).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
     return plan;
+  }
+
+  /** With TLS, makes the one certificate that every node of the trial uses. */
+  void issueCredentials() throws IOException, GeneralSecurityException {
+    if (tls) {
+      Authority.openOrCreate(dir.resolve("ca"))
+          .issue(dir.resolve("tls"), "trial", Grant.NODES, List.of(), Duration.ofDays(1));
+    }
+  }
+
+  /** A transport that listens on the address, or with null only calls. */
+  Transport transport(@Nullable String address) throws IOException {
+    return new Transport(
+        address == null ? null : Address.parse(address),
+        tls ? Credentials.load(dir.resolve("tls")) : null,
+        Trial::crash);
   }
 
   Node origin() {
@@ -114,7 +147,7 @@ final class Plan {
   }
 
   long markedPosition(int mark) {
-    return (long) WARM_UP_SECONDS * rate + (long) mark * stride();
+    return (long) warmUpSeconds * rate + (long) mark * stride();
   }
 
   private int stride() {

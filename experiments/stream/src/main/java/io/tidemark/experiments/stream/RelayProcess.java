@@ -4,7 +4,6 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
-import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import io.tidemark.simkit.TappedLink;
@@ -21,7 +20,7 @@ final class RelayProcess {
   static void main(String[] arguments) throws IOException {
     Plan plan = Plan.parse(arguments);
     Node self = plan.relay(plan.index);
-    var transport = new Transport(Address.parse(self.address()), null, Trial::crash);
+    Transport transport = plan.transport(self.address());
     var disk = new FileDisk(plan.dir.resolve(self.name()));
     var bulk = new Bulk(transport.bulkEnv(), disk.folder("chunks"), self, BulkSettings.defaults());
     var frames = new AtomicLong();

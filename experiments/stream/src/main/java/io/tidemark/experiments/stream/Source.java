@@ -8,7 +8,6 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
-import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import io.tidemark.rig.workload.Changes;
@@ -33,7 +32,7 @@ final class Source implements AutoCloseable {
   Source(Plan plan) throws IOException {
     this.plan = plan;
     Node self = plan.origin();
-    transport = new Transport(Address.parse(self.address()), null, Trial::crash);
+    transport = plan.transport(self.address());
     var disk = new FileDisk(plan.dir.resolve(self.name()));
     var bulk = new Bulk(transport.bulkEnv(), disk.folder("chunks"), self, BulkSettings.defaults());
     feed =

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,18 +21,20 @@ import java.util.List;
 
 /** Runs one {@link Plan}, and prints freshness and what a relay that stayed healthy spent. */
 public final class Trial implements AutoCloseable {
-  private record Spent(double cpuSeconds, long frames, long bytes) {}
+  private record Spent(double cpuSeconds, double crowdCpuSeconds, long frames, long bytes) {}
 
   private final Plan plan;
   private final List<String> arguments;
   private final List<Process> started = new ArrayList<>();
 
-  private Trial(List<String> arguments) {
+  private Trial(List<String> arguments) throws IOException, GeneralSecurityException {
     this.arguments = arguments;
     this.plan = Plan.parse(arguments.toArray(String[]::new));
+    plan.issueCredentials();
   }
 
-  public static void main(String[] given) throws IOException, InterruptedException {
+  public static void main(String[] given)
+      throws IOException, InterruptedException, GeneralSecurityException {
     Path dir = Files.createTempDirectory("tidemark-trial");
     var arguments = new ArrayList<>(List.of(given));
     arguments.addAll(
@@ -56,15 +59,17 @@ public final class Trial implements AutoCloseable {
 
   private String run() throws IOException, InterruptedException {
     for (int i = 0; i < plan.relays; i++) {
-      start(RelayProcess.class, Jvms.flags("relay"), i);
+      List<String> pin =
+          plan.relayCpus.isEmpty() ? List.of() : List.of("taskset", "-c", plan.relayCpus.get(i));
+      start(pin, RelayProcess.class, Jvms.flags("relay"), i);
     }
     Process watched = started.getLast();
     sleepUntil(-1);
-    Process crowd = start(Crowd.class, List.of("-XX:+UseZGC", "-Xms2g", "-Xmx6g"), 0);
+    Process crowd = start(List.of(), Crowd.class, List.of("-XX:+UseZGC", "-Xms2g", "-Xmx6g"), 0);
 
-    sleepUntil(Plan.WARM_UP_SECONDS);
-    Spent before = spent(watched);
-    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds / 2.0 + Math.random() / 10);
+    sleepUntil(plan.warmUpSeconds);
+    Spent before = spent(watched, crowd);
+    sleepUntil(plan.warmUpSeconds + plan.seconds / 2.0 + Math.random() / 10);
     switch (plan.fault) {
       case NONE -> {}
       case KILL -> started.getFirst().destroyForcibly();
@@ -74,17 +79,18 @@ public final class Trial implements AutoCloseable {
         started.get(1).destroyForcibly();
       }
     }
-    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds);
-    Spent after = spent(watched);
-    sleepUntil(Plan.WARM_UP_SECONDS + plan.seconds + 1);
+    sleepUntil(plan.warmUpSeconds + plan.seconds);
+    Spent after = spent(watched, crowd);
+    sleepUntil(plan.warmUpSeconds + plan.seconds + 1);
 
     crowd.getOutputStream().close();
-    return "%s; a relay: %.2f cores, %d frames/s, %.0f Mbit/s"
+    return "%s; a relay: %.2f cores, %d frames/s, %.0f Mbit/s; the children: %.1f cores"
         .formatted(
             freshness(crowd.getInputStream()),
             (after.cpuSeconds - before.cpuSeconds) / plan.seconds,
             (after.frames - before.frames) / plan.seconds,
-            (after.bytes - before.bytes) * 8e-6 / plan.seconds);
+            (after.bytes - before.bytes) * 8e-6 / plan.seconds,
+            (after.crowdCpuSeconds - before.crowdCpuSeconds) / plan.seconds);
   }
 
   /** For each marked change, the time until 99% and until all of the children had it. */
@@ -107,25 +113,27 @@ public final class Trial implements AutoCloseable {
         .formatted(most[most.length / 2] / 1e3, most[most.length - 1] / 1e3, all / 1e3);
   }
 
-  private Process start(Class<?> main, List<String> flags, int index) throws IOException {
+  private Process start(List<String> prefix, Class<?> main, List<String> flags, int index)
+      throws IOException {
     var all = new ArrayList<>(arguments);
     all.add("--index=" + index);
     Path log = plan.dir.resolve(main.getSimpleName() + index + ".txt");
-    started.add(
-        new ProcessBuilder(Jvms.java(flags, main.getName(), all))
-            .redirectError(log.toFile())
-            .start());
+    var command = new ArrayList<>(prefix);
+    command.addAll(Jvms.java(flags, main.getName(), all));
+    started.add(new ProcessBuilder(command).redirectError(log.toFile()).start());
     return started.getLast();
   }
 
-  private static Spent spent(Process relay) throws IOException {
+  private static Spent spent(Process relay, Process crowd) throws IOException {
     relay.getOutputStream().write('?');
     relay.getOutputStream().flush();
     String[] sent = relay.inputReader(UTF_8).readLine().split(" ", -1);
     return new Spent(
-        relay.info().totalCpuDuration().orElseThrow().toMillis() / 1e3,
-        Long.parseLong(sent[0]),
-        Long.parseLong(sent[1]));
+        cpuSeconds(relay), cpuSeconds(crowd), Long.parseLong(sent[0]), Long.parseLong(sent[1]));
+  }
+
+  private static double cpuSeconds(Process process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
   private void sleepUntil(double seconds) throws InterruptedException {

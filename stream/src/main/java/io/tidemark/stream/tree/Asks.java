@@ -1,0 +1,90 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.io.Env;
+import io.tidemark.stream.log.Window;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Answers the children that ask this node, their standby, for late batches.
+ *
+ * <p>Answers are paid from a budget. A neighbour's failure is one burst of asks, which ends as its
+ * children move, and the savings cover that. Asks that go on mean that every parent is late, and
+ * more copies would only make it worse: past the budget they get no reply, which also keeps the
+ * child from asking again at once.
+ */
+final class Asks {
+  private static final long SAVINGS_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A small frame costs the thread about as much as one of this size. */
+  private static final long LEAST_CHARGE_BYTES = 4 << 10;
+
+  /** A child that lacks more has a full link, and a second copy would only add to its load. */
+  private static final long MOST_ANSWER_BYTES = 256 << 10;
+
+  private final Env env;
+  private final Window window;
+  private final Frames frames;
+  private final long bytesPerSecond;
+  private final Set<Child> waiting = new LinkedHashSet<>();
+
+  /** When the answers so far will have been paid for. */
+  private long spentUntilNanos = Long.MIN_VALUE;
+
+  private boolean due;
+
+  Asks(Env env, Window window, Frames frames, long bytesPerSecond) {
+    this.env = env;
+    this.window = window;
+    this.frames = frames;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** The child wants what follows its cursor, as soon as there is any. */
+  void add(Child child) {
+    waiting.add(child);
+    if (child.cursor < window.head()) {
+      wake();
+    }
+  }
+
+  void remove(Child child) {
+    waiting.remove(child);
+  }
+
+  /** There is news. */
+  void wake() {
+    if (!due && !waiting.isEmpty()) {
+      due = true;
+      env.loop().execute(this::answerAll);
+    }
+  }
+
+  private void answerAll() {
+    due = false;
+    long now = env.clock().nanos();
+    spentUntilNanos = Math.max(spentUntilNanos, now - SAVINGS_NANOS);
+    for (Child child : List.copyOf(waiting)) {
+      if (child.cursor < window.head() && child.hasRoom()) {
+        waiting.remove(child);
+        if (spentUntilNanos < now) {
+          spentUntilNanos += answer(child) * 1_000_000_000L / bytesPerSecond;
+        }
+      }
+    }
+    frames.endRound();
+  }
+
+  /** Returns the bytes to charge. */
+  private long answer(Child child) {
+    long bytes = window.bytesAfter(child.cursor);
+    if (bytes > MOST_ANSWER_BYTES) {
+      frames.sendHead(child);
+      return LEAST_CHARGE_BYTES;
+    }
+    frames.sendBatches(child);
+    return Math.max(bytes, LEAST_CHARGE_BYTES);
+  }
+}

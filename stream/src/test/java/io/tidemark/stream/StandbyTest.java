@@ -1,0 +1,171 @@
+package io.tidemark.stream;
+
+import static io.tidemark.stream.Tree.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import io.tidemark.simkit.Seed;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.stream.tree.Up;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What standbys cost, and that they still do their job at that price. */
+class StandbyTest {
+  private static final int CHILDREN = 30;
+
+  /** A standby's head comes with a pong. */
+  private static final int MESSAGES_A_POLL = 2;
+
+  @Test
+  void whileThePrimaryDeliversEachStandbyIsPolledOnceASecond() {
+    var tree = new Tree(3, CHILDREN);
+    tree.sim.runFor(seconds(4));
+
+    assertThat(messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(4))))
+        .isBetween(50.0, 51.0 + 2 * MESSAGES_A_POLL);
+  }
+
+  @Test
+  void frozenStandbysAreReplacedBeforeTheyAreNeeded() {
+    var tree = new Tree(4, CHILDREN);
+    tree.sim.host("relay-1").pause();
+    tree.sim.host("relay-2").pause();
+    tree.sim.runFor(seconds(2));
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(2));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(100));
+    assertThat(tree.childrenOf("relay-3")).hasSize(CHILDREN);
+  }
+
+  @Test
+  void aRelayThatFallsBehindWithoutEverPausingIsLeft() {
+    var tree = new Tree(3, CHILDREN);
+    SimHost slow = tree.sim.host("relay-0");
+    long start = tree.sim.nanos();
+    tree.sim
+        .network()
+        .delay(
+            (from, _) -> Duration.ofNanos(from.equals(slow) ? (tree.sim.nanos() - start) / 10 : 0),
+            Duration.ZERO);
+    tree.sim.runFor(seconds(6));
+
+    assertThat(tree.childrenOf("relay-0")).isEmpty();
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(350));
+  }
+
+  @Test
+  void whenEveryParentIsLateAnswersStopAtTheBudget() {
+    long smallAnswerBytes = 4096;
+    double unanswered = messagesWhileStuttering(1);
+
+    // Unchecked, each child gets a second copy at each of five stalls a second.
+    assertThat(messagesWhileStuttering(16 << 20) - unanswered).isGreaterThan(4);
+    // Three relays with 20 answers a second each have two for every child.
+    assertThat(messagesWhileStuttering(20 * smallAnswerBytes) - unanswered).isBetween(1.0, 3.0);
+  }
+
+  @Test
+  void withNoBudgetLeftAFrozenRelayIsStillLeft() {
+    var tree = withBudget(1);
+    stutter(tree);
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(2));
+
+    assertThat(tree.childrenOf("relay-0")).isEmpty();
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(600));
+  }
+
+  @Test
+  void pollsThinOutWhileNoParentHasAFreshTick() {
+    var tree = new Tree(3, CHILDREN);
+    tree.origins.paused = true;
+    tree.sim.runFor(seconds(1));
+    double early = messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(0.4)));
+    tree.sim.runFor(seconds(1));
+    double late = messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(2)));
+
+    assertThat(late).isLessThan(early);
+  }
+
+  @Test
+  void aChildOfAnEarlierReleaseIsSentHeadsWithoutPolling() {
+    var tree = new Tree(1, 1);
+    var self = tree.node("old-0", Role.SUBSCRIBER);
+    List<Long> heard = new ArrayList<>();
+    Link link =
+        tree.sim
+            .host("old-0")
+            .env()
+            .network()
+            .connect(
+                tree.sim.host("relay-0").address(),
+                Plane.STREAM,
+                new Link.Receiver() {
+                  @Override
+                  public void onFrame(byte[] frame) {
+                    heard.add(tree.sim.nanos());
+                  }
+
+                  @Override
+                  public void onClose(String reason) {
+                    throw new AssertionError(reason);
+                  }
+                });
+    // Such a child stands a parent down only after it has followed it.
+    List.of(new Up.Hello(self), new Up.Follow(tree.origins.head()), new Up.Standby())
+        .forEach(message -> link.send(message.toBytes()));
+    tree.sim.runFor(seconds(1));
+    heard.clear();
+    tree.sim.runFor(seconds(3));
+
+    assertThat(heard).hasSizeBetween(19, 21);
+  }
+
+  private static double messagesWhileStuttering(long budget) {
+    Tree tree = withBudget(budget);
+    stutter(tree);
+    return messagesPerChildSecond(tree, () -> stutter(tree));
+  }
+
+  private static Tree withBudget(long bytesPerSecond) {
+    StreamSettings usual = Tree.SMALL;
+    return new Tree(
+        Seed.fresh(),
+        3,
+        CHILDREN,
+        new StreamSettings(
+            usual.windowBytes(),
+            usual.segmentBytes(),
+            usual.diskBytes(),
+            usual.frameInterval(),
+            usual.frameTimePerChild(),
+            usual.patience(),
+            bytesPerSecond,
+            usual.historyBytesPerSecond(),
+            usual.sealedChanges(),
+            usual.originSubscribers()));
+  }
+
+  /** Four seconds in which the origins keep stalling for long enough that every child asks. */
+  private static void stutter(Tree tree) {
+    for (int i = 0; i < 20; i++) {
+      tree.origins.changesPerStep = 0;
+      tree.sim.runFor(seconds(0.1));
+      tree.origins.changesPerStep = 20;
+      tree.sim.runFor(seconds(0.1));
+    }
+  }
+
+  private static double messagesPerChildSecond(Tree tree, Runnable during) {
+    long messages = tree.messagesDown;
+    long start = tree.sim.nanos();
+    during.run();
+    return (tree.messagesDown - messages) * 1e9 / (tree.sim.nanos() - start) / CHILDREN;
+  }
+}

@@ -24,6 +24,7 @@ Ratis has a price, most of which we found by reading its source:
 | Keeps the members that it finds in its log, whatever it is configured with. A one-member folder would lead alone inside a cluster of three | A file beside it names the members and the log id |
 | Closes after a pause of 60 s | The threshold is a year. A leader frozen for 70 s took a write 2 s after it woke |
 | Stays up, and goes on leading, after its log has failed | We watch for that and open it again (see [faults found](faults-found/origin.md)) |
+| Stays a candidate for good if it cannot save a new term | The same, when the term file is behind the term |
 | Queues a follower's appends, and mishandles the queue | It is switched off: see below |
 | Keeps sending a wiped follower the entries after those that it once had | Our appender goes back to where the follower says it is ([faults found](faults-found/origin.md)) |
 | Can deadlock with its own cache thread as it closes | That thread is stopped first: see below |
@@ -70,6 +71,63 @@ A reserve file to delete at such a start was the other way. Whatever filled the 
 With real processes, on a 200 MB tmpfs and on ext4, all three were killed, one disk was filled, and all were
 started. The other two took writes. The third was ready 2.5 and 2.2 s after room was made, with every increment.
 
+## The longest log on a full disk
+
+Answering was not enough. If the full member alone holds [the floor](#safe-start-up), the other two refuse each other
+their votes. That is the usual state after a leader dies with entries in flight: 13 of 80
+[test runs](faults-found/origin.md#two-tests-that-depended-on-who-led) ended in it.
+
+| Option | Judgement |
+|---|---|
+| Leave a full member out of the floor | Loses writes. Its extra entries look the same whether they were never committed, or were committed with a member that has since lost its disk |
+| Let it lead from memory, and hand over | Its term and vote would not be durable, and Ratis has no such mode |
+| Copy its whole Raft folder | A snapshot holds no changes. Both others could skip entries that they had not yet applied, which would leave those changes on the full disk alone |
+| Append its entries to a running Ratis, posing as a leader | A real leader could append at the same moment, or be refused because its term seems to have one |
+| Stop Ratis, append the missing entries with its own log class, and start it again | Chosen. The full member only reads |
+
+The other four were judged on paper, and not built.
+
+**Why it is safe.** A copy is taken only if the run joins the member's log at an entry that both hold, and ends in a
+later entry than the member had. `Tail.improves` checks that on the entries themselves, and the log is read again
+once Ratis has stopped.
+
+1. The result is a prefix of the log of the leader that made its last entry. It is what a delayed append from that
+   leader would have left, so logs that share an entry still share all before it.
+2. That leader's term is at least that of the member's former last entry. So it had every entry of the member's that is
+   committed, or that the member's acknowledgement could still commit. Only entries that conflict with its log are
+   dropped, and a crash half-way drops no others.
+3. A copy acknowledges nothing, and so commits nothing. The member's term does not fall, and it gives up its vote in it.
+4. No floor is lowered. A member back with an old or empty disk still votes only for a log that reaches the floor,
+   and so holds all that it forgot. The copy just makes a second such log. If the *full* member is the one with the old
+   disk, its log is still some leader's prefix, and is copied only if it is the later.
+5. All three must first agree on the log id, so another cluster's entries are never taken.
+
+An entry that was never acknowledged may be committed this way, as after any election. Its writer was told that the
+outcome is unknown.
+
+Only the runner-up copies. It can win with the third's vote, and as leader brings that one up by the usual means. If no
+disk was lost, it has every committed entry, so what it lacks cannot have been purged. If one was, and the runner-up lacks
+purged entries, the changes in them are on the full disk alone. The two then wait, and say for whom.
+
+Three processes ran on a 200 MB tmpfs each. All were killed, one disk was filled and kept full, and all were started. These
+are seconds from that start to the first saved write, JVM start included, on four cores. Every write kept its position.
+
+| The full member | Before, one run | With the copy | Its own first answer, once it had room |
+|---|---|---|---|
+| Had led, with both followers frozen for 0.4 s | None in 30 | 5.2, 6.5, 6.6 | 1.0 to 1.7 |
+| Alone held a saved write: one peer lagged, and the other was wiped | None in 30 | 5.0, 5.1, 5.8 | 1.9 to 2.3 |
+
+## Increments after all three restart
+
+They wait until one origin has loaded its table. We looked for a cure and kept the wait. None of these was built.
+
+| Option | Judgement |
+|---|---|
+| Save them unchecked | An increment of a non-number would overwrite it, where the writer is promised a refusal |
+| Save them, and refuse when applying | Applying must not read a table. Members load at different times, and would fork the log |
+| Rebuild just the rows in question from a chunk and the log | The log has no index by key, so each new key costs a pass over all of it since the snapshot, on the proposer's thread and against the load itself |
+| Keep in the ledger which tags are numbers | State for every row in every Raft snapshot, and a publish changes it outside the log |
+
 ## Safe start-up
 
 Raft assumes that a disk never forgets. Say C lags, A and B acknowledge a write and die, and B returns
@@ -77,7 +135,7 @@ empty or from a backup: B and C elect C, and the write is gone without a sign. T
 in three rounds this way, and none of 5,692 with the floor that [the internals page](../docs/internals/origin.md)
 describes. A marker file would catch an empty disk but not a restored one, so it runs on every start.
 
-`SafeStartTest` holds both halves. With A answering but kept out of Raft, B and C elect nobody. With
+`SafeStartTest` holds both halves. With A stating its last entry and giving nothing more, B and C elect nobody. With
 `--start-without a` they elect C and the write is lost, which shows that the scenario is real.
 
 The study's rule was that a member keeps the highest floor it has heard. That can stop a cluster for

@@ -15,17 +15,24 @@
 | `RecoveryTest`'s failing log, twice | A leader's event thread died with an exception, which ends a real origin's process | The failed log closes itself while that thread reads it | A Ratis thread that dies counts as a failed log, and Ratis is opened again |
 | `bin/rig faults --seed 7` at rate 100, once | A wiped origin stood at entry 0 for 57 s, through two reopenings | A leader remembers what a follower once acknowledged, and goes back past that only on one particular refusal. Any other answer in flight, to a heartbeat or a later append, sets it forward again. Wiping a follower under load stuck for 30 s at the third try | Our appender believes the follower. Then 36 of 36 wipes caught up, within 2.4 s. `RecoveryTest.aFollowerThatIsWiped…` |
 | `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster had no leader after 30 s | Not known. Probably only slowness: the one-member test beside it took 22 s, where both take 6 on free cores | None |
+| `FullDiskTest`, once; then 13 of 80 runs of the same steps | Two members elected nobody while the third had a full disk | The third alone held the floor: [see below](#two-tests-that-depended-on-who-led) | The runner-up [copies its tail](../origin-log.md#the-longest-log-on-a-full-disk) |
+| Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file is behind reopens Ratis. `FullDiskTest.aRunningMember…` fails without that |
 
 ## Two tests that depended on who led
 
-Both stopped all three members at once, and both failed in one run on an idle machine.
+Both stopped all three members at once, and both failed in one run. They were first made to stop the members in a
+safe order, on causes that were only inferred. That hid a real limit. So the earlier steps were run 80 times, on four
+busy cores, noting each member's last entry and files.
 
-- `FullDiskTest` expected two members to elect a leader while the third had a full disk. The third had led. We infer that it
-  held a last entry that the others lacked: no member may then vote for a shorter log, since it cannot know that its own
-  disk is whole. That rule is what keeps saved writes, so the promise was too wide, not the rule too strict. The test now
-  puts the third behind, and another covers a full disk under the last leader. The earlier failure of this test, put down
-  to slowness above, may have had the same cause.
-- `RecoveryTest` found no open segment to tear, probably because a handover had just closed it. The leader now stops last.
+| Outcome | Runs | What the disks showed |
+|---|---|---|
+| No leader within 12 s | 13 | Each time the full member's last entry was later than both others'. In 10 it had led, and had one or two entries more. In 3 it was the heir of a handover, and alone had the first entry of its term |
+| A member had no open segment | 17 | Each time it was the old leader, which had voted for its heir and got no entry from it. Ratis closes the segment when a leader steps down. In 2 it was one of those whose segment the torn-entry test looked for |
 
-Both tests keep their assertions, but cover less: not a full member whose log ties with the others', nor a torn entry after
-an interrupted handover. The new one does not force the full member to be ahead, nor check that writes are then refused.
+The first inference was right but for the 3 heirs, and the fault was the product's. The second was right, and the
+fault was the test's: every member with no open segment started again. The set-up that once had no leader, in the first table, is not
+explained by either, since no disk was full yet. It did not recur in the 80.
+
+The tests now make each case and do not wait for it. `FullDiskTest` puts the full member behind, level and ahead, and
+asserts that it is. `TornLogTest` hands over, and then cuts the new term's segments back to four points at which power
+could have failed. The first order of stopping is kept in both.

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,10 +107,11 @@ class RecoveryTest {
     try (var cluster = TestCluster.started(root, 3);
         var writer = cluster.writer()) {
       var done = new AtomicBoolean();
+      var sent = new AtomicInteger();
       var load =
           Thread.startVirtualThread(() -> {
             while (!done.get()) {
-              var _ = writer.write(Change.delete("k"));
+              var _ = writer.write(Change.delete("k" + sent.getAndIncrement()));
               LockSupport.parkNanos(1_000_000);
             }
           });
@@ -124,6 +126,7 @@ class RecoveryTest {
         done.set(true);
         load.join();
       }
+      cluster.awaitLog(IntStream.range(0, sent.get()).mapToObj(i -> "k" + i).toList());
     }
   }
 

@@ -18,6 +18,7 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.server.origin.consensus.ledger.Outcome.Reason;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,9 +47,7 @@ class LedgerTest {
 
   @Test
   void anyMixOfRetriesSavesEachWriteOnceAndASnapshotChangesNothing() {
-    long seed = System.nanoTime();
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     var steady = new TestLedger();
     var restarted = new TestLedger();
     var receipts = new HashMap<String, List<Receipt>>();
@@ -194,9 +193,7 @@ class LedgerTest {
 
   @Test
   void damagedEntriesAndSnapshotsAreRefusedAsMalformed() {
-    long seed = System.nanoTime();
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     var member = new TestLedger();
     var source =
         new Proposal.Save(

@@ -1,6 +1,7 @@
 package io.tidemark.rig.check;
 
 import io.tidemark.rig.history.History;
+import io.tidemark.rig.history.Trace;
 import io.tidemark.rig.model.SavedLog;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,10 +18,10 @@ public final class Freshness {
    * The worst of the changes that were due in one second of the run.
    *
    * @param savedMicros until the writer had its answer
-   * @param live the fewest subscribers that counted
+   * @param last the subscriber that took the time of {@code p100Micros}
    */
   public record Window(
-      long second, long savedMicros, long p50Micros, long p99Micros, long p100Micros, int live) {
+      long second, long savedMicros, long p50Micros, long p99Micros, long p100Micros, Trace last) {
     Window worse(Window other) {
       return new Window(
           second,
@@ -28,7 +29,7 @@ public final class Freshness {
           Math.max(p50Micros, other.p50Micros),
           Math.max(p99Micros, other.p99Micros),
           Math.max(p100Micros, other.p100Micros),
-          Math.min(live, other.live));
+          p100Micros >= other.p100Micros ? last : other.last);
     }
   }
 
@@ -50,11 +51,17 @@ public final class Freshness {
         continue;
       }
       int live = 0;
+      Trace last = null;
+      long lastMicros = Viewer.NOT_LIVE;
       for (Viewer viewer : viewers) {
         shown[live] = viewer.showed(position, due[position]);
+        if (shown[live] > lastMicros) {
+          lastMicros = shown[live];
+          last = viewer.trace();
+        }
         live += shown[live] == Viewer.NOT_LIVE ? 0 : 1;
       }
-      if (live > 0) {
+      if (last != null) {
         Arrays.sort(shown, 0, live);
         var window =
             new Window(
@@ -63,7 +70,7 @@ public final class Freshness {
                 shown[(live - 1) / 2] - due[position],
                 shown[rank99(live)] - due[position],
                 shown[live - 1] - due[position],
-                live);
+                last);
         windows.merge(second, window, Window::worse);
       }
     }

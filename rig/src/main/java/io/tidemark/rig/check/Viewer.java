@@ -14,6 +14,7 @@ final class Viewer {
   static final long NOT_LIVE = Long.MIN_VALUE;
   private static final long CAUGHT_UP_MICROS = 1_000_000;
 
+  private final Trace trace;
   private final List<Visible> steps;
   private final long readyMicros;
   private final long endMicros;
@@ -22,6 +23,7 @@ final class Viewer {
   private int step;
 
   Viewer(Trace trace, History history, long[] dueMicros) {
+    this.trace = trace;
     steps = trace.all(Visible.class);
     readyMicros =
         trace.all(Ready.class).stream().mapToLong(Ready::micros).min().orElse(Long.MAX_VALUE);
@@ -31,6 +33,10 @@ final class Viewer {
       }
     }
     endMicros = trace.events().stream().mapToLong(Event::micros).max().orElseThrow();
+  }
+
+  Trace trace() {
+    return trace;
   }
 
   List<Visible> steps() {

@@ -2,6 +2,7 @@ package io.tidemark.rig.faults;
 
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
+import io.tidemark.rig.fleet.Cores;
 import io.tidemark.rig.fleet.Layout;
 import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
@@ -99,7 +100,7 @@ final class Campaign {
                 Kind.EMBEDDED,
                 List.of("--read-every=10ms", "--scan-every=1s")),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
-            List.of());
+            Cores.SHARED);
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();

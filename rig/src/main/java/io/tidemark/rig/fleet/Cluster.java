@@ -100,6 +100,10 @@ public final class Cluster implements AutoCloseable {
     return members.stream().map(member -> member.place().host()).toList();
   }
 
+  Cores cores() {
+    return layout.cores();
+  }
+
   public Workload workload() {
     return layout.workload();
   }
@@ -168,13 +172,14 @@ public final class Cluster implements AutoCloseable {
     recorder.add(event);
   }
 
-  Process launch(Place place) throws IOException {
+  Process launch(Place place, boolean recovering) throws IOException {
     if (abandoned) {
       throw new IOException("the run was interrupted");
     }
     List<Place> origins = members(Kind.ORIGIN).stream().map(Member::place).toList();
     var builder =
-        new ProcessBuilder(new Launcher(layout, origins).command(place)).redirectErrorStream(true);
+        new ProcessBuilder(new Launcher(layout, origins).command(place, recovering))
+            .redirectErrorStream(true);
     Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
     process.getOutputStream().close();
     return process;

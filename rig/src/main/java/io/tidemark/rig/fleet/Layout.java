@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param fleetWork the folder for the other nodes' data
  * @param flags more flags for each kind of member
  * @param jvmFlags the JVM flags for each kind of member
- * @param subscriberPrefix the command under which embedded subscribers run, if any
  */
 public record Layout(
     Map<Member.Kind, Integer> counts,
@@ -28,7 +27,7 @@ public record Layout(
     Path fleetWork,
     Map<Member.Kind, List<String>> flags,
     Map<Member.Kind, List<String>> jvmFlags,
-    List<String> subscriberPrefix) {
+    Cores cores) {
   /** The folder of credentials for a role, or null without TLS. */
   @Nullable Path credentials(String role) {
     return tls ? work.resolve("pki").resolve(role) : null;

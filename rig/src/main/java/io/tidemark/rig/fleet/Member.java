@@ -54,6 +54,7 @@ public final class Member {
   private final Cluster cluster;
   private volatile @Nullable Life life;
   private volatile boolean frozen;
+  private volatile boolean recovering;
 
   Member(Place place, Cluster cluster) {
     this.place = place;
@@ -105,6 +106,16 @@ public final class Member {
     frozen = true;
   }
 
+  /** Moves an embedded subscriber to the {@link Cores} for those that recover, or back. */
+  void recovering(boolean now) throws IOException {
+    if (place.kind() == Kind.EMBEDDED && recovering != now) {
+      recovering = now;
+      if (alive()) {
+        cluster.cores().move(pid(), now);
+      }
+    }
+  }
+
   /** Empties the folder of a member that is down. */
   public void wipe() throws IOException {
     FileTrees.delete(place.dir());
@@ -128,7 +139,7 @@ public final class Member {
 
   /** Excludes {@link #end}, so that an interrupted run cannot miss a process that is starting. */
   synchronized void start() throws IOException {
-    var started = new Life(cluster.launch(place), new AtomicBoolean());
+    var started = new Life(cluster.launch(place, recovering), new AtomicBoolean());
     life = started;
     started
         .process()

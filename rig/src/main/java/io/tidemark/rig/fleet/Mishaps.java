@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,17 +32,20 @@ final class Mishaps {
   }
 
   Map<String, Script.Action> actions() {
-    return Map.of(
-        "kill-relay", _ -> strike(busiestRelay()).kill(),
-        "freeze-relay", _ -> strike(busiestRelay()).freeze(),
-        "kill-leader", _ -> strike(leader()).kill(),
-        "freeze-leader", _ -> strike(leader()).freeze(),
-        "kill-half-relays", _ -> killHalfTheRelays(),
-        "freeze-subscribers", count -> freezeSubscribers(Integer.parseInt(count.getFirst())),
-        "restart-relays", _ -> restartRelays(),
-        "cut-zone", _ -> cutZone(),
-        "deploy", disks -> deploy(disks.contains("empty")),
-        "heal", _ -> heal());
+    var actions = new HashMap<String, Script.Action>();
+    actions.put("kill-relay", _ -> strike(busiestRelay()).kill());
+    actions.put("freeze-relay", _ -> strike(busiestRelay()).freeze());
+    actions.put("kill-leader", _ -> strike(leader()).kill());
+    actions.put("freeze-leader", _ -> strike(leader()).freeze());
+    actions.put("kill-half-relays", _ -> killHalfTheRelays());
+    actions.put(
+        "freeze-subscribers", count -> freezeSubscribers(Integer.parseInt(count.getFirst())));
+    actions.put("restart-relays", _ -> restartRelays());
+    actions.put("cut-zone", _ -> cutZone());
+    actions.put("deploy", this::deploy);
+    actions.put("heal", _ -> heal());
+    actions.put("level", _ -> level());
+    return actions;
   }
 
   private Member strike(Member member) {
@@ -97,12 +101,19 @@ final class Mishaps {
     cuts.add(cluster.cut(inside, sides.getOrDefault(false, List.of()), true));
   }
 
-  /** Restarts a tenth of the subscribers at a time, and waits for each wave to serve again. */
-  private void deploy(boolean emptyDisks) throws IOException {
+  /** Restarts the subscribers in waves, and waits for each wave to serve again. */
+  private void deploy(List<String> arguments) throws IOException {
+    boolean emptyDisks = arguments.contains("empty");
+    int waves =
+        arguments.stream()
+            .filter(argument -> !argument.equals("empty"))
+            .mapToInt(Integer::parseInt)
+            .findFirst()
+            .orElse(DEPLOY_WAVES);
     List<Member> all = cluster.subscribers();
-    for (int wave = 0; wave < DEPLOY_WAVES; wave++) {
+    for (int wave = 0; wave < waves; wave++) {
       List<Member> members =
-          all.subList(all.size() * wave / DEPLOY_WAVES, all.size() * (wave + 1) / DEPLOY_WAVES);
+          all.subList(all.size() * wave / waves, all.size() * (wave + 1) / waves);
       if (members.isEmpty()) {
         continue;
       }
@@ -111,13 +122,24 @@ final class Mishaps {
         if (emptyDisks) {
           member.wipe();
         }
+        member.recovering(true);
         member.heal();
       }
-      driver.awaitLevel();
+      level();
+    }
+  }
+
+  private void level() throws IOException {
+    driver.awaitLevel();
+    for (Member subscriber : cluster.subscribers()) {
+      subscriber.recovering(false);
     }
   }
 
   private void heal() throws IOException {
+    for (Member member : struck) {
+      member.recovering(true);
+    }
     for (Network.Cut cut : cuts) {
       cut.heal();
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Whether the machines were short of cores, disk or memory in the worst second of each phase. */
 final class ShortageSection {
   private static final List<String> ROLES = List.of("driver", "origin", "relay", Trace.SUBSCRIBER);
-  private static final String ROW = "  %-30.30s %6s %7s %11s %11s %11s %11s %11s %6s %5s %6s%n";
+  private static final String ROW = "  %-30.30s %6s %7s %11s %11s %11s %11s %11s %7s %6s %5s %6s%n";
 
   /** One process's samples. */
   private record Samples(List<Shortage> all) {
@@ -49,7 +49,8 @@ final class ShortageSection {
         "%nShortages in the worst second: the ms a second that a thread waited for a core"
             + " / %% of its cores busy%n");
     out.printf(
-        ROW, "", "", "100%,", "", "worst", "worst", "median", "worst", "stolen", "disk", "memory");
+        ROW, "", "", "100%,", "", "worst", "worst", "median", "last", "its", "stolen", "disk",
+        "memory");
     out.printf(
         ROW,
         "phase",
@@ -60,6 +61,7 @@ final class ShortageSection {
         "relay",
         "subscriber",
         "subscriber",
+        "age, s",
         "%",
         "%",
         "%");
@@ -77,19 +79,24 @@ final class ShortageSection {
         phase,
         window.second(),
         window.p100Micros() / 1000,
-        cores("driver", window, 1),
-        cores("origin", window, 1),
-        cores("relay", window, 1),
-        cores(Trace.SUBSCRIBER, window, 0.5),
-        cores(Trace.SUBSCRIBER, window, 1),
+        cores(of("driver"), window, 1),
+        cores(of("origin"), window, 1),
+        cores(of("relay"), window, 1),
+        cores(of(Trace.SUBSCRIBER), window, 0.5),
+        cores(List.of(new Samples(window.last().all(Shortage.class))), window, 1),
+        window.second() - (window.last().started().micros() - startMicros) / 1_000_000,
         worstOfAll(window, Shortage::stolenPercent),
         worstOfAll(window, Shortage::diskPercent),
         worstOfAll(window, Shortage::memoryPercent));
   }
 
-  private String cores(String role, Window window, double quantile) {
-    long[] waits = peaks(role, window, Shortage::waitedMillisPerSecond);
-    long[] busy = peaks(role, window, Shortage::busyPercent);
+  private List<Samples> of(String role) {
+    return byRole.getOrDefault(role, List.of());
+  }
+
+  private String cores(List<Samples> processes, Window window, double quantile) {
+    long[] waits = peaks(processes, window, Shortage::waitedMillisPerSecond);
+    long[] busy = peaks(processes, window, Shortage::busyPercent);
     return waits.length == 0
         ? "-"
         : "%d / %3d".formatted(Figures.quantile(waits, quantile), Figures.quantile(busy, quantile));
@@ -97,14 +104,14 @@ final class ShortageSection {
 
   private long worstOfAll(Window window, ToLongFunction<Shortage> measure) {
     return ROLES.stream()
-        .flatMapToLong(role -> Arrays.stream(peaks(role, window, measure)))
+        .flatMapToLong(role -> Arrays.stream(peaks(of(role), window, measure)))
         .max()
         .orElse(0);
   }
 
-  /** The highest value in the window for each process of the role that then ran. */
-  private long[] peaks(String role, Window window, ToLongFunction<Shortage> measure) {
-    return byRole.getOrDefault(role, List.of()).stream()
+  /** The highest value in the window for each of the processes that then ran. */
+  private long[] peaks(List<Samples> processes, Window window, ToLongFunction<Shortage> measure) {
+    return processes.stream()
         .flatMapToLong(
             samples -> samples.during(window, startMicros).mapToLong(measure).max().stream())
         .toArray();
@@ -114,7 +121,7 @@ final class ShortageSection {
     var chart = new Chart("Wait for a core, ms a second: worst server, median subscriber", false);
     for (String role : ROLES) {
       for (Window window : evidence.freshness().windows().values()) {
-        long[] waits = peaks(role, window, Shortage::waitedMillisPerSecond);
+        long[] waits = peaks(of(role), window, Shortage::waitedMillisPerSecond);
         if (waits.length > 0) {
           double quantile = role.equals(Trace.SUBSCRIBER) ? 0.5 : 1;
           chart.add(role, (double) window.second(), (double) Figures.quantile(waits, quantile));

@@ -5,29 +5,38 @@ import io.tidemark.rig.history.Event.Shortage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Reads from {@code /proc} what one process and its machine had to wait for. */
 final class ShortageMeter {
   private static final int BULK_NICE = 10;
 
-  /** Clock ticks of the cores that the process may use. */
-  private record Ticks(long all, long idle, long stolen) {}
+  /** Clock ticks of one core, or of several. */
+  private record Ticks(long all, long idle, long stolen) {
+    static final Ticks NONE = new Ticks(0, 0, 0);
+
+    static Ticks sum(Map<Integer, Ticks> byCore, BitSet cores) {
+      return cores.stream()
+          .mapToObj(core -> byCore.getOrDefault(core, NONE))
+          .reduce(NONE, (a, b) -> new Ticks(a.all + b.all, a.idle + b.idle, a.stolen + b.stolen));
+    }
+  }
 
   /** The kernel's counters, which only rise. */
   private record Totals(
       long micros,
       Map<String, Long> waitedNanos,
-      Ticks ticks,
+      Map<Integer, Ticks> ticks,
       long diskMicros,
       long memoryMicros) {}
 
   private final Path proc;
   private final Path process;
-  private final BitSet cores;
   private Totals last;
 
   ShortageMeter(long pid) throws IOException {
@@ -37,7 +46,6 @@ final class ShortageMeter {
   ShortageMeter(Path proc, long pid) throws IOException {
     this.proc = proc;
     process = proc.resolve(Long.toString(pid));
-    cores = allowedCores(process);
     last = totals();
   }
 
@@ -46,13 +54,16 @@ final class ShortageMeter {
     Totals before = last;
     last = totals();
     long span = last.micros() - before.micros();
-    long ticks = last.ticks().all() - before.ticks().all();
+    BitSet cores = allowedCores();
+    Ticks from = Ticks.sum(before.ticks(), cores);
+    Ticks to = Ticks.sum(last.ticks(), cores);
+    long ticks = to.all() - from.all();
     return new Shortage(
         last.micros(),
         span,
         longestWaitNanos(before.waitedNanos(), last.waitedNanos()) / 1000,
-        percent(ticks - (last.ticks().idle() - before.ticks().idle()), ticks),
-        percent(last.ticks().stolen() - before.ticks().stolen(), ticks),
+        percent(ticks - (to.idle() - from.idle()), ticks),
+        percent(to.stolen() - from.stolen(), ticks),
         percent(last.diskMicros() - before.diskMicros(), span),
         percent(last.memoryMicros() - before.memoryMicros(), span));
   }
@@ -105,25 +116,21 @@ final class ShortageMeter {
     return waited;
   }
 
-  private Ticks ticks() throws IOException {
-    long all = 0;
-    long idle = 0;
-    long stolen = 0;
+  private Map<Integer, Ticks> ticks() throws IOException {
+    var byCore = new HashMap<Integer, Ticks>();
     for (String line : Files.readAllLines(proc.resolve("stat"))) {
-      if (!line.startsWith("cpu") || line.startsWith("cpu ")) {
-        continue;
-      }
-      // The core, then user, nice, system, idle, iowait, irq, softirq and steal.
-      String[] fields = line.substring("cpu".length()).split(" ", -1);
-      if (cores.get(Integer.parseInt(fields[0]))) {
-        for (int i = 1; i <= 8; i++) {
-          all += Long.parseLong(fields[i]);
-        }
-        idle += Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
-        stolen += Long.parseLong(fields[8]);
+      if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
+        // The core, then user, nice, system, idle, iowait, irq, softirq and steal.
+        long[] fields =
+            Stream.of(line.substring("cpu".length()).split(" ", -1))
+                .mapToLong(Long::parseLong)
+                .toArray();
+        byCore.put(
+            (int) fields[0],
+            new Ticks(Arrays.stream(fields, 1, 9).sum(), fields[4] + fields[5], fields[8]));
       }
     }
-    return new Ticks(all, idle, stolen);
+    return byCore;
   }
 
   /** The time for which some thread of the machine stood still for want of this resource. */
@@ -137,7 +144,7 @@ final class ShortageMeter {
     }
   }
 
-  private static BitSet allowedCores(Path process) throws IOException {
+  private BitSet allowedCores() throws IOException {
     var cores = new BitSet();
     for (String range : ProcStat.status(process, "Cpus_allowed_list").split(",", -1)) {
       List<String> ends = List.of(range.split("-", -1));

@@ -73,7 +73,13 @@ final class Kafka implements Peer {
 
   @Override
   public void connect() {
-    var settings = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0");
+    // A request holds one batch of a partition, so small batches would drain a backlog slowly.
+    Map<String, String> settings =
+        Map.of(
+            "acks", "all",
+            "enable.idempotence", "true",
+            "linger.ms", "0",
+            "batch.size", "1000000");
     var bytes = new ByteArraySerializer();
     producer = new KafkaProducer<>(brokers.clientSettings(settings), bytes, bytes);
   }

@@ -104,6 +104,9 @@ final class KafkaBrokers {
             "broker.rack=" + port,
             "replica.selector.class=org.apache.kafka.common.replica.RackAwareReplicaSelector",
             "min.insync.replicas=2",
+            "socket.send.buffer.bytes=-1",
+            "socket.receive.buffer.bytes=-1",
+            "replica.socket.receive.buffer.bytes=-1",
             "socket.listen.backlog.size=1024",
             "broker.session.timeout.ms=" + timeout,
             "broker.heartbeat.interval.ms=" + timeout / 5,
@@ -132,6 +135,8 @@ final class KafkaBrokers {
   Map<String, Object> clientSettings(Map<String, String> more) {
     var settings = new HashMap<String, Object>(more);
     settings.put("bootstrap.servers", BROKERS.stream().map(this::address).toList());
+    settings.put("send.buffer.bytes", "-1");
+    settings.put("receive.buffer.bytes", "-1");
     settings.put("enable.metrics.push", "false");
     for (String limit :
         List.of(

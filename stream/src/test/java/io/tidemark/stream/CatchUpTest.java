@@ -126,6 +126,35 @@ class CatchUpTest {
   }
 
   @Test
+  void aCrowdThatLacksLessThanAWholeStretchStillTradesIt() {
+    var tree = new Tree(Seed.fresh(), 1, 0, StreamSettings.defaults());
+    IntStream.range(0, 200).forEach(_ -> tree.origins.save(200, 85));
+    tree.sim.runFor(seconds(1));
+    long before = tree.sim.host("relay-0").bytesSent();
+    IntStream.range(0, 30).forEach(i -> tree.startReader("sub-" + 3 * i));
+    tree.awaitLive();
+
+    assertThat(tree.sim.host("relay-0").bytesSent() - before)
+        .isLessThan(15 * Batches.weight(tree.origins.log));
+  }
+
+  @Test
+  void theNextStretchIsFetchedWhileOneIsReadButNoMoreThanThat() {
+    var tree = new Tree(Seed.fresh(), 1, 0, Tree.SMALL.withSizes(128 << 10, 256 << 10, 20_000));
+    IntStream.range(0, 400).forEach(_ -> tree.origins.save(200, 8));
+    tree.sim.runFor(seconds(1));
+    Reader reader = tree.startReader("sub-0");
+    reader.stopped = true;
+    tree.sim.runFor(seconds(1));
+    assertThat(reader.feed.heldThrough(0)).isZero();
+
+    tree.sim.await(reader.feed.read(0), seconds(5));
+    tree.sim.runFor(seconds(2));
+
+    assertThat(reader.feed.heldThrough(0)).isBetween(40_000L, 40_200L);
+  }
+
+  @Test
   void withEveryOriginDownANewcomerReadsFromTheSnapshotAtARestartedRelay() {
     var tree = new Tree(0, 0);
     tree.origins.snapshotAtHead();

@@ -52,6 +52,7 @@ public final class History {
   private final Supplier<List<Node>> sources;
   private final Connections connections;
   private final StretchCache cache;
+  private final long aheadChanges;
   private final Map<Long, CompletableFuture<List<Batch>>> diskReads = new HashMap<>();
   private final TreeMap<Long, Fetch> fetches = new TreeMap<>();
   private final Map<Long, CompletableFuture<ShardDigests>> digestFetches = new HashMap<>();
@@ -78,6 +79,7 @@ public final class History {
     this.sources = sources;
     this.connections = new Connections(env, role);
     this.cache = new StretchCache(settings.windowBytes(role));
+    this.aheadChanges = settings.sealedChanges();
   }
 
   /** Reads as {@link Feed#read} promises. */
@@ -87,10 +89,24 @@ public final class History {
       return completedFuture(List.of());
     }
     return read(after, head, role == Role.SUBSCRIBER)
-        .thenCompose(batches ->
-            batches.getFirst().after() == after
-                ? completedFuture(batches)
-                : failedFuture(new InsideBatchException(after)));
+        .thenCompose(batches -> {
+          if (batches.getFirst().after() != after) {
+            return failedFuture(new InsideBatchException(after));
+          }
+          fetchAhead(batches.getLast().through());
+          return completedFuture(batches);
+        });
+  }
+
+  /** Starts on the next gap while the reader applies what comes before it. */
+  private void fetchAhead(long after) {
+    long end = live.window().after();
+    if (after < end && fetches.isEmpty() && log.problem() == null) {
+      Stretches.Stretch gap = log.held().firstGap(after, end);
+      if (gap != null && gap.after() - after <= aheadChanges) {
+        read(gap.after(), live.head(), role == Role.SUBSCRIBER);
+      }
+    }
   }
 
   /**
@@ -217,7 +233,11 @@ public final class History {
       ChunkId manifest, Node holder, long after, long through) {
     int askedIn = era;
     Download download =
-        bulk.fetch(manifest, Chunks.Fetch.CATCH_UP, chunk -> chunk.to() > after, holder);
+        bulk.fetch(
+            manifest,
+            Chunks.Fetch.CATCH_UP,
+            chunk -> chunk.to() > after && chunk.from() < through,
+            holder);
     return SealedDownload.run(
             env,
             download,

@@ -38,6 +38,10 @@ public final class HistoryServer {
   private static final int ANSWER_BYTES = 192 << 10;
 
   private static final long MOST_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Answers to about eight children are waiting their turn. */
+  private static final long CROWDED_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final int MOST_LARGE_AT_ONCE = 16;
   private static final int MOST_OPEN_PER_LINK = 256;
   private static final long MOST_QUEUED_BYTES = 4 << 20;
@@ -98,10 +102,7 @@ public final class HistoryServer {
               ? completedFuture(BUSY)
               : digests.apply(asked.version()).thenApply(Response.Digests::new);
       case Request.Log asked -> {
-        CompletableFuture<ChunkId> sealed =
-            sealer != null && asked.takesSealed()
-                ? sealer.seal(asked.after(), asked.through())
-                : null;
+        CompletableFuture<ChunkId> sealed = seal(asked);
         yield sealed == null
             ? read(asked, peer)
             : sealed
@@ -111,11 +112,25 @@ public final class HistoryServer {
     };
   }
 
+  private @Nullable CompletableFuture<ChunkId> seal(Request.Log asked) {
+    if (sealer == null || !asked.takesSealed()) {
+      return null;
+    }
+    CompletableFuture<ChunkId> whole = sealer.seal(asked.after(), asked.through());
+    return whole != null || !isLarge(asked)
+        ? whole
+        : sealer.sealPart(asked.after(), asked.through(), backlogNanos() > CROWDED_NANOS);
+  }
+
+  private static boolean isLarge(Request.Log asked) {
+    return asked.through() - asked.after() > SMALL_CHANGES;
+  }
+
   private CompletableFuture<Response.Answer> read(Request.Log asked, boolean peer) {
     if (!peer && asked.after() >= live.head()) {
       return completedFuture(new Response.Unavailable("it is itself at position " + live.head()));
     }
-    int large = asked.through() - asked.after() > SMALL_CHANGES ? 1 : 0;
+    int large = isLarge(asked) ? 1 : 0;
     if (large > 0 && (isSpent() || largeAtOnce >= MOST_LARGE_AT_ONCE)) {
       return completedFuture(BUSY);
     }
@@ -133,7 +148,11 @@ public final class HistoryServer {
   }
 
   private boolean isSpent() {
-    return spentUntilNanos - env.clock().nanos() > MOST_WAIT_NANOS;
+    return backlogNanos() > MOST_WAIT_NANOS;
+  }
+
+  private long backlogNanos() {
+    return spentUntilNanos - env.clock().nanos();
   }
 
   /** Charges an answer to the budget, and returns how long it must wait. */

@@ -47,6 +47,8 @@ final class SealedDownload {
                 () -> done.completeExceptionally(new IOException("no chunk came in time")));
     download
         .next()
+        // Not for the storing too: direct answers would be no quicker on a node that is busy.
+        .whenCompleteAsync((_, _) -> deadline.cancel(), env.loop())
         .thenComposeAsync(
             piece ->
                 piece.isEmpty()
@@ -57,7 +59,6 @@ final class SealedDownload {
             env.loop())
         .whenCompleteAsync(
             (more, failure) -> {
-              deadline.cancel();
               if (failure != null) {
                 done.completeExceptionally(failure);
               } else if (more && !done.isDone()) {

@@ -13,6 +13,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Stretches.Stretch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,14 +21,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns stretches of a relay's log into chunks, for children far behind to trade among themselves.
  *
  * <p>A stretch is the batches that start within one multiple of a fixed length, and its chunks are
- * cut by size from its start. So every child gets the same manifest, from whichever relay.
+ * cut by size from its start. So every child gets the same manifest, from whichever relay. Where a
+ * whole stretch is not yet there or not wanted, a crowd is given a half, down to a sixteenth.
  */
 public final class Sealer {
   private static final int FORMAT = 1;
@@ -35,6 +40,7 @@ public final class Sealer {
   private static final long MOST_STRETCH_BYTES = 256 << 20;
   private static final int STRETCHES_KEPT = 32;
   private static final int MOST_AT_ONCE = 2;
+  private static final int MOST_HALVINGS = 4;
   private static final Duration RETRY_AFTER = Duration.ofSeconds(30);
 
   private final Env env;
@@ -43,8 +49,8 @@ public final class Sealer {
   private final Bulk bulk;
   private final long length;
 
-  /** By the position they start from, least recently asked for first. */
-  private final Map<Long, CompletableFuture<ChunkId>> stretches =
+  /** Least recently asked for first. */
+  private final Map<Stretch, CompletableFuture<ChunkId>> stretches =
       new LinkedHashMap<>(16, 0.75f, true);
 
   private int era;
@@ -58,35 +64,59 @@ public final class Sealer {
   }
 
   /**
-   * The manifest that holds what follows the position; null if little of a whole stretch is wanted.
+   * The manifest of the whole stretch that holds what follows the position; null if little of one
+   * is wanted.
    */
   @Nullable CompletableFuture<ChunkId> seal(long after, long through) {
-    long from = after - after % length;
-    long to = from + length;
-    if (Math.min(through, live.head()) < to || to - after < length / 8 || from < live.logAfter()) {
-      return null;
-    }
+    return around(after, through, 0).findFirst().map(this::seal).orElse(null);
+  }
+
+  /**
+   * The same for a stretch of any length. A swarm is slower than direct answers until a crowd waits
+   * for those, so without one this gives only what is sealed already.
+   */
+  @Nullable CompletableFuture<ChunkId> sealPart(long after, long through, boolean crowded) {
+    List<Stretch> fitting = around(after, through, MOST_HALVINGS).toList();
+    return fitting.stream()
+        .filter(stretches::containsKey)
+        .findFirst()
+        .or(() -> crowded ? fitting.stream().findFirst() : Optional.empty())
+        .map(this::seal)
+        .orElse(null);
+  }
+
+  /** The stretches that can be sealed and of which an eighth is wanted, longest first. */
+  private Stream<Stretch> around(long after, long through, int mostHalvings) {
+    return IntStream.rangeClosed(0, mostHalvings)
+        .mapToLong(halvings -> Math.max(1, length >> halvings))
+        .mapToObj(size -> new Stretch(after - after % size, after - after % size + size))
+        .filter(stretch -> stretch.after() >= live.logAfter() && stretch.through() <= live.head())
+        .filter(stretch ->
+            Math.min(through, stretch.through()) - after
+                >= (stretch.through() - stretch.after()) / 8);
+  }
+
+  private @Nullable CompletableFuture<ChunkId> seal(Stretch stretch) {
     if (era != history.era()) {
       era = history.era();
       stretches.clear();
     }
-    CompletableFuture<ChunkId> known = stretches.get(from);
+    CompletableFuture<ChunkId> known = stretches.get(stretch);
     if (known != null
-        || stretches.values().stream().filter(stretch -> !stretch.isDone()).count()
-            >= MOST_AT_ONCE) {
+        || stretches.values().stream().filter(other -> !other.isDone()).count() >= MOST_AT_ONCE) {
       return known;
     }
     if (stretches.size() == STRETCHES_KEPT) {
       stretches.remove(stretches.keySet().iterator().next());
     }
-    var job = new Job(from, to);
-    CompletableFuture<ChunkId> sealed = job.sealAfter(from);
-    stretches.put(from, sealed);
+    var job = new Job(stretch.after(), stretch.through());
+    CompletableFuture<ChunkId> sealed = job.sealAfter(stretch.after());
+    stretches.put(stretch, sealed);
     sealed.whenComplete((_, failure) -> {
       retain();
       env.workers().execute(job.writer::close);
       if (failure != null) {
-        env.loop().schedule(RETRY_AFTER, () -> stretches.remove(from, sealed));
+        env.loop().schedule(RETRY_AFTER, () -> stretches.remove(stretch, sealed));
       }
     });
     return sealed;

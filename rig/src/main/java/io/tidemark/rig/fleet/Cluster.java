@@ -50,12 +50,14 @@ public final class Cluster implements AutoCloseable {
   private final Set<Future<?>> probes = ConcurrentHashMap.newKeySet();
   private final Thread onShutdown = new Thread(this::abandon);
   private volatile boolean abandoned;
+  private volatile Cores cores;
 
   /** Lays the hosts out. Faults are noted with the recorder. */
   public Cluster(Layout layout, Network network, Recorder recorder) throws IOException {
     this.layout = layout;
     this.network = network;
     this.recorder = recorder;
+    cores = layout.cores();
     if (layout.tls()) {
       var issue =
           List.of(
@@ -101,7 +103,15 @@ public final class Cluster implements AutoCloseable {
   }
 
   Cores cores() {
-    return layout.cores();
+    return cores;
+  }
+
+  /** Moves the embedded subscribers, and starts them there from now on. */
+  void cores(Cores next) throws IOException {
+    cores = next;
+    for (Member member : members(Kind.EMBEDDED)) {
+      member.takeCores();
+    }
   }
 
   public Workload workload() {
@@ -178,7 +188,7 @@ public final class Cluster implements AutoCloseable {
     }
     List<Place> origins = members(Kind.ORIGIN).stream().map(Member::place).toList();
     var builder =
-        new ProcessBuilder(new Launcher(layout, origins).command(place, recovering))
+        new ProcessBuilder(new Launcher(layout, origins).command(place, cores.prefix(recovering)))
             .redirectErrorStream(true);
     Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
     process.getOutputStream().close();

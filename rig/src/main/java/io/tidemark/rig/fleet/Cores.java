@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record Cores(@Nullable String usual, @Nullable String struck) {
   public static final Cores SHARED = new Cores(null, null);
 
-  public Cores {
-    if (usual == null && struck != null) {
-      throw new IllegalArgumentException("--struck-cpus needs --subscriber-cpus");
-    }
-  }
-
   /** What goes before the command that starts a subscriber. */
   List<String> prefix(boolean recovering) {
     return usual == null ? List.of() : List.of("taskset", "-c", list(recovering));
@@ -28,7 +22,7 @@ public record Cores(@Nullable String usual, @Nullable String struck) {
 
   /** Moves a subscriber that is running. */
   void move(long pid, boolean recovering) throws IOException {
-    if (struck != null) {
+    if (usual != null) {
       // Fails if a thread ends meanwhile, and misses one that starts, so it takes two clean passes.
       for (int tries = 0, clean = 0; clean < 2; tries++) {
         try {

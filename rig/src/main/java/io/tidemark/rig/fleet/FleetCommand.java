@@ -115,12 +115,6 @@ public final class FleetCommand implements Callable<Integer> {
       description = "Run subscribers on these cores, such as 6-31. Start the rig on the others.")
   private @Nullable String subscriberCpus;
 
-  @Option(
-      names = "--struck-cpus",
-      paramLabel = "LIST",
-      description = "Run subscribers on these cores from a heal or a restart until all are level.")
-  private @Nullable String struckCpus;
-
   @Option(names = "--tls", description = "Make credentials, and use them on every connection.")
   private boolean tls;
 
@@ -170,7 +164,7 @@ public final class FleetCommand implements Callable<Integer> {
                 Jvms.flags("relay"),
                 Kind.EMBEDDED,
                 fullJvms ? Jvms.flags("subscriber") : Jvms.flags("subscriber", "crowded")),
-            new Cores(subscriberCpus, struckCpus));
+            new Cores(subscriberCpus, null));
     System.err.println("starting; logs are in " + out.resolve("logs"));
     try (var recorder = new Recorder(layout.traces(), "driver", "driver");
         var cluster = new Cluster(layout, new Network(network), recorder)) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Spells the command that starts a member on its host. */
 record Launcher(Layout layout, List<Place> origins) {
-  List<String> command(Place place, boolean recovering) {
+  List<String> command(Place place, List<String> subscriberPrefix) {
     var arguments =
         new ArrayList<>(
             List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
@@ -37,7 +37,7 @@ record Launcher(Layout layout, List<Place> origins) {
               layout.traces().toString(),
               "--seed=" + workload.seed(),
               "--rows=" + workload.rows()));
-      command = new ArrayList<>(layout.cores().prefix(recovering));
+      command = new ArrayList<>(subscriberPrefix);
       command.addAll(Jvms.java(jvm, Rig.class.getName(), arguments));
     } else {
       arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));

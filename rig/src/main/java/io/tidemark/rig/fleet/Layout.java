@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param fleetWork the folder for the other nodes' data
  * @param flags more flags for each kind of member
  * @param jvmFlags the JVM flags for each kind of member
+ * @param cores where embedded subscribers run at first
  */
 public record Layout(
     Map<Member.Kind, Integer> counts,

@@ -110,9 +110,15 @@ public final class Member {
   void recovering(boolean now) throws IOException {
     if (place.kind() == Kind.EMBEDDED && recovering != now) {
       recovering = now;
-      if (alive()) {
-        cluster.cores().move(pid(), now);
+      if (cluster.cores().struck() != null) {
+        takeCores();
       }
+    }
+  }
+
+  void takeCores() throws IOException {
+    if (alive()) {
+      cluster.cores().move(pid(), recovering);
     }
   }
 

@@ -36,7 +36,17 @@ public final class TagCursor {
     return true;
   }
 
+  /** Nearly every length is one byte. */
   private int length() {
+    int first = end < limit ? array[end] : -1;
+    if (first < 0 || first >= limit - end) {
+      return longLength();
+    }
+    end++;
+    return first;
+  }
+
+  private int longLength() {
     int value = 0;
     for (int shift = 0; shift < 31 && end < limit; shift += 7) {
       byte next = array[end++];
@@ -57,8 +67,16 @@ public final class TagCursor {
   }
 
   public int compareName(byte[] name, int offset, int length) {
-    return Arrays.compareUnsigned(
-        array, nameOffset, nameOffset + nameLength, name, offset, offset + length);
+    // Names differ within a few bytes, sooner than Arrays.compareUnsigned has checked its ranges.
+    byte[] own = array;
+    int from = nameOffset;
+    for (int i = 0, common = Math.min(nameLength, length); i < common; i++) {
+      int order = (own[from + i] & 0xFF) - (name[offset + i] & 0xFF);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return nameLength - length;
   }
 
   public boolean sameValue(TagCursor other) {

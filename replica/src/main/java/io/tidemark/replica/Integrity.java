@@ -4,6 +4,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
+import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
@@ -38,6 +39,7 @@ final class Integrity {
 
   private final BitSet damaged = new BitSet();
   private BitSet distrusted = new BitSet();
+  private List<StateDigest> checked = List.of();
   private boolean mismatch;
   private boolean located;
   private boolean asking;
@@ -58,7 +60,8 @@ final class Integrity {
 
   /** Compares with the newest agreed digest, and goes on with any search. */
   void check() {
-    var comparison = served.trail().compare(table.version(), feed.agreedDigests());
+    checked = feed.agreedDigests();
+    var comparison = served.trail().compare(table.version(), checked);
     if (comparison != null && !served.foreign()) {
       if (comparison.matches()) {
         verified(comparison.position());
@@ -176,6 +179,12 @@ final class Integrity {
       distrusted = (BitSet) doubtful.clone();
       table.distrust(distrusted);
     }
+  }
+
+  /** Whether nothing is known to be wrong, and no digest has come since the last {@link #check}. */
+  @SuppressWarnings("ReferenceEquality") // The feed gives the same list until it changes.
+  boolean settled() {
+    return !diverged() && feed.agreedDigests() == checked;
   }
 
   boolean diverged() {

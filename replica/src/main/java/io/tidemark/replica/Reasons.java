@@ -15,7 +15,11 @@ final class Reasons {
   static String of(Parts parts, Planner planner, Keeper keeper) {
     var reasons =
         new ArrayList<>(
-            List.of(trouble(parts), planner.activity(), planner.problem(), keeper.problem()));
+            List.of(
+                trouble(parts),
+                planner.activity(),
+                planner.outcomes().problem(),
+                keeper.problem()));
     reasons.removeIf(String::isEmpty);
     return String.join("; ", reasons);
   }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica {
   private static final Logger log = LoggerFactory.getLogger(Replica.class);
-  private static final Duration HOUSEKEEPING = Duration.ofMillis(100);
+  private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
   private static final int WORK_SLICE = 500;
 
   /** What metrics count. Loads and repairs are since the start. */
@@ -44,11 +44,13 @@ public final class Replica {
   private final Readiness readiness;
   private final Standing standing;
   private final Pacer tidying;
+  private final Runnable guardedStep = () -> guarded(this::step);
   private Target target;
   private Runnable stopListening = () -> {};
   private @Nullable Health told;
   private boolean toldReady;
   private boolean stepScheduled;
+  private boolean reviewDue;
   private boolean tidyScheduled;
   private boolean running;
   private String broken = "";
@@ -102,15 +104,20 @@ public final class Replica {
     running = broken.isEmpty();
     if (running) {
       checkpoint.ifPresent(planner::restore);
-      stopListening = parts.feed().listen(this::wake);
+      stopListening = parts.feed().listen(this::onNews);
       housekeep();
     }
   }
 
   private void wake() {
+    reviewDue = true;
+    onNews();
+  }
+
+  private void onNews() {
     if (!stepScheduled) {
       stepScheduled = true;
-      parts.env().loop().execute(() -> guarded(this::step));
+      parts.env().loop().execute(guardedStep);
     }
   }
 
@@ -118,6 +125,26 @@ public final class Replica {
     stepScheduled = false;
     if (table.loaded()) {
       follow();
+    }
+    if (reviewDue || !calm()) {
+      review();
+    }
+  }
+
+  /**
+   * Whether the news was only more of the log. A thread that has slept finds its caches cold, and
+   * pays for all the code that it touches, so such a frame is applied and no more.
+   */
+  private boolean calm() {
+    return readiness.ready()
+        && parts.served().moving()
+        && parts.integrity().settled()
+        && planner.idle(parts.feed().catalog());
+  }
+
+  private void review() {
+    reviewDue = false;
+    if (table.loaded()) {
       parts.integrity().check();
       tidy();
     }
@@ -170,6 +197,7 @@ public final class Replica {
       keeper.housekeep();
       tidy();
       planner.reconsider();
+      reviewDue = true;
       step();
     });
   }
@@ -199,6 +227,7 @@ public final class Replica {
     Catalog catalog = parts.feed().catalog();
     Served served = parts.served();
     Staging staging = planner.staging();
+    Outcomes outcomes = planner.outcomes();
     standing.post(
         new Standing.Facts(
             served.logId(),
@@ -209,14 +238,14 @@ public final class Replica {
             catalog == null || served.foreign() ? 0 : target.wanted(catalog),
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
-            planner.rejected(),
+            outcomes.rejected(),
             staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
                 ? Health.NONE
                 : staging.step().transfer().position(),
             broken.isEmpty() ? Reasons.of(parts, planner, keeper) : broken,
             new Counts(
-                planner.snapshotLoads(),
-                planner.repairs(),
+                outcomes.snapshotLoads(),
+                outcomes.repairs(),
                 table.anomalies(),
                 table.rowBytes(),
                 table.memoryBytes())));

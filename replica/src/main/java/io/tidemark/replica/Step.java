@@ -50,6 +50,15 @@ record Step(Kind kind, long version, Transfer transfer, BitSet shards) {
     return kind == Kind.CHECKPOINT || kind == Kind.SNAPSHOT;
   }
 
+  String describe() {
+    return switch (kind) {
+      case CHECKPOINT -> "the checkpoint";
+      case SNAPSHOT -> "the snapshot of version " + version;
+      case DELTA -> "the delta to version " + version;
+      case REPAIR -> "a repair of " + shards.cardinality() + " shards";
+    };
+  }
+
   boolean wants(Manifest.Chunk chunk) {
     int shard = shards.nextSetBit((int) chunk.from());
     return kind == Kind.DELTA || (shard >= 0 && shard < chunk.to());

@@ -3,8 +3,6 @@ package io.tidemark.replica;
 import io.tidemark.core.Digest;
 import io.tidemark.core.StateDigest;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +49,13 @@ final class Trail {
     return index < points.size() ? points.get(index) : null;
   }
 
+  /** Ticks and digests are recent, so a walk from the end touches less than a binary search. */
   private int firstAfter(long position) {
-    var probe = new Point(0, position, 0, null, 0);
-    int index = Collections.binarySearch(points, probe, Comparator.comparingLong(Point::position));
-    return index >= 0 ? index + 1 : -index - 1;
+    int index = points.size();
+    while (index > 0 && points.get(index - 1).position() > position) {
+      index--;
+    }
+    return index;
   }
 
   /** How a state compares with the digest that the origins agree on. */

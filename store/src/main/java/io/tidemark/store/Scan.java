@@ -50,7 +50,7 @@ public final class Scan implements AutoCloseable {
     for (Shard shard : state.shards()) {
       indexes[shard.number] = shard.index();
       sizes[shard.number] = shard.rowBytes + (long) shard.rows * ENTRY_BYTES;
-      digests[shard.number] = shard.digest;
+      digests[shard.number] = shard.digest();
       refused.set(shard.number, shard.refusesReads());
     }
   }

@@ -20,7 +20,11 @@ final class Shard {
 
   int rows;
   long rowBytes;
-  Digest digest = Digest.ZERO;
+
+  // As an object, the digest would cost each change a cache miss, and each collection a copy.
+  private long digestHigh;
+  private long digestLow;
+
   long lastTombstoneStep;
 
   /**
@@ -87,10 +91,16 @@ final class Shard {
   void count(Totals change) {
     rows += (int) change.rows();
     rowBytes += change.rowBytes();
-    digest = digest.plus(change.digest());
+    Digest sum = digest().plus(change.digest());
+    digestHigh = sum.high();
+    digestLow = sum.low();
+  }
+
+  Digest digest() {
+    return new Digest(digestHigh, digestLow);
   }
 
   Totals totals() {
-    return new Totals(digest, rows, rowBytes);
+    return new Totals(digest(), rows, rowBytes);
   }
 }

@@ -88,7 +88,7 @@ public final class Table implements AutoCloseable {
   }
 
   public List<Digest> shardDigests() {
-    return Arrays.stream(shards).map(shard -> shard.digest).toList();
+    return Arrays.stream(shards).map(Shard::digest).toList();
   }
 
   /** How many changes to served rows have met a non-number, an overflow or the row limit. */
@@ -198,7 +198,7 @@ public final class Table implements AutoCloseable {
     if (!closed
         && !shard.damaged()
         && !ShardReader.read(
-            shard.number, shard.index(), shard.digest, engine.allocator::inUse, scrubbed, false)) {
+            shard.number, shard.index(), shard.digest(), engine.allocator::inUse, scrubbed, false)) {
       shard.markDamaged();
     }
     return !shard.damaged();

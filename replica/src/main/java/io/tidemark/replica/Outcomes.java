@@ -1,0 +1,110 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Health;
+import io.tidemark.store.Table;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Remembers how steps ended: what is not to be tried again for now, and what to report. */
+final class Outcomes {
+  private static final Logger log = LoggerFactory.getLogger(Outcomes.class);
+  private static final Duration RETRY = Duration.ofSeconds(10);
+  private static final Duration RETRY_MISMATCH = Duration.ofMinutes(10);
+
+  private final Parts parts;
+  private final Table table;
+  private final Set<ChunkId> shunned = new HashSet<>();
+  private long vetoed = Health.NONE;
+  private long rejected = Health.NONE;
+  private long snapshotLoads;
+  private long repairs;
+  private String problem = "";
+
+  Outcomes(Parts parts) {
+    this.parts = parts;
+    this.table = parts.table();
+  }
+
+  void note(Step step, Staging.End end) {
+    switch (end) {
+      case Staging.Switched switched -> switched(step, switched);
+      case Staging.Vetoed veto -> {
+        vetoed = step.version();
+        rejected = step.version();
+        trouble("version " + step.version() + " was vetoed: " + veto.reason());
+      }
+      case Staging.Mismatched _
+          when step.kind() == Step.Kind.REPAIR -> {} // Other shards are wrong too.
+      case Staging.Mismatched _ ->
+          shun(
+              step,
+              step.whole() ? RETRY : RETRY_MISMATCH,
+              "its digest does not match the origins'");
+      case Staging.Unsound _ -> {
+        rejected = step.version() > table.version() ? step.version() : rejected;
+        shun(step, RETRY_MISMATCH, "its rows do not match its digest");
+      }
+      case Staging.Failed failed -> shun(step, RETRY, failed.reason());
+    }
+  }
+
+  private void switched(Step step, Staging.Switched switched) {
+    log.info(
+        "switched to {}: now version {} at position {}",
+        step.describe(),
+        table.version(),
+        table.position());
+    problem = "";
+    if (!switched.sameHistory()) {
+      vetoed = Health.NONE;
+      rejected = Health.NONE;
+    }
+    snapshotLoads += step.kind() == Step.Kind.SNAPSHOT ? 1 : 0;
+    repairs += step.kind() == Step.Kind.REPAIR ? 1 : 0;
+  }
+
+  private void shun(Step step, Duration time, String reason) {
+    trouble("could not load " + step.describe() + ": " + reason);
+    // The same manifest may still be had from the network.
+    if (step.kind() != Step.Kind.CHECKPOINT) {
+      ChunkId manifest = step.transfer().manifest();
+      shunned.add(manifest);
+      parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(manifest));
+    }
+  }
+
+  private void trouble(String what) {
+    log.warn(what);
+    problem = what;
+  }
+
+  boolean usable(Transfer transfer) {
+    return !shunned.contains(transfer.manifest());
+  }
+
+  boolean vetoed(long version) {
+    return version == vetoed;
+  }
+
+  /** Why the last step did not lead to a switch; empty if it did. */
+  String problem() {
+    return problem;
+  }
+
+  long rejected() {
+    return rejected;
+  }
+
+  long snapshotLoads() {
+    return snapshotLoads;
+  }
+
+  long repairs() {
+    return repairs;
+  }
+}

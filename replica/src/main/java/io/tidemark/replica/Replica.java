@@ -44,7 +44,6 @@ public final class Replica {
   private final Readiness readiness;
   private final Standing standing;
   private final Pacer tidying;
-  private final Runnable guardedStep = () -> guarded(this::step);
   private Target target;
   private Runnable stopListening = () -> {};
   private @Nullable Health told;
@@ -117,7 +116,7 @@ public final class Replica {
   private void onNews() {
     if (!stepScheduled) {
       stepScheduled = true;
-      parts.env().loop().execute(guardedStep);
+      parts.env().loop().execute(() -> guarded(this::step));
     }
   }
 

@@ -63,10 +63,14 @@ public final class Rig {
   }
 
   static CommandLine commandLine(Map<String, String> environment) {
+    return commandLine(new Rig(), environment);
+  }
+
+  static CommandLine commandLine(Object command, Map<String, String> environment) {
     // The other variables are meant for nodes, whose flags share names with the rig's.
     var cluster = new HashMap<>(environment);
     cluster.keySet().retainAll(Set.of("TIDEMARK_ORIGIN", "TIDEMARK_CREDENTIALS"));
-    return new CommandLine(new Rig())
+    return new CommandLine(command)
         .setDefaultValueProvider(new EnvironmentDefaults(cluster))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Address.class, Address::parse)

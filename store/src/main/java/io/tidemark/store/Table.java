@@ -198,7 +198,12 @@ public final class Table implements AutoCloseable {
     if (!closed
         && !shard.damaged()
         && !ShardReader.read(
-            shard.number, shard.index(), shard.digest(), engine.allocator::inUse, scrubbed, false)) {
+            shard.number,
+            shard.index(),
+            shard.digest(),
+            engine.allocator::inUse,
+            scrubbed,
+            false)) {
       shard.markDamaged();
     }
     return !shard.damaged();

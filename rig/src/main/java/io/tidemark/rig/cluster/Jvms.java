@@ -29,8 +29,9 @@ public final class Jvms {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags("all"));
     command.add("-Dtidemark.home=" + home());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(flags);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.add(mainClass);
     command.addAll(arguments);
     return command;
   }

@@ -2,6 +2,7 @@ package io.tidemark.rig.fleet;
 
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usual null for the rig's own cores
  * @param struck for those that are recovering; null to leave them with the rest
+ * @param nice added to the niceness of all their threads
  */
-public record Cores(@Nullable String usual, @Nullable String struck) {
-  public static final Cores SHARED = new Cores(null, null);
+public record Cores(@Nullable String usual, @Nullable String struck, int nice) {
+  public static final Cores SHARED = new Cores(null, null, 0);
 
   /** What goes before the command that starts a subscriber. */
   List<String> prefix(boolean recovering) {
-    return usual == null ? List.of() : List.of("taskset", "-c", list(recovering));
+    var prefix = new ArrayList<String>();
+    if (nice != 0) {
+      prefix.addAll(List.of("nice", "-n", Integer.toString(nice)));
+    }
+    if (usual != null) {
+      prefix.addAll(List.of("taskset", "-c", list(recovering)));
+    }
+    return prefix;
   }
 
   /** Moves a subscriber that is running. */

@@ -105,6 +105,11 @@ public final class FleetCommand implements Callable<Integer> {
   private List<String> subscriberFlags = new ArrayList<>();
 
   @Option(
+      names = "--subscriber-jvm-flag",
+      description = "One more flag for each subscriber's JVM. Repeatable.")
+  private List<String> subscriberJvmFlags = new ArrayList<>();
+
+  @Option(
       names = "--full-jvms",
       description = "Give subscribers the optimising compiler, and about twice the memory.")
   private boolean fullJvms;
@@ -114,6 +119,11 @@ public final class FleetCommand implements Callable<Integer> {
       paramLabel = "LIST",
       description = "Run subscribers on these cores, such as 6-31. Start the rig on the others.")
   private @Nullable String subscriberCpus;
+
+  @Option(
+      names = "--subscriber-nice",
+      description = "Their niceness. At 10, their loading is as urgent as their stream.")
+  private int subscriberNice;
 
   @Option(names = "--tls", description = "Make credentials, and use them on every connection.")
   private boolean tls;
@@ -147,6 +157,7 @@ public final class FleetCommand implements Callable<Integer> {
     if (scenario == Scenario.DROPPED_OFFSETS || scenario == Scenario.SOAK) {
       originFlags.add("--log-retention=10s");
     }
+    var hosts = new Network(network);
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, origins, Kind.RELAY, relays, Kind.EMBEDDED, settings.subscribers()),
@@ -163,11 +174,11 @@ public final class FleetCommand implements Callable<Integer> {
                 Kind.RELAY,
                 Jvms.flags("relay"),
                 Kind.EMBEDDED,
-                fullJvms ? Jvms.flags("subscriber") : Jvms.flags("subscriber", "crowded")),
-            new Cores(subscriberCpus, null));
+                subscriberJvm(settings.subscribers(), fleetWork)),
+            new Cores(subscriberCpus, null, subscriberNice));
     System.err.println("starting; logs are in " + out.resolve("logs"));
     try (var recorder = new Recorder(layout.traces(), "driver", "driver");
-        var cluster = new Cluster(layout, new Network(network), recorder)) {
+        var cluster = new Cluster(layout, hosts, recorder)) {
       cluster.startServers();
       cluster.startSubscribers(stagger);
       try (var driver = new Driver(settings, cluster.target(), recorder)) {
@@ -176,6 +187,17 @@ public final class FleetCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private List<String> subscriberJvm(int subscribers, Path fleetWork) throws IOException {
+    var flags =
+        new ArrayList<>(fullJvms ? Jvms.flags("subscriber") : Jvms.flags("subscriber", "crowded"));
+    flags.addAll(subscriberJvmFlags);
+    if (fullJvms || subscribers < SharedCode.FROM_SUBSCRIBERS) {
+      return flags;
+    }
+    System.err.println("rehearsing, so that the subscribers can share their code");
+    return SharedCode.prepare(fleetWork.resolve("shared"), flags);
   }
 
   private String script(Driver.Settings settings) {

@@ -1,6 +1,6 @@
 package io.tidemark.rig.fleet;
 
-import io.tidemark.rig.Rig;
+import io.tidemark.rig.SubscriberMain;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.fleet.Member.Kind;
@@ -16,9 +16,7 @@ import java.util.stream.Stream;
 /** Spells the command that starts a member on its host. */
 record Launcher(Layout layout, List<Place> origins) {
   List<String> command(Place place, List<String> subscriberPrefix) {
-    var arguments =
-        new ArrayList<>(
-            List.of(place.kind().role(), "--name", place.name(), "--zone", place.zone()));
+    var arguments = new ArrayList<>(List.of("--name", place.name(), "--zone", place.zone()));
     arguments.addAll(List.of("--dir", place.dir().toString(), "--listen", listen(place)));
     Path credentials = layout.credentials(place.kind().role());
     arguments.add(credentials == null ? "--insecure" : "--credentials=" + credentials);
@@ -38,8 +36,9 @@ record Launcher(Layout layout, List<Place> origins) {
               "--seed=" + workload.seed(),
               "--rows=" + workload.rows()));
       command = new ArrayList<>(subscriberPrefix);
-      command.addAll(Jvms.java(jvm, Rig.class.getName(), arguments));
+      command.addAll(Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
     } else {
+      arguments.addFirst(place.kind().role());
       arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
       command = Jvms.tidemark(jvm, arguments);
     }

@@ -45,7 +45,10 @@ final class Mishaps {
     actions.put("deploy", this::deploy);
     actions.put("heal", _ -> heal());
     actions.put("level", _ -> level());
-    actions.put("cpus", lists -> cluster.cores(new Cores(lists.getFirst(), lists.getLast())));
+    actions.put(
+        "cpus",
+        lists ->
+            cluster.cores(new Cores(lists.getFirst(), lists.getLast(), cluster.cores().nice())));
     return actions;
   }
 

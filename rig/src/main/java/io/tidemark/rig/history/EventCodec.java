@@ -66,6 +66,10 @@ final class EventCodec {
   }
 
   private static Object[] values(Event event) {
+    // Nearly all events are these, and reflection would add to each subscriber's measured cost.
+    if (event instanceof Event.Visible(long micros, long position)) {
+      return new Object[] {micros, position};
+    }
     List<Method> components = SHAPES.get(KINDS.indexOf(event.getClass())).components();
     var values = new Object[components.size()];
     try {

@@ -65,7 +65,10 @@ public final class Trial implements AutoCloseable {
     }
     Process watched = started.getLast();
     sleepUntil(-1);
-    Process crowd = start(List.of(), Crowd.class, List.of("-XX:+UseZGC", "-Xms2g", "-Xmx6g"), 0);
+    // A heap that grows, or is short of room, stalls all the children at once.
+    String heap = 512 + 2 * plan.children + "m";
+    List<String> flags = List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
+    Process crowd = start(List.of(), Crowd.class, flags, 0);
 
     sleepUntil(plan.warmUpSeconds);
     Spent before = spent(watched, crowd);

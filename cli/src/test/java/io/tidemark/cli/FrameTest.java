@@ -52,6 +52,14 @@ class FrameTest {
             List.of("local", "up", "--dir", folder, "--log-retention", "5"),
             List.of("relay", "--dir", folder),
             List.of("relay", "--dir", folder, "--origin", "ftp://127.0.0.1"),
+            List.of(
+                "relay",
+                "--dir",
+                folder,
+                "--origin",
+                "http://127.0.0.1:1",
+                "--frame-interval",
+                "1s"),
             List.of("relay", "--dir", folder, "--listen", "7400"),
             List.of("credentials", "--out", folder, "../up=admin"),
             List.of("credentials", "--out", folder, "root"))) {

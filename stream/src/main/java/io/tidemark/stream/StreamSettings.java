@@ -61,6 +61,11 @@ public record StreamSettings(
         originSubscribers);
   }
 
+  /** The longest time between frames, which stays well under the children's patience. */
+  public Duration longestFrameInterval() {
+    return patience.multipliedBy(5).dividedBy(8);
+  }
+
   public StreamSettings withFrames(Duration interval, Duration timePerChild) {
     return new StreamSettings(
         windowBytes,

@@ -12,6 +12,7 @@ import io.tidemark.stream.tree.Up;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** What standbys cost, and that they still do their job at that price. */
@@ -21,13 +22,34 @@ class StandbyTest {
   /** A standby's head comes with a pong. */
   private static final int MESSAGES_A_POLL = 2;
 
+  private static final int MORE_THAN_A_HEAD_BYTES = 200;
+
   @Test
   void whileThePrimaryDeliversEachStandbyIsPolledOnceASecond() {
     var tree = new Tree(3, CHILDREN);
     tree.sim.runFor(seconds(4));
 
     assertThat(messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(4))))
-        .isBetween(50.0, 51.0 + 2 * MESSAGES_A_POLL);
+        .isBetween(50.0, 52.0 + 2 * MESSAGES_A_POLL);
+  }
+
+  @Test
+  void atTheLongestFrameIntervalNobodyAsksAndAFreezeIsStillCovered() {
+    StreamSettings usual = Tree.SMALL;
+    var tree =
+        new Tree(
+            Seed.fresh(),
+            3,
+            CHILDREN,
+            usual.withFrames(usual.longestFrameInterval(), Duration.ZERO));
+    tree.sim.runFor(seconds(4));
+    assertThat(messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(4))))
+        .isBetween(20.0, 22.0 + 2 * MESSAGES_A_POLL);
+
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(1));
+    assertThat(tree.childrenOf("relay-0")).isEmpty();
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(100));
   }
 
   @Test
@@ -62,12 +84,12 @@ class StandbyTest {
   @Test
   void whenEveryParentIsLateAnswersStopAtTheBudget() {
     long smallAnswerBytes = 4096;
-    double unanswered = messagesWhileStuttering(1);
+    double unanswered = deliveriesWhileStuttering(1);
 
     // Unchecked, each child gets a second copy at each of five stalls a second.
-    assertThat(messagesWhileStuttering(16 << 20) - unanswered).isGreaterThan(4);
+    assertThat(deliveriesWhileStuttering(16 << 20) - unanswered).isGreaterThan(4);
     // Three relays with 20 answers a second each have two for every child.
-    assertThat(messagesWhileStuttering(20 * smallAnswerBytes) - unanswered).isBetween(1.0, 3.0);
+    assertThat(deliveriesWhileStuttering(20 * smallAnswerBytes) - unanswered).isBetween(1.5, 2.5);
   }
 
   @Test
@@ -127,10 +149,10 @@ class StandbyTest {
     assertThat(heard).hasSizeBetween(19, 21);
   }
 
-  private static double messagesWhileStuttering(long budget) {
+  private static double deliveriesWhileStuttering(long budget) {
     Tree tree = withBudget(budget);
     stutter(tree);
-    return messagesPerChildSecond(tree, () -> stutter(tree));
+    return perChildSecond(tree, MORE_THAN_A_HEAD_BYTES, () -> stutter(tree));
   }
 
   private static Tree withBudget(long bytesPerSecond) {
@@ -163,9 +185,14 @@ class StandbyTest {
   }
 
   private static double messagesPerChildSecond(Tree tree, Runnable during) {
-    long messages = tree.messagesDown;
+    return perChildSecond(tree, 0, during);
+  }
+
+  private static double perChildSecond(Tree tree, int leastBytes, Runnable during) {
+    var messages = new AtomicInteger();
+    tree.onMessageDown = message -> messages.addAndGet(message.length >= leastBytes ? 1 : 0);
     long start = tree.sim.nanos();
     during.run();
-    return (tree.messagesDown - messages) * 1e9 / (tree.sim.nanos() - start) / CHILDREN;
+    return messages.get() * 1e9 / (tree.sim.nanos() - start) / CHILDREN;
   }
 }

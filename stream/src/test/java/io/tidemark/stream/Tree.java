@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -33,8 +34,8 @@ final class Tree {
   final Map<String, Reader> readers = new LinkedHashMap<>();
   final Map<String, Bulk> relayBulks = new LinkedHashMap<>();
 
-  /** How many messages relays have sent their children. */
-  long messagesDown;
+  /** Is shown every message that a relay sends a child. */
+  Consumer<byte[]> onMessageDown = _ -> {};
 
   private final StreamSettings settings;
 
@@ -89,7 +90,7 @@ final class Tree {
     relays.put(
         name,
         new Relay(
-            counted(host.env()),
+            tapped(host.env()),
             relayBulks.get(name),
             host.disk().folder("log"),
             node,
@@ -98,12 +99,12 @@ final class Tree {
     return relays.get(name);
   }
 
-  private Env counted(Env env) {
+  private Env tapped(Env env) {
     return TappedLink.around(
         env,
         (plane, end) -> plane == Plane.STREAM && end == TappedLink.End.ACCEPTED,
         (message, link) -> {
-          messagesDown++;
+          onMessageDown.accept(message);
           link.send(message);
         });
   }

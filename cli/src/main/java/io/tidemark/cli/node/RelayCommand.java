@@ -4,9 +4,12 @@ import io.tidemark.cli.ClusterOptions;
 import io.tidemark.core.Role;
 import io.tidemark.server.RunningNode;
 import io.tidemark.server.relay.RelayNode;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs a relay. */
 @Command(
@@ -20,12 +23,28 @@ import picocli.CommandLine.Mixin;
       "      --listen 0.0.0.0:7410 --http 0.0.0.0:7412 --origin https://o1:7402,https://o2:7402"
     })
 public final class RelayCommand extends NodeCommand {
+  private static final StreamSettings DEFAULTS = StreamSettings.defaults();
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(2);
+
   @Mixin ClusterOptions cluster;
   @Mixin BulkOptions bulk;
 
+  @Option(
+      names = "--frame-interval",
+      paramLabel = "DURATION",
+      description =
+          "The time between frames to subscribers, from 2ms to 50ms. Longer saves their processors, and delays changes. Default: 20ms.")
+  Duration frameInterval = DEFAULTS.frameInterval();
+
   @Override
   RunningNode start() throws IOException {
+    if (frameInterval.compareTo(SHORTEST_INTERVAL) < 0
+        || frameInterval.compareTo(DEFAULTS.longestFrameInterval()) > 0) {
+      throw usage("--frame-interval must be from 2ms to 50ms");
+    }
     return RelayNode.start(
-        options(Role.RELAY, cluster.urls(), cluster.credentials()), bulk.settings());
+        options(Role.RELAY, cluster.urls(), cluster.credentials()),
+        bulk.settings(),
+        DEFAULTS.withFrames(frameInterval, DEFAULTS.frameTimePerChild()));
   }
 }

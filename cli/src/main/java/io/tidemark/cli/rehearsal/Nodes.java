@@ -9,6 +9,7 @@ import io.tidemark.net.tls.Grant;
 import io.tidemark.server.NodeOptions;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.server.sidecar.SidecarNode;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,8 @@ public final class Nodes {
     Path dir = Path.of(args[0]);
     List<String> urls = List.of(args[1]);
     Commands.run(Map.of(), "subscriber", "--help");
-    RelayNode.start(options(dir, "relay", urls), BulkSettings.defaults());
+    RelayNode.start(
+        options(dir, "relay", urls), BulkSettings.defaults(), StreamSettings.defaults());
     NodeOptions options = options(dir, "subscriber", urls);
     var sidecar = SidecarNode.start(options);
     sidecar.subscriber().awaitPosition(1, Duration.ofSeconds(30));

@@ -13,6 +13,7 @@ import io.tidemark.server.NodeOptions;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -91,7 +92,9 @@ final class Cluster implements AutoCloseable {
   void addRelay(String name) throws IOException {
     others.push(
         RelayNode.start(
-            NodeOptions.loopback(dir.resolve(name), name, urls()), BulkSettings.defaults()));
+            NodeOptions.loopback(dir.resolve(name), name, urls()),
+            BulkSettings.defaults(),
+            StreamSettings.defaults()));
     await().atMost(PATIENCE).until(() -> run("status", "--json").out().contains(name));
   }
 

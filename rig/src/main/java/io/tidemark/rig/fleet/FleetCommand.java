@@ -99,6 +99,9 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--origin-flag", description = "One more flag for each origin. Repeatable.")
   private List<String> originFlags = new ArrayList<>();
 
+  @Option(names = "--relay-flag", description = "One more flag for each relay. Repeatable.")
+  private List<String> relayFlags = new ArrayList<>();
+
   @Option(
       names = "--subscriber-flag",
       description = "One more flag for each subscriber. Repeatable.")
@@ -167,7 +170,8 @@ public final class FleetCommand implements Callable<Integer> {
             out,
             work,
             fleetWork,
-            Map.of(Kind.ORIGIN, originFlags, Kind.EMBEDDED, subscriberFlags),
+            Map.of(
+                Kind.ORIGIN, originFlags, Kind.RELAY, relayFlags, Kind.EMBEDDED, subscriberFlags),
             Map.of(
                 Kind.ORIGIN,
                 Jvms.flags("origin"),

@@ -33,10 +33,15 @@ public final class RelayNode implements RunningNode {
   private final Bulk bulk;
   private final Relay relay;
 
-  private RelayNode(NodeHost host, HttpDirectory directory, BulkSettings settings) {
+  private RelayNode(
+      NodeHost host,
+      HttpDirectory directory,
+      BulkSettings bulkSettings,
+      StreamSettings streamSettings) {
     this.host = host;
     var transport = host.transport();
-    this.bulk = new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), settings);
+    this.bulk =
+        new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), bulkSettings);
     this.relay =
         new Relay(
             transport.streamEnv(),
@@ -44,12 +49,13 @@ public final class RelayNode implements RunningNode {
             host.disk().folder("stream"),
             host.self(),
             directory,
-            StreamSettings.defaults());
+            streamSettings);
   }
 
-  public static RelayNode start(NodeOptions options, BulkSettings settings) throws IOException {
+  public static RelayNode start(NodeOptions options, BulkSettings bulk, StreamSettings stream)
+      throws IOException {
     var directory = new HttpDirectory(options.origins(), options.credentials());
-    var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, settings);
+    var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, bulk, stream);
     var http = node.host.http();
     node.addMetrics(http.metrics());
     http.server().get("/v1/catalog", Permission.OBSERVE, _ -> node.catalog());

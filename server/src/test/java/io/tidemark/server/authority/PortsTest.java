@@ -22,6 +22,7 @@ import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.origin.consensus.TestCluster;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.server.sidecar.SidecarNode;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -81,7 +82,8 @@ class PortsTest {
       origin = OriginNode.start(options, OriginOptions.of(peers));
       OPENED.push(origin);
     }
-    relay = RelayNode.start(options(Grant.RELAY), BulkSettings.defaults());
+    relay =
+        RelayNode.start(options(Grant.RELAY), BulkSettings.defaults(), StreamSettings.defaults());
     OPENED.push(relay);
     sidecar = SidecarNode.start(options(Grant.SUBSCRIBER), Subscriber.builder(), "0.0.0.0:0");
     OPENED.push(sidecar);
@@ -230,7 +232,9 @@ class PortsTest {
         NodeOptions.loopback(dir.resolve("posing"), "posing", List.of(origin.node().http()));
     assertThatThrownBy(() ->
             RelayNode.start(
-                posing.withCredentials(CREDENTIALS.get(Grant.SUBSCRIBER)), BulkSettings.defaults()))
+                posing.withCredentials(CREDENTIALS.get(Grant.SUBSCRIBER)),
+                BulkSettings.defaults(),
+                StreamSettings.defaults()))
         .hasMessageContaining("needs relay");
     var open = NodeOptions.loopback(dir.resolve("open"), "open", List.of());
     Address everywhere = Address.parse("0.0.0.0:0");

@@ -63,11 +63,11 @@ public final class Live {
     return known == null ? 0 : known.logAfter();
   }
 
-  /** Takes a tick on this node's clock, at or below the head, unless it proves nothing new. */
-  public void tick(Tick tick) {
+  /** Takes a tick on this node's clock, at or below the head. False if it proves nothing new. */
+  public boolean tick(Tick tick) {
     Tick below = tickAt(tick.position());
     if (below != null && below.atNanos() >= tick.atNanos()) {
-      return;
+      return false;
     }
     ticks.tailMap(tick.position(), true).values().removeIf(old -> old.atNanos() <= tick.atNanos());
     ticks.put(tick.position(), tick);
@@ -75,6 +75,7 @@ public final class Live {
       ticks.pollFirstEntry();
     }
     newestTick = ticks.lastEntry().getValue();
+    return true;
   }
 
   public @Nullable Tick tickAt(long position) {
@@ -92,11 +93,11 @@ public final class Live {
     return tick == null ? NEVER : tick.atNanos();
   }
 
-  /** Takes an agreed digest, unless its version has one as recent. */
-  public void agreed(StateDigest digest) {
+  /** Takes an agreed digest. False if its version has one as recent. */
+  public boolean agreed(StateDigest digest) {
     for (StateDigest last : lastDigests) {
       if (last.version() == digest.version() && last.position() >= digest.position()) {
-        return;
+        return false;
       }
     }
     var last = new ArrayList<>(lastDigests);
@@ -117,6 +118,7 @@ public final class Live {
     all.removeAll(digests);
     all.addAll(digests);
     digestsInOrder = List.copyOf(all);
+    return true;
   }
 
   /** The recent agreed digests and the last of each version, oldest first. */

@@ -61,8 +61,7 @@ public final class Children {
     this.originSubscribers = settings.originSubscribers();
     frames = new Frames(env.clock(), live, rooted, () -> draining);
     asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
-    // A primary's longest interval stays under its children's patience with it.
-    Duration longest = settings.patience().multipliedBy(5).dividedBy(8);
+    Duration longest = settings.longestFrameInterval();
     Duration perChild = settings.frameTimePerChild();
     relays =
         new Lane(

@@ -87,7 +87,7 @@ final class Hedge {
     if (waits == WAITS_BEFORE_POLL
         && current != null
         && current.quietNanos(now) > 2 * waitNanos()) {
-      standbys.get().forEach(standby -> standby.poll(0, now));
+      standbys.get().forEach(standby -> standby.poll(now));
     }
     if (askOne() || waits < WAITS_BEFORE_POLL) {
       arm();

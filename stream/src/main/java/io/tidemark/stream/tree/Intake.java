@@ -11,7 +11,7 @@ import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Window;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Takes parents' frames into the node's log, if they belong to the history that it follows. */
 final class Intake {
@@ -47,22 +47,16 @@ final class Intake {
       return false;
     }
     if (!fresh.isEmpty()) {
-      fresh.forEach(window::append);
+      for (Batch batch : fresh) {
+        window.append(batch);
+      }
       log.add(fresh);
       headNanos = clock.nanos();
     }
     boolean news = !fresh.isEmpty();
     if (primary) {
-      Tick tick = parent.tick();
-      Tick newest = live.newestTick();
-      if (tick != null && tick.position() <= window.head()) {
-        Decoder.require(
-            !window.contradicts(tick.position(), tick.chain()), "a tick that is not of its log");
-        live.tick(tick);
-      }
-      List<StateDigest> digests = live.lastDigests();
-      frame.digests().forEach(live::agreed);
-      news |= !Objects.equals(newest, live.newestTick()) || !digests.equals(live.lastDigests());
+      news |= takeTick(parent.tick());
+      news |= takeDigests(frame.digests());
       lineage.onPrimaryCatalog(parent.catalog(), parent.tickNanos());
     }
     if (news) {
@@ -86,6 +80,25 @@ final class Intake {
       lineage.checkSeam(left, chain);
       live.changed();
     }
+  }
+
+  /** Returns whether it is news. */
+  private boolean takeTick(@Nullable Tick tick) {
+    Window window = live.window();
+    if (tick == null || tick.position() > window.head()) {
+      return false;
+    }
+    Decoder.require(
+        !window.contradicts(tick.position(), tick.chain()), "a tick that is not of its log");
+    return live.tick(tick);
+  }
+
+  private boolean takeDigests(List<StateDigest> digests) {
+    boolean news = false;
+    for (StateDigest digest : digests) {
+      news |= live.agreed(digest);
+    }
+    return news;
   }
 
   private boolean isForeign(Parent parent, Down.Frame frame, List<Batch> fresh) {

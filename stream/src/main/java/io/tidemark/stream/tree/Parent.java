@@ -175,9 +175,9 @@ final class Parent implements Link.Receiver {
     }
   }
 
-  /** Polls a standby for its head, unless the last poll is unanswered or more recent than this. */
-  void poll(long gapNanos, long now) {
-    if (owingSinceNanos == NOT_OWING && now - pingedNanos >= gapNanos) {
+  /** Polls a standby for its head, unless the last poll is unanswered. */
+  void poll(long now) {
+    if (owingSinceNanos == NOT_OWING) {
       owingSinceNanos = now;
       ping(now);
     }
@@ -203,6 +203,10 @@ final class Parent implements Link.Receiver {
 
   long queuedBytes() {
     return link.queuedBytes();
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   void close() {

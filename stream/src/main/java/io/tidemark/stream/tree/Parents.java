@@ -123,12 +123,12 @@ final class Parents implements Parent.Owner {
     long now = env.clock().nanos();
     boolean stoodStill = now - reviewedNanos > Parent.SILENT_NANOS;
     reviewedNanos = now;
-    long pollGapNanos = watch.gapNanos(now);
+    boolean pollsDue = watch.takeTurn(now);
     for (Parent parent : List.copyOf(connected.values())) {
       if (stoodStill) {
         parent.excuse(now);
       }
-      inspect(parent, pollGapNanos, now);
+      inspect(parent, pollsDue, now);
     }
     replan(now);
   }
@@ -138,7 +138,7 @@ final class Parents implements Parent.Owner {
     long before = live.head();
     if (!intake.take(parent, frame, isPrimary(parent))) {
       // Unless this node gave up its own log for the parent's, which closed every connection.
-      if (parent.equals(connected.get(parent.node))) {
+      if (!parent.isClosed()) {
         onLost(parent, "it follows another history of the log", Duration.ZERO);
       }
       return;
@@ -152,7 +152,7 @@ final class Parents implements Parent.Owner {
     } else if (frame.head() > before || parent.isNew()) {
       hedge.start();
     }
-    if (isPrimary(parent) || !parent.equals(connected.get(parent.node))) {
+    if (isPrimary(parent) || parent.isClosed()) {
       return;
     }
     long now = env.clock().nanos();
@@ -203,7 +203,7 @@ final class Parents implements Parent.Owner {
         .toList();
   }
 
-  private void inspect(Parent parent, long pollGapNanos, long now) {
+  private void inspect(Parent parent, boolean pollsDue, long now) {
     if (parent.quietNanos(now) > (parent.hasAnswered() ? DEAD_NANOS : UNANSWERED_NANOS)) {
       drop(parent, "it went silent", Duration.ZERO);
     } else if (!isPrimary(parent)
@@ -214,9 +214,9 @@ final class Parents implements Parent.Owner {
     } else {
       if (isPrimary(parent)) {
         parent.pingIfDue(now);
-      } else {
-        // The child returns to its first choice on a frame from it.
-        parent.poll(parent.node.equals(wantedPrimary) ? 0 : pollGapNanos, now);
+      } else if (pollsDue || parent.node.equals(wantedPrimary)) {
+        // The first choice is polled every time, as the child returns to it on a frame from it.
+        parent.poll(now);
       }
       if (parent.ageNanos(now) > PROVEN_NANOS && isSound(parent, now)) {
         shunned.forgive(parent.node);

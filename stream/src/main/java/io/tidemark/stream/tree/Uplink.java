@@ -7,6 +7,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.StreamSettings;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplink {
   private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
+  private static final long EARLY_REVIEW_NANOS = Duration.ofMillis(180).toNanos();
   private static final Duration SUBSCRIBER_SAVE_DELAY = Duration.ofSeconds(10);
   private static final Duration LAST_WORDS = Duration.ofMillis(100);
 
@@ -42,6 +44,8 @@ public final class Uplink {
   private volatile @Nullable Supplier<Health> health;
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
+  private Loop.@Nullable Timer nextReview;
+  private long reviewedNanos;
   private boolean leaving;
   private boolean closed;
 
@@ -70,6 +74,7 @@ public final class Uplink {
 
   /** Reads the disk, then finds parents. */
   public void start() {
+    live.listen(this::reviewIfNearlyDue);
     lineage.restore().thenRun(this::review);
   }
 
@@ -147,11 +152,21 @@ public final class Uplink {
     return parents.sources();
   }
 
+  /** The thread is awake for a frame, and waking it again would cost more than the review. */
+  private void reviewIfNearlyDue() {
+    if (nextReview != null && env.clock().nanos() - reviewedNanos >= EARLY_REVIEW_NANOS) {
+      nextReview.cancel();
+      nextReview = null;
+      env.loop().execute(this::review);
+    }
+  }
+
   private void review() {
     if (closed) {
       return;
     }
-    env.loop().schedule(REVIEW_EVERY, this::review);
+    reviewedNanos = env.clock().nanos();
+    nextReview = env.loop().schedule(REVIEW_EVERY, this::review);
     parents.review();
     lineage.review(parents.isRooted());
     Parent primary = parents.primary();

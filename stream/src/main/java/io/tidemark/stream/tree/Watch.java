@@ -4,9 +4,9 @@ import io.tidemark.stream.log.Live;
 import java.time.Duration;
 
 /**
- * How often a child polls its standbys. While ticks are fresh the primary is doing its job, and a
- * poll only shows that the standby lives. When they age, the child wants to compare at once. If
- * they stay old no parent is better, and polls thin out again, so that they feed no overload.
+ * When a child polls its standbys. While ticks are fresh the primary is doing its job, and a poll
+ * only shows that the standby lives. When they age, the child wants to compare at once. If they
+ * stay old no parent is better, and polls thin out again, so that they feed no overload.
  */
 final class Watch {
   /** Just under a second, to fall on every fifth review. */
@@ -18,18 +18,24 @@ final class Watch {
   private final Live live;
   private boolean alert;
   private long alertSinceNanos;
+  private long polledNanos = Live.NEVER;
 
   Watch(Live live) {
     this.live = live;
   }
 
-  /** The least time between polls. Asked at every review. */
-  long gapNanos(long now) {
+  /** Asked at every review. Standbys are polled together, so their replies share a wake-up. */
+  boolean takeTurn(long now) {
     boolean old = now - live.newestTickNanos() > OLD_TICK_NANOS;
     if (old && !alert) {
       alertSinceNanos = now;
     }
     alert = old;
-    return alert ? Math.min(CALM_GAP_NANOS, (now - alertSinceNanos) / 4) : CALM_GAP_NANOS;
+    long gap = alert ? Math.min(CALM_GAP_NANOS, (now - alertSinceNanos) / 4) : CALM_GAP_NANOS;
+    if (now - polledNanos < gap) {
+      return false;
+    }
+    polledNanos = now;
+    return true;
   }
 }

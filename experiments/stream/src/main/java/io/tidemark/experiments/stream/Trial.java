@@ -67,7 +67,8 @@ public final class Trial implements AutoCloseable {
     sleepUntil(-1);
     // A heap that grows, or is short of room, stalls all the children at once.
     String heap = 512 + 2 * plan.children + "m";
-    List<String> flags = List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
+    List<String> flags =
+        List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
     Process crowd = start(List.of(), Crowd.class, flags, 0);
 
     sleepUntil(plan.warmUpSeconds);

@@ -6,6 +6,7 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.Hold;
 import io.tidemark.server.origin.control.Versions;
 import java.time.Duration;
@@ -44,7 +45,7 @@ record CutRoutes(Versions versions) {
     }
     return Response.json(
         describe(
-            Errors.await(
+            Answers.await(
                 versions.hold(
                     name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ofMillis(millis)))));
   }
@@ -60,12 +61,12 @@ record CutRoutes(Versions versions) {
       throw new ApiException(
           404, "no_such_cut", "no cut has that name or position: see `tidemark cut list`");
     }
-    matching.forEach(cut -> Errors.await(versions.release(cut.name())));
+    matching.forEach(cut -> Answers.await(versions.release(cut.name())));
     return list(matching);
   }
 
   private List<Hold> cuts() {
-    Errors.await(versions.sync());
+    Answers.await(versions.sync());
     return versions.holds().stream()
         .filter(hold -> hold.kind() == Hold.Kind.CUT)
         .sorted(Comparator.comparingLong(Hold::takenMillis))

@@ -4,9 +4,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.server.http.ApiException;
 import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.RefusedException;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,18 +27,8 @@ final class Errors {
           LOG.warn("work on a table failed: {}", cause.toString());
           LOG.debug("its cause", cause);
         }
-        yield ApiException.unavailable(
-            Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+        yield ApiException.unavailable(Failures.describe(cause));
       }
     };
-  }
-
-  /** Waits for the origins to do something that takes no longer than a request should. */
-  static <T> T await(Future<T> future) {
-    try {
-      return new Job().await(future);
-    } catch (RuntimeException e) {
-      throw explain(e);
-    }
   }
 }

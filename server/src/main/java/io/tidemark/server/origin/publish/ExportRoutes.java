@@ -5,6 +5,7 @@ import io.tidemark.server.http.ApiException;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.RefusedException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,7 +34,7 @@ final class ExportRoutes {
   private Response rows(Request request) {
     long position = request.queryLong("at");
     try {
-      Export export = Export.at(position, Errors.await(site.versions().sync()), site.versions());
+      Export export = Export.at(position, Answers.await(site.versions().sync()), site.versions());
       return stream((out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));
     } catch (RefusedException e) {
@@ -43,12 +44,12 @@ final class ExportRoutes {
 
   private Response changes(Request request) {
     long after = request.queryLong("after");
-    long head = Errors.await(site.versions().sync());
+    long head = Answers.await(site.versions().sync());
     long through = request.queryLong("through", Math.max(after, head));
     if (through < after) {
       throw ApiException.badRequest("the range ends before it starts");
     }
-    var export = new LogExport(after, through, "true".equals(request.query("positions")));
+    var export = new LogExport(after, through, request.queryFlag("positions"));
     return stream((out, job) -> export.writeTo(out, head, site, job));
   }
 

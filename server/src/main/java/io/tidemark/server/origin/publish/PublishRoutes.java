@@ -7,6 +7,7 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.http.Request;
 import io.tidemark.server.http.Response;
+import io.tidemark.server.origin.control.Answers;
 import io.tidemark.server.origin.control.Published;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -64,7 +65,7 @@ final class PublishRoutes {
   }
 
   private Response start(Request request, boolean leads) throws IOException {
-    if (leads && request.query("follower") != null) {
+    if (leads && request.queryFlag("follower")) {
       throw ApiException.unavailable("this origin leads, and a follower was asked for");
     }
     PublishRequest asked =
@@ -72,7 +73,7 @@ final class PublishRoutes {
     if (asked == null) {
       throw ApiException.badRequest("the body must be a JSON object");
     }
-    Errors.await(site.versions().sync());
+    Answers.await(site.versions().sync());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
     if (earlier.isPresent() && !asked.dryRun()) {
       return Response.of(

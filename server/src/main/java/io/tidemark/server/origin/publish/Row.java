@@ -4,7 +4,6 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
-import io.tidemark.core.TagCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,6 @@ record Row(byte[] array, int offset, int length, int keyOffset, int tagsOffset, 
 
   int tagsLength() {
     return offset + length - tagsOffset;
-  }
-
-  TagCursor tags() {
-    return new TagCursor().reset(array, tagsOffset, tagsLength());
   }
 
   boolean sameTags(Row other) {

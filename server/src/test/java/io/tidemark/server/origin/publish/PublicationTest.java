@@ -2,6 +2,7 @@ package io.tidemark.server.origin.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
@@ -210,8 +211,7 @@ class PublicationTest {
     origin.meanwhile =
         () -> {
           origin.meanwhile = () -> {};
-          org.assertj.core.api.Assertions.assertThatNoException()
-              .isThrownBy(() -> publish(table(11, 1), Stamp.at(0)));
+          assertThatNoException().isThrownBy(() -> publish(table(11, 1), Stamp.at(0)));
         };
     PublishResult result = publish(table(12, 1), Stamp.at(0));
     assertThat(List.of(result.version(), result.base(), result.added()))

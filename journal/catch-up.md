@@ -26,8 +26,49 @@ longer than the log.
 | Sealed stretches through the bulk plane | 1.6 to 1.7 s | 6.5 to 6.8 | 21 ms |
 
 Stretches are aligned to multiples of a fixed length, and chunks are cut by size from the start. Had each
-child been given a manifest from its own position, no two would have had a chunk to trade. The last
-stretch is not whole, so it still goes directly, as does everything for a subscriber with no working disk.
+child been given a manifest from its own position, no two would have had a chunk to trade. A
+subscriber with no working disk takes everything directly.
+
+## Gaps shorter than a stretch
+
+A stretch is 65 s of log at 2,000 changes/s. Anything shorter went directly, and so did the tail of every longer gap:
+a copy for each child, within 32 MiB/s. No test had a crowd that lacked *little*. Now, once direct answers wait 50 ms for
+the budget, the relay seals the longest aligned half, quarter, eighth or sixteenth that fits. A lone child is still answered
+directly, which is quicker than starting a swarm.
+
+Simulated as above, with 100 children that need the same log. Three seeds, which agreed to within 0.2 s.
+
+| Missed | Before | Copies that the relay sent | After | Copies | One child alone, both |
+|---|---|---|---|---|---|
+| 10 s, 1.9 MB | 5.5 s | 114 | 1.0 to 1.2 s | 9 to 11 | 0.1 s |
+| 30 s, 5.5 MB | 16.5 s | 114 | 1.7 s | 10 | 0.3 s |
+| 60 s, 11.1 MB | 32.9 s | 115 | 2.6 s | 5.7 | 0.5 s |
+| 120 s, 22.1 MB | 23.1 s | 39 | 2.3 s | 1.8 | 1.0 s |
+
+Live children were never more than 24 ms behind. Computing is free in these figures. With real processes on saturated cores
+it is the limit: 100 subscribers with TLS that were frozen for 50 s took 24 s to return on 17 cores, which the live stream
+and other work already kept three quarters busy. Their bulk threads, at nice 10, got so little that 57 of them fell back on direct answers
+for the last stretch. We guessed that a dozen handshakes for each short swarm were the cost, and nearly gave small swarms fewer peers. By
+thread, in a run of 25, a return cost each subscriber 1,725 ms: 1,048 on the stream's thread, 198 on the bulk loop and its
+workers, and 38 in handshakes. We left the peers alone.
+
+## Why a zone took 198 s to return
+
+100 subscribers that had been cut off for ten minutes took 198 s to replay 1.2 million changes each. One subscriber with
+four cores to itself, on loopback, restarted 1.0 to 1.15 million changes behind, alternately:
+
+| Thousands of changes a second | Fetch, then apply | Fetch the next stretch while applying | Processor time, either way |
+|---|---|---|---|
+| `conf/jvm/crowded` | 164, 198, 189 | 225, 184, 216 | 7.6 to 8.9 s |
+| With the optimising compiler | 323, 298, 319 | 335, 332, 351 | 7.4 to 8.9 s, compiling included |
+
+So a server with a spare core is back in 4 to 6 s. A hundred need about 900 core-seconds, and the rig's machine had few
+cores to spare beside the live stream. Fetching ahead gains a tenth here. It should gain more on a capped link, where the
+download takes time of its own; we did not measure that.
+
+A snapshot of that run's table was 4 MB against over 50 MB of sealed log, so it would have been quicker. We kept the rule that a
+reload must save 256 MiB. At 1 GB the log is the smaller by far, a reload needs memory for a second table, and
+listeners would miss the changes.
 
 ## A burst past the relays' links
 

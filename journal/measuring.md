@@ -45,6 +45,27 @@ small and unbiased, but could miss a stall of half a second, and the worst secon
 stride keeps its *longest* wait. That can only overstate. With `--stride 150` at 300 changes a second, a
 65 s run left 1.2 KB a subscriber.
 
+## Was the machine short of cores?
+
+Several misses had been put down to saturated cores with no figure to show it. What could have been recorded:
+
+| Source | Verdict |
+|---|---|
+| Load average, or a role's CPU | Too slow, or misleading: a starved process uses *less* |
+| `/proc/pressure/cpu` | One figure for the machine, though `taskset` splits it into parts. It also counts threads at nice 10, which are meant to wait |
+| The sum of a process's waits in `schedstat` | Grows with the number of threads, and with the compilers' work |
+| **The longest wait of any one urgent thread, and how busy the process's own cores were** | Chosen. The first says who was held up, and the second tells a full machine from bad placement |
+
+A sample takes 1.4 ms of processor time under `conf/jvm/crowded`, over half of it for the threads' files: 0.14% of a core
+at one a second, and a fifth of that with `--usage-every 5s`.
+
+The first use caught a mistake. In a deploy of 120 subscribers, commits slowed to 253 ms, which looked like the cost of
+joins and leaves at the origins. But the leader was using half the processor time that it had before, and waiting up to 750 ms
+a second on cores that were 100% busy, and that other work shared.
+
+A restarted subscriber counts from the moment it says that it is ready, since its host then serves from it. So the time to
+100% in a deploy may be that of a JVM a few seconds old, and the report gives the age of the one that came last.
+
 ## Clocks
 
 Wall clocks are never used. Each process records on its monotonic clock, and the quickest of eight UDP

@@ -22,7 +22,7 @@ final class TraceOptions {
       description = "The driver's --clock-listen. Needed on any other machine than the driver's.")
   private @Nullable Address clock;
 
-  @Option(names = "--usage-every", description = "How often to record CPU, memory and bytes.")
+  @Option(names = "--usage-every", description = "How often to record usage and shortages.")
   Duration usageEvery = Duration.ofSeconds(1);
 
   Recorder open(String role) throws IOException {

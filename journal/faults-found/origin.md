@@ -16,7 +16,7 @@
 | `bin/rig faults --seed 7` at rate 100, once | A wiped origin stood at entry 0 for 57 s, through two reopenings | A leader remembers what a follower once acknowledged, and goes back past that only on one particular refusal. Any other answer in flight, to a heartbeat or a later append, sets it forward again. Wiping a follower under load stuck for 30 s at the third try | Our appender believes the follower. Then 36 of 36 wipes caught up, within 2.4 s. `RecoveryTest.aFollowerThatIsWiped…` |
 | `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster had no leader after 30 s | Not known. Probably only slowness: the one-member test beside it took 22 s, where both take 6 on free cores | None |
 | `FullDiskTest`, once; then 13 of 80 runs of the same steps | Two members elected nobody while the third had a full disk | The third alone held the floor: [see below](#two-tests-that-depended-on-who-led) | The runner-up [copies its tail](../origin-log.md#the-longest-log-on-a-full-disk) |
-| Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file is behind reopens Ratis. `FullDiskTest.aRunningMember…` fails without that |
+| Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file stays behind for 2 s reopens Ratis. `FullDiskTest.aRunningMember…` fails without that. We first looked once, under what we took for the lock of the save. It is not, and three fresh origins reopened for nothing |
 
 ## Two tests that depended on who led
 

@@ -26,6 +26,9 @@ final class Upkeep {
   /** Well over what opening writes: two small files and the first megabyte of a segment. */
   private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
 
+  /** Two seconds, so that a save that is only slow is not taken for one that failed. */
+  private static final int LOOKS_TO_SAVE_A_TERM = 20;
+
   private final Env env;
   private final Disk disk;
   private final RaftMember raft;
@@ -37,6 +40,7 @@ final class Upkeep {
   private volatile @Nullable String failure;
   private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
   private long reopenAtNanos;
+  private int unsavedTermLooks;
 
   Upkeep(Env env, Disk disk, RaftMember raft, Identity identity, long reserveBytes) {
     this.env = env;
@@ -117,7 +121,7 @@ final class Upkeep {
       watchSpace();
       if (!raft.isRunning()) {
         reopen();
-      } else if (raft.isStranded()) {
+      } else if (isStranded()) {
         LOG.warn("The term of an election could not be saved: reopening the Raft log");
         reopen();
       } else if (stalls.isStalled(raft.leader() != null, raft.nextIndex())) {
@@ -139,6 +143,12 @@ final class Upkeep {
     }
   }
 
+  /** A candidate that fails to save its term stays one for good, and asks for no more votes. */
+  private boolean isStranded() throws IOException {
+    unsavedTermLooks = raft.hasUnsavedTerm() ? unsavedTermLooks + 1 : 0;
+    return unsavedTermLooks > LOOKS_TO_SAVE_A_TERM;
+  }
+
   private void watchSpace() throws IOException {
     long free = disk.freeBytes();
     // The margin keeps a disk that hovers at the reserve from flapping.
@@ -152,6 +162,7 @@ final class Upkeep {
 
   private void reopen() throws IOException {
     if (env.clock().nanos() >= reopenAtNanos) {
+      unsavedTermLooks = 0;
       reopenAtNanos = env.clock().nanos() + REOPEN_PAUSE.toNanos();
       raft.reopen();
     }

@@ -120,6 +120,7 @@ public final class TestCluster implements AutoCloseable {
 
   TestCluster awaitCaughtUp() {
     soon()
+        .failFast(() -> running.values().forEach(m -> m.consensus.failed().getNow(null)))
         .untilAsserted(
             () -> running.values().forEach(m -> assertThat(m.consensus.waitingFor()).isNull()));
     return this;

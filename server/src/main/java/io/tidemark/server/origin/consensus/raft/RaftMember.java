@@ -169,18 +169,12 @@ public final class RaftMember {
     return found;
   }
 
-  /**
-   * Whether this member stood for election and could not save its new term. Ratis then stays a
-   * candidate for good, and never asks for a vote again. Blocks.
-   */
-  public boolean isStranded() throws IOException {
+  /** Whether this member stands for election in a term that is not on its disk. Blocks. */
+  public boolean hasUnsavedTerm() throws IOException {
     var division = running;
-    if (division == null || !division.getInfo().isCandidate()) {
-      return false;
-    }
-    synchronized (division) { // Under this lock Ratis raises the term and saves it.
-      return folder.savedTerm() < division.getInfo().getCurrentTerm();
-    }
+    return division != null
+        && division.getInfo().isCandidate()
+        && division.getInfo().getCurrentTerm() > folder.savedTerm();
   }
 
   private RaftServer build(MachineAdapter adapter) throws IOException {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write is one record, and each reader is a consumer that applies it to a table of its own. The
- * followers stand in for relays: a third of the consumers fetch from each.
+ * followers stand in for relays.
  */
 final class Kafka implements Peer {
   private final Setup setup;
@@ -32,13 +32,13 @@ final class Kafka implements Peer {
   private final AtomicInteger failed = new AtomicInteger();
   private @Nullable KafkaProducer<byte[], byte[]> producer;
 
-  /** With {@code fromLeader}, no consumer fetches from a follower. */
-  Kafka(Setup setup, boolean fromLeader) throws IOException {
+  /** With {@code fromFollowers}, a third of the consumers fetch from each follower. */
+  Kafka(Setup setup, boolean fromFollowers) throws IOException {
     this.setup = setup;
     brokers = new KafkaBrokers(setup);
     Table initial = Table.initial(setup.workload());
     for (int reader = 0; reader < setup.readers(); reader++) {
-      String rack = fromLeader ? "" : relays().get(reader % Setup.RELAYS).toString();
+      String rack = fromFollowers ? relays().get(reader % Setup.RELAYS).toString() : "";
       Table table = initial.copy();
       var seen = new Sightings();
       tables.add(table);
@@ -115,7 +115,7 @@ final class Kafka implements Peer {
     return brokers.followers();
   }
 
-  /** Consumers return to their own follower unasked. */
+  /** Consumers return to their own broker unasked. */
   @Override
   public void rejoin(List<Integer> ports) {
     brokers.awaitUsualRoles();

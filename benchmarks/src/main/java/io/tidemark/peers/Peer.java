@@ -19,7 +19,7 @@ interface Peer {
   /** The port of the server that takes writes. */
   int leader();
 
-  /** The ports of the other servers, which readers read from. */
+  /** The ports of the servers that copy from the leader. */
   List<Integer> relays();
 
   /** Once struck servers run again, waits for them and spreads the readers as at the start. */

@@ -48,13 +48,13 @@ public final class Peers implements Callable<Integer> {
   private Duration tick = Duration.ofMillis(5);
 
   @Option(names = "--pace", description = "Rows that a refresh sends in a second.")
-  private int pace = 1000;
+  private int pace = 500;
 
   @Option(names = "--timeout", description = "The silence after which a server counts as dead.")
-  private Duration timeout = Duration.ofMillis(500);
+  private Duration timeout = Duration.ofMillis(250);
 
-  @Option(names = "--from-leader", description = "Kafka's consumers read from the leader.")
-  private boolean fromLeader;
+  @Option(names = "--from-followers", description = "Kafka's consumers fetch from its followers.")
+  private boolean fromFollowers;
 
   @Option(
       names = "--server-cpus",
@@ -83,7 +83,7 @@ public final class Peers implements Callable<Integer> {
     var servers = new Servers(folder, serverCpus);
     var setup =
         new Setup(new Workload(seed, rows), readers, (int) timeout.toMillis(), port, servers);
-    Peer peer = kind == Kind.KAFKA ? new Kafka(setup, fromLeader) : new Valkey(setup);
+    Peer peer = kind == Kind.KAFKA ? new Kafka(setup, fromFollowers) : new Valkey(setup);
     servers.joinServers();
     peer.connect();
     var source = new Source(setup.workload(), peer, tick, pace);

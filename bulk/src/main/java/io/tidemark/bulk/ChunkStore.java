@@ -131,7 +131,7 @@ final class ChunkStore {
 
   private void delete(String name) throws IOException {
     for (String suffix : ChunkFile.SUFFIXES.reversed()) {
-      disk.delete(name + suffix);
+      disk.deleteInSteps(name + suffix);
     }
   }
 }

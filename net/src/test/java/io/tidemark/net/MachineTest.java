@@ -54,6 +54,18 @@ class MachineTest {
   }
 
   @Test
+  void aLargeFileShrinksBeforeItGoes() throws IOException {
+    Disk disk = new FileDisk(dir);
+    try (var file = disk.open("large")) {
+      file.write(100 << 20, new byte[1], 0, 1);
+      disk.deleteInSteps("large");
+      assertThat(file.size()).isLessThanOrEqualTo(16 << 20);
+    }
+    disk.deleteInSteps("missing");
+    assertThat(disk.list()).isEmpty();
+  }
+
+  @Test
   void aFolderHasOneOwnerAtATime() throws IOException {
     Path folder = dir.resolve("node");
     try (var _ = FolderLock.acquire(folder)) {

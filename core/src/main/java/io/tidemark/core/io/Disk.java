@@ -46,6 +46,26 @@ public interface Disk {
   /** Deletes a file, if it is there. */
   void delete(String name) throws IOException;
 
+  /**
+   * Deletes a file that may hold gigabytes, from its end and a step at a time. Freeing it all at
+   * once would hold up every other sync on the disk, such as the Raft log's. A crash may leave its
+   * start.
+   */
+  default void deleteInSteps(String name) throws IOException {
+    long stepBytes = 16 << 20;
+    if (list().contains(name)) {
+      try (File file = open(name)) {
+        for (long left = file.size() - stepBytes; left > 0; left -= stepBytes) {
+          file.truncate(left);
+          file.sync();
+        }
+      } catch (IOException _) {
+        // A full disk may refuse a step, and needs the deletion all the more.
+      }
+    }
+    delete(name);
+  }
+
   /** Makes earlier creations, renames and deletions durable. */
   void sync() throws IOException;
 

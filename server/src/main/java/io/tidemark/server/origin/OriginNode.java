@@ -27,6 +27,7 @@ import io.tidemark.server.origin.control.Roster;
 import io.tidemark.server.origin.control.Steward;
 import io.tidemark.server.origin.fleet.FleetWatch;
 import io.tidemark.server.origin.fleet.Peers;
+import io.tidemark.server.origin.publish.HeapTarget;
 import io.tidemark.server.origin.publish.Publisher;
 import io.tidemark.server.origin.status.AdminRoutes;
 import io.tidemark.server.origin.status.Dashboard;
@@ -201,6 +202,7 @@ public final class OriginNode implements RunningNode {
     chores.every(OFTEN, "roll back a halted version", asLeader(rollbacks::afterHalt));
     chores.every(
         SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
+    chores.every(SELDOM, "size the heap", () -> HeapTarget.watchLog(feed.bytes()));
     chores.every(Timeline.PERIOD, "sample the fleet", timeline::sample);
     chores.every(
         Duration.ofMinutes(1),

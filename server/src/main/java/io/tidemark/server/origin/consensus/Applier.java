@@ -1,11 +1,13 @@
 package io.tidemark.server.origin.consensus;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.Write;
 import io.tidemark.server.origin.consensus.ledger.Entry;
 import io.tidemark.server.origin.consensus.ledger.Ledger;
 import io.tidemark.server.origin.consensus.ledger.Outcome;
@@ -55,6 +57,12 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     this.catchUp = catchUp;
     this.clockId = clockId;
     this.onLeaderChange = onLeaderChange;
+  }
+
+  /** The first batch loads zstd and the hashes, which takes longer than followers wait. */
+  static void rehearse() {
+    var write = Write.of(List.of(Change.put("key", Map.of("tag", "value".repeat(1000)))));
+    Batch.of(0, Batch.FIRST_CHAIN, 0, List.of(write)).verify();
   }
 
   @Override

@@ -138,6 +138,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
         .forEach(name ->
             LOG.warn(
                 "Starting without {}: saved writes that only it still holds will be lost", name));
+    env.workers().execute(Applier::rehearse);
     proposer.start();
     raft.stuck().whenComplete((_, failure) -> fail(failure));
     applier.broken().whenComplete((_, failure) -> fail(failure));

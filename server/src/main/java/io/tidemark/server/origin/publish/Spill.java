@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.io.Disk;
+import io.tidemark.net.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +33,8 @@ final class Spill implements Closeable {
 
   private static final int FLUSH_BYTES = 4 << 20;
 
-  private final Path path;
+  private final Disk scratch;
+  private final String name;
   private final FileChannel file;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -44,8 +47,10 @@ final class Spill implements Closeable {
   private long flushedEnd;
 
   /** Spills into a new file in this folder. */
-  Spill(Path scratch) throws IOException {
-    path = Files.createTempFile(Files.createDirectories(scratch), "spill-", "");
+  Spill(Path folder) throws IOException {
+    Path path = Files.createTempFile(Files.createDirectories(folder), "spill-", "");
+    scratch = new FileDisk(folder);
+    name = path.getFileName().toString();
     file = FileChannel.open(path, READ, WRITE);
     Arrays.setAll(index, _ -> new Encoder());
   }
@@ -109,6 +114,6 @@ final class Spill implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
-    Files.deleteIfExists(path);
+    scratch.deleteInSteps(name);
   }
 }

@@ -45,6 +45,11 @@ final class Workers implements AutoCloseable {
       Job job, long taskBytes, Supplier<@Nullable Supplier<T>> tasks, Consumer<T> results) {
     long affordable = Runtime.getRuntime().maxMemory() / 4 / Math.max(1, taskBytes);
     int window = Math.clamp(affordable, 1, 2 * threads);
+    HeapTarget.raiseFor(() -> run(job, window, tasks, results));
+  }
+
+  private <T> void run(
+      Job job, int window, Supplier<@Nullable Supplier<T>> tasks, Consumer<T> results) {
     var running = new ArrayDeque<CompletableFuture<T>>();
     try {
       for (Supplier<T> task; (task = tasks.get()) != null; ) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.consensus.raft;
 
+import java.util.List;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
@@ -10,6 +11,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,15 @@ public final class PromptGrpc implements RpcType {
     }
 
     /**
+     * A commit comes just after an answer, and Ratis loses a wake-up that comes as it lies down.
+     */
+    @Override
+    public long getWaitTimeMs() {
+      return Math.min(
+          super.getWaitTimeMs(), getFollower().getMatchIndex() > toldIndex ? 2 : Long.MAX_VALUE);
+    }
+
+    /**
      * Believes a follower that says it has less than it once acknowledged, as after a lost disk.
      * Ratis does so only on one particular answer, and any other in flight undoes that. This
      * changes what is sent next, and never the match index, from which commits are counted.
@@ -63,24 +74,36 @@ public final class PromptGrpc implements RpcType {
           : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
     }
 
-    /** A follower takes no commit from a heartbeat that may have overtaken entries. */
-    private boolean hasNews() {
-      long committed = getRaftLog().getLastCommittedIndex();
-      return committed > toldIndex
-          && getFollower().getMatchIndex() >= committed
-          && !hasPendingDataRequests()
-          && !hasAppendEntries();
+    /** As much of the commit as the follower is known to hold. */
+    private long heldCommit() {
+      return Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
     }
 
+    /** Entries that are about to leave will carry the news themselves. */
+    private boolean hasNews() {
+      return heldCommit() > toldIndex && !hasAppendEntries();
+    }
+
+    /**
+     * A follower commits no further than the entry that a heartbeat names. While entries are in
+     * flight Ratis names none, as the heartbeat may overtake them. One that the follower has
+     * acknowledged is always safe to name.
+     */
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(
         long callId, boolean heartbeat) throws RaftLogIOException {
-      boolean settled = !hasPendingDataRequests();
+      long held = heldCommit();
+      boolean news = held > toldIndex;
       AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-      if (request != null && (settled || request.getEntriesCount() > 0)) {
-        toldIndex = request.getLeaderCommit();
+      if (request == null) {
+        return null;
       }
-      return request;
+      toldIndex =
+          request.getEntriesCount() > 0 ? request.getLeaderCommit() : Math.max(toldIndex, held);
+      TermIndex named = news ? getRaftLog().getTermIndex(held) : null;
+      return named == null || request.hasPreviousLog() || request.getEntriesCount() > 0
+          ? request
+          : getLeaderState().newAppendEntriesRequestProto(getFollower(), List.of(), named, callId);
     }
   }
 }

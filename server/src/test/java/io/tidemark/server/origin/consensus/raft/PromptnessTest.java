@@ -9,18 +9,24 @@ import io.tidemark.server.origin.consensus.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -48,11 +54,34 @@ class PromptnessTest {
   private final Map<String, RaftServer.Division> members = new TreeMap<>();
   private final Set<String> deaf = ConcurrentHashMap.newKeySet();
   private final AtomicInteger preVotes = new AtomicInteger();
+  private final List<Runnable> held = new CopyOnWriteArrayList<>();
+  private volatile boolean holdsEntries;
 
   @Test
   void followersLearnOfACommitWithoutAnotherEntryOrHeartbeat() throws Exception {
     start(NEVER);
     awaitCommitted(0);
+  }
+
+  @Test
+  void aFollowerLearnsOfACommitWhileLaterEntriesAreOnTheirWay() throws Exception {
+    start(NEVER);
+    awaitCommitted(0);
+    deaf.add("c");
+    holdsEntries = true;
+    submit(1);
+    await().until(() -> held.size() == 1);
+    submit(2);
+    await()
+        .until(() ->
+            LongStream.of(members.get("a").getInfo().getFollowerNextIndices())
+                .anyMatch(next -> next == 3));
+
+    held.getFirst().run();
+    await().until(() -> members.get("b").getRaftLog().getLastCommittedIndex() == 1);
+    assertThat(members.get("b").getRaftLog().getNextIndex()).isEqualTo(2);
+    await().until(() -> held.size() == 2);
+    held.getLast().run();
   }
 
   @Test
@@ -75,6 +104,20 @@ class PromptnessTest {
     await().until(() -> preVotes.get() > 10);
     assertThat(members.values()).allMatch(member -> member.getInfo().getCurrentTerm() == 1);
     assertThat(members.get("a").getInfo().isLeaderReady()).isTrue();
+  }
+
+  private void submit(long call) throws IOException {
+    RaftServer leader = members.get("a").getRaftServer();
+    var _ =
+        leader.submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(ClientId.randomId())
+                .setServerId(leader.getId())
+                .setGroupId(RaftFolder.GROUP)
+                .setCallId(call)
+                .setMessage(Message.valueOf("entry"))
+                .setType(RaftClientRequest.writeRequestType())
+                .build());
   }
 
   private void awaitCommitted(long index) {
@@ -143,7 +186,7 @@ class PromptnessTest {
     }
   }
 
-  /** Counts pre-votes, and keeps the leader's messages from a deaf member. */
+  /** Counts pre-votes, keeps the leader's messages from a deaf member, and holds entries back. */
   private final class Tap implements ServerInterceptor {
     private final String name;
 
@@ -160,7 +203,13 @@ class PromptnessTest {
           if (message instanceof RequestVoteRequestProto request && request.getPreVote()) {
             preVotes.incrementAndGet();
           }
-          if (!(message instanceof AppendEntriesRequestProto && deaf.contains(name))) {
+          if (!(message instanceof AppendEntriesRequestProto append)) {
+            super.onMessage(message);
+          } else if (deaf.contains(name)) {
+            return;
+          } else if (holdsEntries && append.getEntriesCount() > 0) {
+            held.add(() -> super.onMessage(message));
+          } else {
             super.onMessage(message);
           }
         }

@@ -26,6 +26,9 @@ final class Uploader {
   /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
 
+  /** A relay that waited behind its sibling's subscribers would fetch across zones instead. */
+  private static final long RELAY_HEAD_START_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
   private static final Comparator<Job> BY_DUE_TIME =
@@ -87,6 +90,9 @@ final class Uploader {
     int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
     Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
     long dueAt = site.now() + handicapNanos(request.urgency()) + leadNanos(request, holdings);
+    if (from.kind == Neighbour.Kind.PEER && from.node.role() == Role.RELAY) {
+      dueAt -= RELAY_HEAD_START_NANOS;
+    }
     for (Message.BlockId block : request.blocks()) {
       int chunkBytes = holdings.chunk(block.chunk()).bytes();
       Decoder.require(block.block() < Blocks.count(chunkBytes), "no such block");

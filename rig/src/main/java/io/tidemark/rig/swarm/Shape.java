@@ -36,6 +36,9 @@ final class Shape {
   @Option(names = "--chunk-bytes", description = "The size of each. The default is a 1 GB table's.")
   int chunkBytes = 327_000;
 
+  @Option(names = "--subscriber-mbit", description = "The cap on each subscriber's link.")
+  int subscriberMbit = Network.SUBSCRIBER_MBIT;
+
   @Option(names = "--slow", description = "The share of subscribers with a tenth of the link.")
   double slow;
 
@@ -71,7 +74,7 @@ final class Shape {
   }
 
   int mbit(int node, Fate fate) {
-    int mbit = role(node) == Role.SUBSCRIBER ? Network.SUBSCRIBER_MBIT : Network.SERVER_MBIT;
+    int mbit = role(node) == Role.SUBSCRIBER ? subscriberMbit : Network.SERVER_MBIT;
     return fate == Fate.SLOW ? mbit / SLOW_FACTOR : mbit;
   }
 
@@ -80,7 +83,7 @@ final class Shape {
   }
 
   double wireSeconds() {
-    return bytes() * 8 / (Network.SUBSCRIBER_MBIT * 1e6);
+    return bytes() * 8 / (subscriberMbit * 1e6);
   }
 
   /** Prints the outcome, given the healthy subscribers' times in rising order. */

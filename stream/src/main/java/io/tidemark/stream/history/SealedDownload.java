@@ -14,6 +14,9 @@ import java.util.function.Function;
 final class SealedDownload {
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(5);
 
+  /** For a disk that hangs. On a node that is merely busy, direct answers would be no quicker. */
+  private static final Duration STORE_DEADLINE = Duration.ofSeconds(30);
+
   /** How long the chunks stay on offer to siblings that are catching up too. */
   private static final Duration SHARE_FOR = Duration.ofSeconds(20);
 
@@ -40,33 +43,34 @@ final class SealedDownload {
   }
 
   private void takeNext() {
+    within(CHUNK_DEADLINE, download.next(), "no chunk came in time")
+        .thenCompose(piece ->
+            piece.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : within(
+                        STORE_DEADLINE,
+                        unpackAndStore(piece.get()),
+                        "the disk took no chunk in time")
+                    .thenApply(_ -> true))
+        .whenComplete((more, failure) -> {
+          if (failure != null) {
+            done.completeExceptionally(failure);
+          } else if (more && !done.isDone()) {
+            takeNext();
+          } else {
+            done.complete(null);
+          }
+        });
+  }
+
+  private CompletableFuture<Void> unpackAndStore(Download.Piece piece) {
+    return env.offload(() -> Sealer.unpack(piece.bytes())).thenCompose(store);
+  }
+
+  /** The step's outcome, on the loop. If that comes late, the whole download fails. */
+  private <T> CompletableFuture<T> within(Duration limit, CompletableFuture<T> step, String late) {
     Loop.Timer deadline =
-        env.loop()
-            .schedule(
-                CHUNK_DEADLINE,
-                () -> done.completeExceptionally(new IOException("no chunk came in time")));
-    download
-        .next()
-        // Not for the storing too: direct answers would be no quicker on a node that is busy.
-        .whenCompleteAsync((_, _) -> deadline.cancel(), env.loop())
-        .thenComposeAsync(
-            piece ->
-                piece.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : env.offload(() -> Sealer.unpack(piece.get().bytes()))
-                        .thenCompose(store)
-                        .thenApply(_ -> true),
-            env.loop())
-        .whenCompleteAsync(
-            (more, failure) -> {
-              if (failure != null) {
-                done.completeExceptionally(failure);
-              } else if (more && !done.isDone()) {
-                takeNext();
-              } else {
-                done.complete(null);
-              }
-            },
-            env.loop());
+        env.loop().schedule(limit, () -> done.completeExceptionally(new IOException(late)));
+    return step.whenCompleteAsync((_, _) -> deadline.cancel(), env.loop());
   }
 }

@@ -122,6 +122,13 @@ public final class Sealer {
     return sealed;
   }
 
+  /** A chunk of these encoded batches. */
+  static byte[] pack(Encoder batches) {
+    var packed = new Encoder().u8(FORMAT);
+    Compression.pack(batches.array(), batches.length(), packed);
+    return packed.toBytes();
+  }
+
   static List<Batch> unpack(byte[] chunk) {
     byte[] raw =
         Decoder.whole(
@@ -189,9 +196,7 @@ public final class Sealer {
 
     void writeChunk() throws IOException {
       var raw = new Encoder((int) nextBytes).list(next, Batch::encode);
-      var packed = new Encoder().u8(FORMAT);
-      Compression.pack(raw.array(), raw.length(), packed);
-      byte[] bytes = packed.toBytes();
+      byte[] bytes = pack(raw);
       var chunk =
           new Manifest.Chunk(
               ChunkId.of(bytes),

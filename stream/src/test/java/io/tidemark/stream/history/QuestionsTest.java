@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Compression;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Role;
 import io.tidemark.stream.Fuzz;
@@ -36,10 +35,8 @@ class QuestionsTest {
             .toList(),
         Response::fromBytes);
 
-    var raw = new Encoder().list(batches, Batch::encode);
-    var chunk = new Encoder().u8(1);
-    Compression.pack(raw.array(), raw.length(), chunk);
-    Fuzz.decoder(random, List.of(chunk.toBytes()), Sealer::unpack);
+    byte[] chunk = Sealer.pack(new Encoder().list(batches, Batch::encode));
+    Fuzz.decoder(random, List.of(chunk), Sealer::unpack);
   }
 
   @Test

@@ -66,6 +66,23 @@ class StandbyTest {
   }
 
   @Test
+  void aStandbyThatIsBehindIsNotDialledAgainAndServesOnceItIsLevel() {
+    var tree = new Tree(3, CHILDREN);
+    List<Reader> children = tree.childrenOf("relay-0");
+    SimHost slow = tree.sim.host("relay-0");
+    var others = new ArrayList<>(tree.hosts("origin"));
+    others.addAll(List.of(tree.sim.host("relay-1"), tree.sim.host("relay-2")));
+    tree.sim.network().partition(List.of(slow), others);
+    int links = tree.linksAccepted;
+    tree.sim.runFor(seconds(8));
+    assertThat(tree.childrenOf("relay-0")).isEmpty();
+    assertThat(tree.linksAccepted).isEqualTo(links);
+
+    tree.sim.network().heal();
+    tree.await(() -> tree.childrenOf("relay-0").equals(children), seconds(30));
+  }
+
+  @Test
   void aRelayThatFallsBehindWithoutEverPausingIsLeft() {
     var tree = new Tree(3, CHILDREN);
     SimHost slow = tree.sim.host("relay-0");

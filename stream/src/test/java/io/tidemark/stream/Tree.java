@@ -37,6 +37,9 @@ final class Tree {
   /** Is shown every message that a relay sends a child. */
   Consumer<byte[]> onMessageDown = _ -> {};
 
+  /** How many connections from children the relays have taken. */
+  int linksAccepted;
+
   private final StreamSettings settings;
 
   Tree(int relayCount, int subscriberCount) {
@@ -102,7 +105,11 @@ final class Tree {
   private Env tapped(Env env) {
     return TappedLink.around(
         env,
-        (plane, end) -> plane == Plane.STREAM && end == TappedLink.End.ACCEPTED,
+        (plane, end) -> {
+          boolean child = plane == Plane.STREAM && end == TappedLink.End.ACCEPTED;
+          linksAccepted += child ? 1 : 0;
+          return child;
+        },
         (message, link) -> {
           onMessageDown.accept(message);
           link.send(message);

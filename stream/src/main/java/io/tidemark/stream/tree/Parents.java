@@ -117,7 +117,8 @@ final class Parents implements Parent.Owner {
   }
 
   /**
-   * Drops parents that are dead or far behind, connects to those it wants, and moves if it is time.
+   * Drops parents that are dead, connects to those it wants, and moves if it is time. One that is
+   * only behind stays: a poll a second costs far less than the handshakes of dialling it again.
    */
   void review() {
     long now = env.clock().nanos();
@@ -206,21 +207,16 @@ final class Parents implements Parent.Owner {
   private void inspect(Parent parent, boolean pollsDue, long now) {
     if (parent.quietNanos(now) > (parent.hasAnswered() ? DEAD_NANOS : UNANSWERED_NANOS)) {
       drop(parent, "it went silent", Duration.ZERO);
-    } else if (!isPrimary(parent)
-        && parent.hasAnswered()
-        && isLagging(parent)
-        && parent.ageNanos(now) > DEAD_NANOS) {
-      drop(parent, "it is behind", Duration.ZERO);
-    } else {
-      if (isPrimary(parent)) {
-        parent.pingIfDue(now);
-      } else if (pollsDue || parent.node.equals(wantedPrimary)) {
-        // The first choice is polled every time, as the child returns to it on a frame from it.
-        parent.poll(now);
-      }
-      if (parent.ageNanos(now) > PROVEN_NANOS && isSound(parent, now)) {
-        shunned.forgive(parent.node);
-      }
+      return;
+    }
+    if (isPrimary(parent)) {
+      parent.pingIfDue(now);
+    } else if (pollsDue || parent.node.equals(wantedPrimary)) {
+      // The first choice is polled every time, as the child returns to it on a frame from it.
+      parent.poll(now);
+    }
+    if (parent.ageNanos(now) > PROVEN_NANOS && isSound(parent, now)) {
+      shunned.forgive(parent.node);
     }
   }
 

@@ -10,7 +10,6 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
-import io.tidemark.net.Urgency;
 import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.io.BufferedOutputStream;
@@ -62,7 +61,6 @@ final class Crowd {
 
   static void main(String[] arguments) throws IOException {
     Plan plan = Plan.parse(arguments);
-    Urgency.arrangeProcess();
     Transport transport = plan.transport(null);
     // No folder can be made under a file, so the children write no log: a thousand would swamp the
     // disk.

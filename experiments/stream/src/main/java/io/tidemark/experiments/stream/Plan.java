@@ -134,9 +134,14 @@ final class Plan {
 
   /**
    * When the change at this position is due, on the clock that all processes of a machine share.
+   * The rate rises evenly through the warm-up, so that cold JVMs build no backlog.
    */
   long dueNanos(long position) {
-    return startNanos + position * SECOND / rate;
+    double seconds =
+        position < warmUpChanges()
+            ? Math.sqrt(2.0 * position * warmUpSeconds / rate)
+            : warmUpSeconds / 2.0 + (double) position / rate;
+    return startNanos + (long) (seconds * SECOND);
   }
 
   /**
@@ -147,7 +152,11 @@ final class Plan {
   }
 
   long markedPosition(int mark) {
-    return (long) warmUpSeconds * rate + (long) mark * stride();
+    return warmUpChanges() + (long) mark * stride();
+  }
+
+  private long warmUpChanges() {
+    return (long) warmUpSeconds * rate / 2;
   }
 
   private int stride() {

@@ -37,8 +37,10 @@ public final class Trial implements AutoCloseable {
       throws IOException, InterruptedException, GeneralSecurityException {
     Path dir = Files.createTempDirectory("tidemark-trial");
     var arguments = new ArrayList<>(List.of(given));
+    // The children connect while the log is still empty.
+    long connectNanos = 3 * Plan.SECOND + Plan.parse(given).children * Plan.SECOND / 300;
     arguments.addAll(
-        List.of("--dir=" + dir, "--start=" + (SystemClock.INSTANCE.nanos() + 3 * Plan.SECOND)));
+        List.of("--dir=" + dir, "--start=" + (SystemClock.INSTANCE.nanos() + connectNanos)));
     try (var trial = new Trial(arguments);
         var _ = new Source(trial.plan)) {
       System.out.println(String.join(" ", given) + ": " + trial.run());
@@ -64,7 +66,7 @@ public final class Trial implements AutoCloseable {
       start(pin, RelayProcess.class, Jvms.flags("relay"), i);
     }
     Process watched = started.getLast();
-    sleepUntil(-1);
+    Thread.sleep(Duration.ofSeconds(2));
     // A heap that grows, or is short of room, stalls all the children at once.
     String heap = 512 + 2 * plan.children + "m";
     List<String> flags =

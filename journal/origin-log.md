@@ -27,6 +27,7 @@ Ratis has a price, most of which we found by reading its source:
 | Stays a candidate for good if it cannot save a new term | The same, when the term file is behind the term |
 | Queues a follower's appends, and mishandles the queue | It is switched off: see below |
 | Keeps sending a wiped follower the entries after those that it once had | Our appender goes back to where the follower says it is ([faults found](faults-found/origin.md)) |
+| Lets a follower commit one entry too many when a request names no previous entry | Our appender lowers the commit index of such a request |
 | Can deadlock with its own cache thread as it closes | That thread is stopped first: see below |
 | Waits 2 s for its own network threads at shutdown | gRPC's shared threads: the shortest cluster test had taken 2.4 s |
 

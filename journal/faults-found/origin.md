@@ -14,7 +14,9 @@
 | Reading Ratis for the row above | Not seen in a run: a follower acknowledged ten entries and had stored one | The chain takes a longer append with the same first index for a duplicate | The same setting. `RaftMemberTest` fails without it |
 | `RecoveryTest`'s failing log, twice | A leader's event thread died with an exception, which ends a real origin's process | The failed log closes itself while that thread reads it | A Ratis thread that dies counts as a failed log, and Ratis is opened again |
 | `bin/rig faults --seed 7` at rate 100, once | A wiped origin stood at entry 0 for 57 s, through two reopenings | A leader remembers what a follower once acknowledged, and goes back past that only on one particular refusal. Any other answer in flight, to a heartbeat or a later append, sets it forward again. Wiping a follower under load stuck for 30 s at the third try | Our appender believes the follower. Then 36 of 36 wipes caught up, within 2.4 s. `RecoveryTest.aFollowerThatIsWiped…` |
-| `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster had no leader after 30 s | Not known. Probably only slowness: the one-member test beside it took 22 s, where both take 6 on free cores | None |
+| `FullDiskTest`'s set-up, once, on three cores that a fleet run had saturated | A new cluster was not ready after 30 s | Put down to slowness then. No log was kept, but it may have been the next row's | |
+| Two set-ups in 11 runs of the cluster tests on two cores | A member of a new cluster stood at entry 1 under a leader, through a reopening | Its entry 0 differed from the leader's, as when a leader is deposed before it has sent anything. Ratis takes a request that names no previous entry as if it followed entry 0. So a heartbeat made the member commit its own entry 0, and it refused the leader's for good. One log showed the leader's retries; the other was not kept | Our appender caps the commit index of such a request at its own last entry. `RaftMemberTest.aFollowerWhoseVeryFirst…` failed 16 times in 21 without that. Entry 0 never holds a write |
+| `TailTest`, once | Ratis did not start | Members of one name in one process share a count of their metrics, which is not changed atomically | Only tests have such members. They take a lock |
 | `FullDiskTest`, once; then 13 of 80 runs of the same steps | Two members elected nobody while the third had a full disk | The third alone held the floor: [see below](#two-tests-that-depended-on-who-led) | The runner-up [copies its tail](../origin-log.md#the-longest-log-on-a-full-disk) |
 | Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file stays behind for 2 s reopens Ratis. `FullDiskTest.aRunningMember…` fails without that. We first looked once, under what we took for the lock of the save. It is not, and three fresh origins reopened for nothing |
 
@@ -30,8 +32,8 @@ busy cores, noting each member's last entry and files.
 | A member had no open segment | 17 | Each time it was the old leader, which had voted for its heir and got no entry from it. Ratis closes the segment when a leader steps down. In 2 it was one of those whose segment the torn-entry test looked for |
 
 The first inference was right but for the 3 heirs, and the fault was the product's. The second was right, and the
-fault was the test's: every member with no open segment started again. The set-up that once had no leader, in the first table, is not
-explained by either, since no disk was full yet. It did not recur in the 80.
+fault was the test's: every member with no open segment started again. The set-up that once failed, in the first table, is
+explained by neither. Repeating the new tests on two cores brought out a likely cause.
 
 The tests now make each case and do not wait for it. `FullDiskTest` puts the full member behind, level and ahead, and
 asserts that it is. `TornLogTest` hands over, and then cuts the new term's segments back to four points at which power

@@ -51,11 +51,11 @@ class TornLogTest {
   @EnumSource
   @Execution(CONCURRENT)
   void soDoesOneInTheMiddleOfAHandover(Handover cut) throws Exception {
-    try (var cluster = TestCluster.started(root, 3).lead("a")) {
+    try (var cluster = TestCluster.started(root, 3)) {
       cluster.write("a", "w", 1, "k").positions();
       cluster.awaitLog(List.of("k"));
       long term = cluster.member("a").consensus.raft().standing().term();
-      cluster.lead("b");
+      cluster.lead("a").lead("b");
       for (String name : List.of("a", "b")) {
         soon().until(() -> cluster.member(name).consensus.raft().standing().last().term() > term);
       }

@@ -100,10 +100,25 @@ public final class PromptGrpc implements RpcType {
       }
       toldIndex =
           request.getEntriesCount() > 0 ? request.getLeaderCommit() : Math.max(toldIndex, held);
-      TermIndex named = news ? getRaftLog().getTermIndex(held) : null;
-      return named == null || request.hasPreviousLog() || request.getEntriesCount() > 0
-          ? request
+      if (request.hasPreviousLog()) {
+        return request;
+      }
+      TermIndex named =
+          news && request.getEntriesCount() == 0 ? getRaftLog().getTermIndex(held) : null;
+      return named == null
+          ? vouchingOnlyForItself(request)
           : getLeaderState().newAppendEntriesRequestProto(getFollower(), List.of(), named, callId);
+    }
+
+    /**
+     * With no previous entry named, a follower commits one entry more than it was sent. After a
+     * heartbeat that is its own entry 0, which it then never lets the leader's replace.
+     */
+    private static AppendEntriesRequestProto vouchingOnlyForItself(
+        AppendEntriesRequestProto request) {
+      long last =
+          request.getEntriesCount() == 0 ? -1 : request.getEntriesList().getLast().getIndex();
+      return request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), last)).build();
     }
   }
 }

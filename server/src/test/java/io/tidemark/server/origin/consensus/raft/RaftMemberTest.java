@@ -160,6 +160,42 @@ class RaftMemberTest {
   }
 
   @Test
+  void aFollowerWhoseVeryFirstEntryLostIsGivenTheLeaders() throws Exception {
+    int port = TestCluster.freePorts();
+    var members =
+        Map.of(
+            "a", new Address("127.0.0.1", port),
+            "b", new Address("127.0.0.1", port + 1),
+            "c", new Address("127.0.0.1", port + 2));
+    var all = new ArrayList<RaftMember>();
+    for (String name : List.of("a", "b", "c")) {
+      Address own = members.get(name);
+      var settings =
+          new RaftSettings(
+              folder.resolve(name), name, members, own, null, 1L << 30, Duration.ofSeconds(30));
+      member = new RaftMember(settings, machine, Runnable::run, () -> EntryId.NONE);
+      all.add(member);
+      member.open(TERM);
+      var first = LogEntryProto.newBuilder().setTerm(name.equals("c") ? 2 : 1);
+      first.getStateMachineLogEntryBuilder().setClientId(RaftFolder.GROUP.toByteString());
+      member.division().getRaftLog().appendEntry(first.build()).get();
+      member.stop();
+    }
+    try {
+      all.get(0).reopen();
+      all.get(1).reopen();
+      soon().until(() -> all.stream().anyMatch(RaftMember::isLeader));
+
+      member.reopen();
+      soon().until(() -> member.nextIndex() > 1);
+      assertThat(member.division().getRaftLog().getTermIndex(0).getTerm()).isEqualTo(1);
+    } finally {
+      all.get(0).close();
+      all.get(1).close();
+    }
+  }
+
+  @Test
   void aLeaderClosesWithoutWaitingForItsStreamsToAFrozenPeer() throws Exception {
     int port = TestCluster.freePorts();
     try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {

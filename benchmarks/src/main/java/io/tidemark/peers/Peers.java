@@ -51,7 +51,7 @@ public final class Peers implements Callable<Integer> {
   private int pace = 500;
 
   @Option(names = "--timeout", description = "The silence after which a server counts as dead.")
-  private Duration timeout = Duration.ofMillis(250);
+  private Duration timeout = Duration.ofMillis(500);
 
   @Option(names = "--from-followers", description = "Kafka's consumers fetch from its followers.")
   private boolean fromFollowers;
@@ -88,8 +88,11 @@ public final class Peers implements Callable<Integer> {
     peer.connect();
     var source = new Source(setup.workload(), peer, tick, pace);
     var play = new Play(peer, source, servers);
-    play.run(script);
-    play.printFreshness();
+    try {
+      play.run(script);
+    } finally {
+      play.printFreshness();
+    }
     long right = peer.rightReaders(source.expected());
     System.out.printf("peer=%s right_readers=%d/%d %s%n", kind, right, readers, peer.figures());
     return right == readers ? 0 : 1;

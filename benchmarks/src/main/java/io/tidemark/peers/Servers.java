@@ -92,7 +92,7 @@ final class Servers {
   }
 
   void await(String what, BooleanSupplier condition) {
-    if (!Waits.until(Duration.ofMinutes(2), condition)) {
+    if (!Waits.until(Duration.ofMinutes(1), condition)) {
       throw new IllegalStateException("gave up waiting for " + what + "; see " + folder);
     }
   }

@@ -54,18 +54,21 @@ final class Valkey implements Peer {
     }
   }
 
+  /** Sentinel drops the clients of a leaf that it moves. */
   private static void listen(int port, Sightings seen) {
-    try (Jedis leaf = ValkeyServers.connect(port, PATIENCE_MILLIS)) {
-      leaf.subscribe(
-          new JedisPubSub() {
-            @Override
-            public void onMessage(String channel, String write) {
-              seen.reached(Integer.parseInt(write));
-            }
-          },
-          ValkeyWriter.LAST);
-    } catch (JedisException ended) {
-      // Leaves end with the run. If one ends sooner, the run gives up waiting for its readers.
+    while (true) {
+      try (Jedis leaf = ValkeyServers.connect(port, PATIENCE_MILLIS)) {
+        leaf.subscribe(
+            new JedisPubSub() {
+              @Override
+              public void onMessage(String channel, String write) {
+                seen.reached(Integer.parseInt(write));
+              }
+            },
+            ValkeyWriter.LAST);
+      } catch (JedisException dropped) {
+        Waits.sleep(Duration.ofMillis(5));
+      }
     }
   }
 
@@ -100,8 +103,7 @@ final class Valkey implements Peer {
     ports.forEach(servers::rejoin);
     // A leaf that is ahead of its new relay would need a full copy.
     Waits.sleep(Duration.ofSeconds(1));
-    tree.spread();
-    servers.resetSentinels();
+    servers.unwatched(tree::spread);
   }
 
   @Override

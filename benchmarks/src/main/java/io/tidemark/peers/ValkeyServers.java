@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -38,14 +40,14 @@ final class ValkeyServers {
     }
     relays.forEach(this::awaitLink);
     for (int port : sentinels()) {
-      setup.servers().startServer(port, sentinel(port));
+      setup.servers().startServer(port, command("valkey-sentinel", port, ""));
     }
     for (int port : leaves()) {
       String parent = replicaOf(relays.get(leaves().indexOf(port) % relays.size()));
       setup.servers().start(port, server(port, parent + "replica-priority 0\n"));
     }
     leaves().forEach(this::awaitLink);
-    awaitSentinels();
+    monitor(setup.port());
   }
 
   /** The primary and the relays, whichever is which by now. */
@@ -65,8 +67,8 @@ final class ValkeyServers {
     return IntStream.range(first, first + count).mapToObj(each -> setup.port() + each).toList();
   }
 
-  /** The primary's port, as a Sentinel gives it. */
-  int primary() {
+  /** The primary's port, as a Sentinel gives it. It waits while none watches. */
+  synchronized int primary() {
     try (Jedis sentinel = connect(sentinels().getFirst(), PATIENCE_MILLIS)) {
       return Integer.parseInt(sentinel.sentinelGetMasterAddrByName(GROUP).get(1));
     }
@@ -83,15 +85,28 @@ final class ValkeyServers {
     awaitLink(port);
   }
 
-  /** Makes the Sentinels forget the leaves that they found below a promoted relay. */
-  void resetSentinels() {
-    for (int port : sentinels()) {
-      await(port, sentinel -> sentinel.sentinelReset(GROUP) == 1);
-    }
-    awaitSentinels();
+  /**
+   * Moves leaves while no Sentinel watches. They count the leaves below a promoted relay as theirs,
+   * and would put them back.
+   */
+  synchronized void unwatched(Consumer<List<Integer>> move) {
+    int primary = primary();
+    List<Integer> relays = relays();
+    sentinels().forEach(port -> await(port, sentinel -> sentinel.sentinelRemove(GROUP) != null));
+    move.accept(relays);
+    monitor(primary);
   }
 
-  private void awaitSentinels() {
+  private void monitor(int primary) {
+    Map<String, String> settings =
+        Map.of(
+            "down-after-milliseconds", Integer.toString(setup.timeoutMillis()),
+            "failover-timeout", Integer.toString(4 * setup.timeoutMillis()),
+            "parallel-syncs", Integer.toString(Setup.RELAYS));
+    for (int port : sentinels()) {
+      await(port, sentinel -> sentinel.sentinelMonitor(GROUP, Servers.HOST, primary, 2) != null);
+      await(port, sentinel -> sentinel.sentinelSet(GROUP, settings) != null);
+    }
     String whole = "slaves=" + Setup.RELAYS + ",sentinels=" + SENTINELS;
     sentinels().forEach(port -> await(port, sentinel -> sentinel.info().contains(whole)));
   }
@@ -146,20 +161,6 @@ final class ValkeyServers {
   private List<String> server(int port, String more) throws IOException {
     String common = "save \"\"\nrepl-diskless-load swapdb\nenable-debug-command local\n";
     return command("valkey-server", port, common + more);
-  }
-
-  private List<String> sentinel(int port) throws IOException {
-    int timeout = setup.timeoutMillis();
-    return command(
-        "valkey-sentinel",
-        port,
-        """
-        sentinel monitor %1$s %2$s %3$d 2
-        sentinel down-after-milliseconds %1$s %4$d
-        sentinel failover-timeout %1$s %5$d
-        sentinel parallel-syncs %1$s %6$d
-        """
-            .formatted(GROUP, Servers.HOST, setup.port(), timeout, 4 * timeout, Setup.RELAYS));
   }
 
   private List<String> command(String program, int port, String settings) throws IOException {

@@ -26,7 +26,7 @@ final class ValkeyTree {
   private static final int LEAF_PATIENCE_MILLIS = 120_000;
 
   private final ValkeyServers servers;
-  private final Map<Integer, Jedis> leaves = new HashMap<>();
+  private final Map<Integer, Jedis> leaves = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> parents = new HashMap<>();
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private List<Integer> relays;
@@ -35,10 +35,7 @@ final class ValkeyTree {
   ValkeyTree(ValkeyServers servers) {
     this.servers = servers;
     relays = servers.relays();
-    for (int port : servers.leaves()) {
-      leaves.put(port, ValkeyServers.connect(port, LEAF_PATIENCE_MILLIS));
-    }
-    spread();
+    spread(relays);
   }
 
   void watch() {
@@ -65,10 +62,10 @@ final class ValkeyTree {
     evicted += deal(leaf -> Objects.equals(parents.get(leaf), port));
   }
 
-  /** Gives each relay its share of the leaves, and waits until they follow. */
-  void spread() {
+  /** Gives each of these relays its share of the leaves, and waits until they follow. */
+  void spread(List<Integer> over) {
     synchronized (this) {
-      relays = servers.relays();
+      relays = over;
       deal(_ -> true);
     }
     servers.leaves().forEach(servers::awaitLink);
@@ -87,15 +84,21 @@ final class ValkeyTree {
     return Collections.frequency(ValkeyServers.onEach(moving, this::follow), true);
   }
 
-  /** Fails only for a leaf that has ended. */
+  /** Tries twice, as Sentinel may have dropped the connection that was kept. */
   private boolean follow(int leaf) {
-    try {
-      Objects.requireNonNull(leaves.get(leaf))
-          .replicaof(Servers.HOST, Objects.requireNonNull(parents.get(leaf)));
-      return true;
-    } catch (JedisException ended) {
-      return false;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try {
+        connection(leaf).replicaof(Servers.HOST, Objects.requireNonNull(parents.get(leaf)));
+        return true;
+      } catch (JedisException dropped) {
+        leaves.remove(leaf);
+      }
     }
+    return false;
+  }
+
+  private Jedis connection(int leaf) {
+    return leaves.computeIfAbsent(leaf, _ -> ValkeyServers.connect(leaf, LEAF_PATIENCE_MILLIS));
   }
 
   /** How many times the rule moved a leaf. */

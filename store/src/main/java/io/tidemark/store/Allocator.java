@@ -32,7 +32,7 @@ final class Allocator {
 
   final Spares spares = new Spares();
   private final long capBytes;
-  private final Map<Integer, SizeClass> classes = new LinkedHashMap<>();
+  private final SizeClass[] classes = new SizeClass[classOf(LARGE_BYTES) + 1];
   private @Nullable Slab[] slabsByUnit = new Slab[0];
   private long residentBytes;
   private long usedBytes;
@@ -44,6 +44,13 @@ final class Allocator {
 
   Allocator(long capBytes) {
     this.capBytes = capBytes;
+    Arrays.setAll(classes, _ -> new SizeClass());
+  }
+
+  /** Numbers the sizes of cell, by their highest bit and the three below it. */
+  private static int classOf(int cellBytes) {
+    int shift = Integer.SIZE - 4 - Integer.numberOfLeadingZeros(cellBytes);
+    return 8 * shift + (cellBytes >>> shift);
   }
 
   /** Says that a stage is loading, and how large it is, so that it starts on huge pages if due. */
@@ -81,7 +88,7 @@ final class Allocator {
       boundSpares();
       return block;
     }
-    SizeClass sizeClass = classes.computeIfAbsent(cellBytes, _ -> new SizeClass());
+    SizeClass sizeClass = classes[classOf(cellBytes)];
     if (sizeClass.withRoom.isEmpty()) {
       Slab fresh =
           open(
@@ -141,8 +148,8 @@ final class Allocator {
     slab.free(block);
     usedBytes -= slab.cellBytes;
     freedBytes += slab.cellBytes;
-    SizeClass sizeClass = slab.draining ? null : classes.get(slab.cellBytes);
-    if (sizeClass != null) {
+    if (!slab.draining && slab.cellBytes <= LARGE_BYTES) {
+      SizeClass sizeClass = classes[classOf(slab.cellBytes)];
       sizeClass.freeCells++;
       if (slab.used() == slab.cells - 1) {
         sizeClass.withRoom.add(slab);
@@ -177,7 +184,7 @@ final class Allocator {
     }
     SizeClass worst = null;
     long most = 0;
-    for (SizeClass sizeClass : classes.values()) {
+    for (SizeClass sizeClass : classes) {
       long gain = gain(sizeClass);
       if (gain > most) {
         most = gain;
@@ -230,7 +237,7 @@ final class Allocator {
       }
     }
     slabsByUnit = new Slab[0];
-    classes.clear();
+    Arrays.setAll(classes, _ -> new SizeClass());
     residentBytes = 0;
     usedBytes = 0;
   }

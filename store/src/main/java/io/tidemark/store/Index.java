@@ -45,6 +45,11 @@ final class Index {
     return (int) (((long) Slot.hash(slot) * capacity) >>> Slot.HASH_BITS);
   }
 
+  /** The slot that a search for this hash looks at first, which is mostly the key's own; or 0. */
+  static long first(long index, long keyHash) {
+    return index == EMPTY ? 0 : get(index, home(Slot.ofHash(keyHash), capacity(index)));
+  }
+
   /**
    * The key's slot, whose image has a sound header, or 0.
    *

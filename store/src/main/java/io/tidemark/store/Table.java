@@ -27,6 +27,7 @@ public final class Table implements AutoCloseable {
   private final Engine engine;
   private final State.Source published = new State.Source();
   private final Encoder scrubbed = new Encoder(0);
+  private final Prefetch prefetch = new Prefetch();
   private Shard[] shards = new Shard[Shards.COUNT];
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
@@ -123,6 +124,7 @@ public final class Table implements AutoCloseable {
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
     Collection<RowChanges> rows = RowChanges.group(changes);
+    prefetch.rows(rows, shards);
     Stage level = stage != null && stage.followsTable() ? stage : null;
     long bytes = 0;
     for (RowChanges row : rows) {

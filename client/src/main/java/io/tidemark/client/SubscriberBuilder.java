@@ -133,6 +133,12 @@ public final class SubscriberBuilder {
     return this;
   }
 
+  /** How fast it re-hashes its table to find rotted memory: 1 KiB to 64 MiB, by default 4 MiB. */
+  public SubscriberBuilder scrubBytesPerSecond(long bytes) {
+    replica = replica.withScrubBytesPerSecond(bytes);
+    return this;
+  }
+
   /** The staleness past which it reports {@code behind}. 5 seconds by default. */
   public SubscriberBuilder behindAfter(Duration staleness) {
     replica = replica.withBehindAfter(staleness);

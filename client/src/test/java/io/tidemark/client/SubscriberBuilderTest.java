@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tidemark.net.Address;
 import java.net.URI;
@@ -16,5 +17,14 @@ class SubscriberBuilderTest {
     assertThat(SubscriberBuilder.defaultListen(List.of(GONE, URI.create("http://127.0.0.1:7402"))))
         .isEqualTo(Address.ANY_LOOPBACK_PORT);
     assertThat(SubscriberBuilder.defaultListen(List.of(GONE))).isEqualTo(new Address("0.0.0.0", 0));
+  }
+
+  @Test
+  void theScrubCanBeNeitherStoppedNorMadeToStallTheStream() {
+    for (long bytes : new long[] {-1, 0, 1L << 30}) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Subscriber.builder().scrubBytesPerSecond(bytes))
+          .withMessageContaining("1 KiB to 64 MiB");
+    }
   }
 }

@@ -46,6 +46,19 @@ public record ReplicaSettings(
         reloadSavesBytes);
   }
 
+  public ReplicaSettings withScrubBytesPerSecond(long bytes) {
+    if (bytes < 1 << 10 || bytes > 64 << 20) {
+      throw new IllegalArgumentException("the scrub must read from 1 KiB to 64 MiB a second");
+    }
+    return new ReplicaSettings(
+        behindAfter,
+        readyWithoutSourceAfter,
+        stagingCores,
+        bytes,
+        checkpointAfterBytes,
+        reloadSavesBytes);
+  }
+
   public static ReplicaSettings defaults() {
     return new ReplicaSettings(
         Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 4L << 20, 32L << 20, 256L << 20);

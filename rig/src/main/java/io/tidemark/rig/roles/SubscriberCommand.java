@@ -65,6 +65,12 @@ public final class SubscriberCommand implements Callable<Integer> {
       description = "The cap on its table, such as 3GB.")
   private @Nullable Long memoryCap;
 
+  @Option(
+      names = "--scrub",
+      converter = Quantities.Bytes.class,
+      description = "How much of its table to re-hash each second.")
+  private @Nullable Long scrub;
+
   @Option(names = "--read-every", description = "The mean time between sampled reads.")
   private Duration readEvery = Duration.ofMillis(100);
 
@@ -121,6 +127,9 @@ public final class SubscriberCommand implements Callable<Integer> {
         .listen(listen)
         .advertise(advertise)
         .insecure(insecure);
+    if (scrub != null) {
+      builder.scrubBytesPerSecond(scrub);
+    }
     return memoryCap == null ? builder : builder.memoryCapBytes(memoryCap);
   }
 
@@ -137,7 +146,7 @@ public final class SubscriberCommand implements Callable<Integer> {
           Waits.sleep(Duration.ofNanos(random.nextLong(2 * readEvery.toNanos())));
           over = probe.read(table);
         } else {
-          table.awaitReady(Duration.ofMillis(250));
+          table.awaitReady(Duration.ofSeconds(1));
           probe.watch(table);
           ready = true;
         }

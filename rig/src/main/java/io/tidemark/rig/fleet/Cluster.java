@@ -239,6 +239,8 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void killAll() {
+    // Waiting for each in turn takes minutes when the others keep the cores from it.
+    members.reversed().forEach(member -> member.signal(Process::destroyForcibly));
     members.reversed().forEach(member -> member.end(Process::destroyForcibly));
   }
 

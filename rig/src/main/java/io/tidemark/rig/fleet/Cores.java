@@ -12,16 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usual null for the rig's own cores
  * @param struck for those that are recovering; null to leave them with the rest
- * @param nice added to the niceness of all their threads
+ * @param fair whether each has a session of its own. The kernel's autogroups then share the cores
+ *     by process, and niceness counts only within one, as if each had a slow machine to itself
  */
-public record Cores(@Nullable String usual, @Nullable String struck, int nice) {
-  public static final Cores SHARED = new Cores(null, null, 0);
+public record Cores(@Nullable String usual, @Nullable String struck, boolean fair) {
+  public static final Cores SHARED = new Cores(null, null, false);
 
   /** What goes before the command that starts a subscriber. */
   List<String> prefix(boolean recovering) {
     var prefix = new ArrayList<String>();
-    if (nice != 0) {
-      prefix.addAll(List.of("nice", "-n", Integer.toString(nice)));
+    if (fair) {
+      prefix.add("setsid");
     }
     if (usual != null) {
       prefix.addAll(List.of("taskset", "-c", list(recovering)));

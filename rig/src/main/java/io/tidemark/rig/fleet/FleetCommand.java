@@ -124,9 +124,9 @@ public final class FleetCommand implements Callable<Integer> {
   private @Nullable String subscriberCpus;
 
   @Option(
-      names = "--subscriber-nice",
-      description = "Their niceness. At 10, their loading is as urgent as their stream.")
-  private int subscriberNice;
+      names = "--fair-shares",
+      description = "Share the cores by subscriber, not by thread. Use with --subscriber-cpus.")
+  private boolean fairShares;
 
   @Option(names = "--tls", description = "Make credentials, and use them on every connection.")
   private boolean tls;
@@ -179,7 +179,7 @@ public final class FleetCommand implements Callable<Integer> {
                 Jvms.flags("relay"),
                 Kind.EMBEDDED,
                 subscriberJvm(settings.subscribers(), fleetWork)),
-            new Cores(subscriberCpus, null, subscriberNice));
+            new Cores(subscriberCpus, null, fairShares));
     System.err.println("starting; logs are in " + out.resolve("logs"));
     try (var recorder = new Recorder(layout.traces(), "driver", "driver");
         var cluster = new Cluster(layout, hosts, recorder)) {

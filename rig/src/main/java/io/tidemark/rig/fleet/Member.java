@@ -158,13 +158,21 @@ public final class Member {
     cluster.observe(place, started);
   }
 
+  /** As {@link #end}, without the wait. */
+  synchronized void signal(Consumer<Process> how) {
+    Life now = life;
+    if (now != null) {
+      now.ending().set(true);
+      how.accept(now.process());
+    }
+  }
+
   synchronized void end(Consumer<Process> how) {
     Life now = life;
     if (now == null) {
       return;
     }
-    now.ending().set(true);
-    how.accept(now.process());
+    signal(how);
     if (now.process()
         .onExit()
         .completeOnTimeout(now.process(), 30, TimeUnit.SECONDS)

@@ -48,7 +48,7 @@ final class Mishaps {
     actions.put(
         "cpus",
         lists ->
-            cluster.cores(new Cores(lists.getFirst(), lists.getLast(), cluster.cores().nice())));
+            cluster.cores(new Cores(lists.getFirst(), lists.getLast(), cluster.cores().fair())));
     return actions;
   }
 

@@ -141,6 +141,24 @@ bound for 200 of those and 1.16 for 500, which fits 2.3 s plus the headers' shar
 An introduction names at most 20 nodes, and a child asks for one only while it has too few peers. The
 last column includes them, with the manifest, the announcements and the duplicate last chunks.
 
+## Slow subscribers doubled the copies
+
+With 1,001 real subscribers the origins sent 1.5 copies a zone, where the simulator had always given 1.05. It gave 2.09
+once we slowed its subscribers to the 84 Mbit/s that the real ones' processors allowed.
+
+A zone's two gateways each take half from an origin and trade the rest. Each also had 200 children with four blocks
+requested, and slow ones hold their place in the window for longer. The sibling's requests stood in that queue, so it
+looked slow, and both went back to the origin.
+
+| A sibling relay's requests | 200 subscribers, 10 relays | 334 and 4 |
+|---|---|---|
+| Queue with the children's | 2.03 copies a zone | Not run; 2.09 at 1,001 and 10 |
+| Have a head start of 0.3 or 2 s | 1.05 | 1.73 with 1 s |
+| **Go first** | | 1.05 |
+
+The head start looked like a cure at the small size, but the queue grows with the children. Subscribers finish no later
+either way: 33.7 s against 33.8. Snapshots that nobody waits for still queue behind a delta.
+
 ## Limits
 
 - A chunk is passed on only once it is whole, so few large chunks spread slowly: ten of 20 MB took six

@@ -26,8 +26,11 @@ final class Uploader {
   /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
 
-  /** A relay that waited behind its sibling's subscribers would fetch across zones instead. */
-  private static final long RELAY_HEAD_START_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * Longer than any queue. A relay that waited behind its sibling's subscribers would fetch across
+   * zones instead.
+   */
+  private static final long RELAY_HEAD_START_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
@@ -90,7 +93,9 @@ final class Uploader {
     int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
     Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
     long dueAt = site.now() + handicapNanos(request.urgency()) + leadNanos(request, holdings);
-    if (from.kind == Neighbour.Kind.PEER && from.node.role() == Role.RELAY) {
+    if (from.kind == Neighbour.Kind.PEER
+        && from.node.role() == Role.RELAY
+        && request.urgency() != Chunks.Fetch.BACKGROUND) {
       dueAt -= RELAY_HEAD_START_NANOS;
     }
     for (Message.BlockId block : request.blocks()) {

@@ -52,3 +52,21 @@ of the samples, sockets 9 to 14%, and applying and scrubbing most of the rest. S
 meet the target, and the interval was left where healthy freshness needs it.
 
 A standby could stay silent until a child asks, which would save 20 of the 70 frames. It was not built.
+
+## Late commits and the interval
+
+A change that was slow to commit then waited for a frame like any other, so the two added up. A relay can see that changes are being
+held up: the newest batch in the frame that it sends is older than usual. `Cadence` brings the next frame forward by that much, and
+later frames pay the time back. It uses only differences of the leader's clock, and the debt is bounded, so a wrong clock cannot raise the rate.
+
+We replayed 28 s of a relay's real arrivals, from three origins with no delay between them, under each rule. Times run from the call to
+the `Writer` until the frame leaves, for each second's slowest change.
+
+| | Frames/s | Median second, ms | Worst |
+|---|---|---|---|
+| Every 20 ms | 50.0 | 39.7 | 49.2 |
+| **Sooner after a stale frame** | 49.8 | 31.3 | 41.2 |
+| A frame for every batch | About 165 | 25.4 | 41.2 |
+
+So the interval no longer shows in the worst second. We first thought of timing the interval from the arrival of the last batch sent,
+which needs no clock. But held-up batches arrive in a burst, the first would set off a frame, and the rest would wait the whole interval.

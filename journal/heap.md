@@ -63,7 +63,8 @@ an allocation stall.
 
 1 GiB looked best until the larger table, whose partitions in flight came to more than that. They grow with the table and the
 workers, so from about twice that size the same will happen at 2 GiB: the build then costs more processor time, and the heap grows as it must. We
-did not run that. `HeapTarget` sets the limit at the start, because the JVM refuses a flag that is above the heap's own limit.
+did not run that. `HeapTarget` sets the limit at the start, because the JVM refuses a flag that is above the heap's own limit. An origin that
+is building nothing now has [a lower one](origin-stalls.md#growing-the-heap).
 
 ## A subscriber's heap is touched in advance
 

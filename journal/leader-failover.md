@@ -37,8 +37,8 @@ the request by which a leader hands over. Nothing about who may vote or win has 
 ## The writer
 
 It no longer gives up on an attempt. After 50 ms plus four times the usual latency it asks the next origin
-as well, which holds the write until there is a leader. With one small request in flight
-([the write path](write-path.md#pacing)), nothing has to be put back in order.
+as well, which holds the write until there is a leader. The results below are from when it had one small request
+in flight; [it now has four](write-path.md#between-zones).
 
 ## Results
 

@@ -53,10 +53,9 @@ answer, so it applies only after an entry that held several writes. Such a calle
 HTTP, at a median of 3.5 ms.
 
 Those two gaps added up, and pipelined small requests had two traps. Each change of origin could hold them for
-100 ms. And from the code, once one was refused for arriving early, each new one would be refused behind it. Now a
-writer has one small request in flight, at most every 5 ms, and pipelines only full ones. The leader's gap is a mean of
-4 ms with 12 ms of credit, so it binds only when many writers are at work. The price is that a writer far from the
-origins waits one and a half round trips on average, not one.
+100 ms. And from the code, once one was refused for arriving early, each new one would be refused behind it. So we
+gave a writer one small request in flight, at most every 5 ms, and pipelined only full ones, which [proved wrong between
+zones](#between-zones). The leader's gap is a mean of 4 ms with 12 ms of credit, so it binds only when many writers are at work.
 
 ## The tail
 
@@ -93,6 +92,52 @@ With a real disk and a fleet on the same four cores, the aim of 20 ms is missed:
 [leader failover](leader-failover.md#results), the steady phase's slowest answer took 25 to 57 ms in six runs, and 268 in a seventh, with no election and for a cause that we did not find. We did not build
 followers that apply a committed entry before their own sync ends. Ratis commits nothing before the leader's sync, so one disk
 would still set the worst second.
+
+## Between zones
+
+On separate machines the slowest answer of a median second took 15 to 25 ms, though a sync takes under 1. To see why, a Java agent logged
+the entry and exit of about twenty methods, ours and Ratis's, in every process of `bin/rig fleet --tls --full-jvms --zones 3`. For the
+second run each origin's link went through a process that held every packet for 0.55 ms, so origins were 2.2 ms apart. All shared six
+cores of a busy machine, with the origins on its disk. One run each, in ms:
+
+| Stage | No delay: median | Each second's slowest | 2.2 ms apart: median | Each second's slowest |
+|---|---|---|---|---|
+| A request's oldest write waits in the `Writer` | 4.9 | 10.7 | 9.5 | 16.3 |
+| To the leader's HTTP handler | 0.7 | 1.7 | 1.7 | 3.3 |
+| To the proposer, and its check | 0.3 | 1.1 | 0.4 | 1.7 |
+| Raft, of which 0.6 is a sync | 2.3 | 6.0 | 5.7 | 9.8 |
+| Back to the `Writer` | 1.0 | 2.1 | 1.8 | 3.6 |
+| **Until the answer** | 9.5 | 21.5 | 19.6 | 34.7 |
+
+Half of it was the wait for the request before. Between zones a commit takes longer than the 5 ms gap, so a change paid for two commits, and
+for any stall in either. No other stage stood out: the slow commits were several waits of a few milliseconds for a core, in different threads.
+
+| Change | Why |
+|---|---|
+| A `Writer` keeps its pace with up to four small requests in flight | The wait in the `Writer` fell to 4.6 and 4.7 ms |
+| The turnstile also asks the ledger for a writer's last number | It held a pipelined request for 100 ms whenever the one before had gone to another origin |
+| Idle connections are used in turn | The fourth would expire, and its handshake would come in the middle of a stall |
+| Six Raft entries in flight, not two | Ticks take places too |
+| A heartbeat names the last entry that the follower acknowledged | Ratis names none while entries are in flight, and a follower then learns nothing from it |
+| [A late commit brings the next frame forward](batching.md#late-commits-and-the-interval) | The two waits added up |
+
+The price is twice as many entries between zones, and that a `Writer`'s increment is not checked against its own writes that are still in flight,
+which was never promised.
+
+Freshness over the delayed links, with `--subscribers 3 --network namespaces`, 10,000 or 20,000 rows, 20 s of warm-up and then 15 or 20 s steady, in ms.
+The two builds ran in turns, at load averages of 90 to 1,500 from other work. Each "after" also has that hour's other changes to the stream and to Raft.
+
+| | Before | After |
+|---|---|---|
+| Median second | 55, 64, 60, 61, 67 | 39, 52, 55, 55, 42, 68 |
+| Worst second | 79, 85, 74, 82, 83 | 52, 70, 95, 82, 54, 119 |
+| Leader killed | 396, 496, 448, 552 | 611, 549, 590, 518 |
+
+The first "after" lacked the heartbeat's change, and was traced. The aim of 50 ms was missed in every run, on cores that were short.
+
+A killed leader cost about 100 ms more, and we have not settled why. In one trace the writes were saved in order soon after the new leader was ready.
+But each of the four requests had opened its own TLS connection to each survivor, on cold code, in the middle of the election and on the same cores.
+Keeping those connections open in advance is the next thing to try.
 
 ## Throughput
 

@@ -120,8 +120,8 @@ final class Play {
     System.out.printf("  %-48s %7.0f", step.name(), (from - source.dueNanos(1)) / 1e9);
     for (double quantile : new double[] {1, 0.5}) {
       for (var column : List.<ToLongFunction<Wait>>of(Wait::p99Nanos, Wait::p100Nanos)) {
-        long[] sorted = seconds.values().stream().mapToLong(column).sorted().toArray();
-        System.out.printf(" %7.1f", sorted[(int) Math.ceil(quantile * (sorted.length - 1))] / 1e6);
+        long[] nanos = seconds.values().stream().mapToLong(column).toArray();
+        System.out.printf(" %7.1f", Freshness.quantile(nanos, quantile) / 1e6);
       }
     }
     if (step.refreshed() > step.after()) {

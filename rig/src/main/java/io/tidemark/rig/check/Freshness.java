@@ -81,6 +81,12 @@ public final class Freshness {
     return Math.ceilDiv(count * 99, 100) - 1;
   }
 
+  /** One of the values, which may be in any order; the higher where it falls between two. */
+  public static long quantile(long[] values, double quantile) {
+    long[] sorted = Arrays.stream(values).sorted().toArray();
+    return sorted[(int) Math.ceil(quantile * (sorted.length - 1))];
+  }
+
   /** By second of the run. */
   public NavigableMap<Long, Window> windows() {
     return windows;

@@ -1,6 +1,5 @@
 package io.tidemark.rig.report;
 
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -8,12 +7,6 @@ import java.util.Map;
 /** The closing line of a report, for programs to read. */
 final class Figures {
   private final Map<String, String> values = new LinkedHashMap<>();
-
-  /** One of the values, which may be in any order; the higher where it falls between two. */
-  static long quantile(long[] values, double quantile) {
-    long[] sorted = Arrays.stream(values).sorted().toArray();
-    return sorted[(int) Math.ceil(quantile * (sorted.length - 1))];
-  }
 
   void put(String key, long value) {
     values.put(key, Long.toString(value));

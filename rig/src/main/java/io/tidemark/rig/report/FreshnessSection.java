@@ -1,6 +1,7 @@
 package io.tidemark.rig.report;
 
 import io.tidemark.rig.check.Evidence;
+import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.check.Freshness.Window;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.history.Outage;
@@ -66,6 +67,6 @@ final class FreshnessSection {
 
   private static double millis(
       Collection<Window> windows, ToLongFunction<Window> micros, double quantile) {
-    return Figures.quantile(windows.stream().mapToLong(micros).toArray(), quantile) / 1e3;
+    return Freshness.quantile(windows.stream().mapToLong(micros).toArray(), quantile) / 1e3;
   }
 }

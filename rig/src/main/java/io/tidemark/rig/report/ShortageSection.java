@@ -1,6 +1,7 @@
 package io.tidemark.rig.report;
 
 import io.tidemark.rig.check.Evidence;
+import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.check.Freshness.Window;
 import io.tidemark.rig.history.Event.Shortage;
 import io.tidemark.rig.history.History;
@@ -99,7 +100,8 @@ final class ShortageSection {
     long[] busy = peaks(processes, window, Shortage::busyPercent);
     return waits.length == 0
         ? "-"
-        : "%d / %3d".formatted(Figures.quantile(waits, quantile), Figures.quantile(busy, quantile));
+        : "%d / %3d"
+            .formatted(Freshness.quantile(waits, quantile), Freshness.quantile(busy, quantile));
   }
 
   private long worstOfAll(Window window, ToLongFunction<Shortage> measure) {
@@ -124,7 +126,7 @@ final class ShortageSection {
         long[] waits = peaks(of(role), window, Shortage::waitedMillisPerSecond);
         if (waits.length > 0) {
           double quantile = role.equals(Trace.SUBSCRIBER) ? 0.5 : 1;
-          chart.add(role, (double) window.second(), (double) Figures.quantile(waits, quantile));
+          chart.add(role, (double) window.second(), (double) Freshness.quantile(waits, quantile));
         }
       }
     }

@@ -155,6 +155,10 @@ a `Writer` got 84,000, 97,000 and 122,000 after 12 s of warm-up, in turns with 1
 On origins that had run for a minute or more it got 179,000 and 188,000. We suspect the optimising compiler's low priority, and did
 not confirm it. On 14 cores at a load of 90, a `Writer` got 116,000 to 139,000, and 16 JSON writers 248,000.
 
+The changes for zones left throughput level. Back to back on 22 cores of a busy machine, the `Writer` got 189,000 and 203,000 before and 199,000 and 231,000
+after, and JSON 225,000 and 244,000. Minutes earlier the new code got 212,000 three times, and 186,000 with JSON. On six cores it got 39,000 to 71,000 at a load
+of over 100, and the old code 114,000 to 127,000 a minute later, as the load fell.
+
 We expected Ratis to be the limit, but its threads took under 40% of a core. In a JSON run of the first
 row, the leader's table took 53% of a core and its check 46%. They add up to one because they took turns:
 the check waits until the table shows what was acknowledged, and with large entries all the waiting

@@ -73,7 +73,7 @@ final class Crowd {
             BulkSettings.defaults());
     List<Env> loops =
         IntStream.range(0, Math.ceilDiv(plan.children, CHILDREN_A_LOOP))
-            .mapToObj(i -> transport.newEnv("crowd-" + i))
+            .mapToObj(i -> withoutWorkers(transport.newEnv("crowd-" + i)))
             .toList();
     List<Crowd> children =
         IntStream.range(0, plan.children)
@@ -95,6 +95,11 @@ final class Crowd {
     }
     out.flush();
     System.exit(0);
+  }
+
+  /** Workers yield to loops, and while they wait, every child's unwritten log fills the heap. */
+  private static Env withoutWorkers(Env env) {
+    return new Env(env.clock(), env.loop(), env.loop(), env.network(), env.random());
   }
 
   private void note() {

@@ -68,9 +68,9 @@ public final class Trial implements AutoCloseable {
     Process watched = started.getLast();
     Thread.sleep(Duration.ofSeconds(2));
     // A heap that grows, or is short of room, stalls all the children at once.
-    String heap = 512 + 2 * plan.children + "m";
+    String heap = 512 + 3 * plan.children + "m";
     List<String> flags =
-        List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
+        List.of("-XX:+UseZGC", "-XX:ConcGCThreads=4", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
     Process crowd = start(List.of(), Crowd.class, flags, 0);
 
     sleepUntil(plan.warmUpSeconds);

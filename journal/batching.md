@@ -51,7 +51,7 @@ optimising compiler and 6.6% without, against a target of 3% for the whole proce
 of the samples, sockets 9 to 14%, and applying and scrubbing most of the rest. So fewer frames could not
 meet the target, and the interval was left where healthy freshness needs it.
 
-A standby could stay silent until a child asks, which would save 20 of the 70 frames. It was not built.
+Standbys have since [fallen silent](standbys.md), which leaves 52 of those 70 frames.
 
 ## Late commits and the interval
 

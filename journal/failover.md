@@ -40,7 +40,7 @@ double the bandwidth, which is what limits a relay: at 1 Gbit/s and 60% use, abo
 That buys some 100 ms, in the one second of a freeze.
 
 Children have since learnt to [ask a standby for late batches](hedging.md), which gains those 100 ms without
-the second copy. The figures below are from before that.
+the second copy. The figures below are from before that, and from before standbys were [polled](standbys.md) for their heads.
 
 ## Simulated, at fleet size
 

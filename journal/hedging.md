@@ -24,8 +24,7 @@ when they cost nothing.
 Two limits keep it from feeding an overload. A child that lacks more than 256 KiB gets only the head, and
 a child that is in the middle of a large frame asks nobody.
 
-As heads are no longer urgent, standbys send them every 150 ms. Two standbys therefore cost fewer frames
-than one did: 13 a second against 20.
+As heads were no longer urgent, standbys went to sending them every 150 ms, and later to [waiting for a poll](standbys.md).
 
 ## Measured
 
@@ -51,7 +50,7 @@ thread is then nearly full, so frames are late, so children ask relays that are 
 | **No answers from a relay with over 500 children** | 112 ms | 4.1 s | 0.92 | 1,637 |
 | Both, as other work started on the machine | 2,689 ms | 7.2 s | 0.86 | 1,290 |
 
-We kept the limit, which no test covers yet. It is not enough: the second standby's heads are 6,700 frames a second
+The limit was not enough: the second standby's heads are 6,700 frames a second
 that such a relay cannot spare, and children that change parents add to the load. With 700 children the same trial gave
-46 and 119 ms. The likely cure is a second standby that stays silent until it is asked. The children of this trial also
-share one JVM, which may be part of it.
+46 and 119 ms. [Silent standbys and a budget](standbys.md) replaced the limit. That work also showed that the trial's
+children, who share one JVM, can collapse by themselves, so this table overstates the relay's part.

@@ -70,7 +70,12 @@ public final class Trial implements AutoCloseable {
     // A heap that grows, or is short of room, stalls all the children at once.
     String heap = 512 + 3 * plan.children + "m";
     List<String> flags =
-        List.of("-XX:+UseZGC", "-XX:ConcGCThreads=4", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
+        List.of(
+            "-XX:+UseZGC",
+            "-XX:ConcGCThreads=4",
+            "-XX:+AlwaysPreTouch",
+            "-Xms" + heap,
+            "-Xmx" + heap);
     Process crowd = start(List.of(), Crowd.class, flags, 0);
 
     sleepUntil(plan.warmUpSeconds);

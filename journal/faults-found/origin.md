@@ -19,6 +19,7 @@
 | `TailTest`, once | Ratis did not start | Members of one name in one process share a count of their metrics, which is not changed atomically | Only tests have such members. They take a lock |
 | `FullDiskTest`, once; then 13 of 80 runs of the same steps | Two members elected nobody while the third had a full disk | The third alone held the floor: [see below](#two-tests-that-depended-on-who-led) | The runner-up [copies its tail](../origin-log.md#the-longest-log-on-a-full-disk) |
 | Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file stays behind for 2 s reopens Ratis. `FullDiskTest.aRunningMember…` fails without that. We first looked once, under what we took for the lock of the save. It is not, and three fresh origins reopened for nothing |
+| Reading the `Writer` once it had four small requests in flight, then a test | A saved write failed with an unknown outcome, although the origin was up | Its answer was lost, and the other three places went on. The ledger keeps 64 numbers, a third of a second at that pace, so the retry was too old. The limit had been on requests in flight, and not on their span | The `Writer` waits for the request 64 numbers back. `WriterTest.aWriteWhoseAnswerIsLost…` fails without that |
 
 ## Two tests that depended on who led
 

@@ -4,6 +4,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Decoder;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +23,7 @@ final class Session {
 
   private final Courier courier;
   private final String writer;
+  private final ArrayDeque<CompletableFuture<?>> latest = new ArrayDeque<>();
   private CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
   private long seq;
   private volatile boolean ended;
@@ -44,6 +46,10 @@ final class Session {
 
   /** Sends the writes under the next number, on a thread of their own. For one calling thread. */
   CompletableFuture<Receipt> send(List<Pending> writes) {
+    if (latest.size() == Submission.NUMBERS_KEPT) {
+      // This number makes the origins forget the oldest, whose answer may have been lost.
+      latest.remove().exceptionally(_ -> null).join();
+    }
     CompletableFuture<?> before = previous;
     if (disordered) {
       // Behind a request that must be sent again, each new one would be refused in its turn.
@@ -65,6 +71,7 @@ final class Session {
             },
             Thread::startVirtualThread);
     previous = receipt;
+    latest.add(receipt);
     return receipt;
   }
 

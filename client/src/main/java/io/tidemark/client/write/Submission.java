@@ -19,6 +19,9 @@ public record Submission(String writer, long seq, boolean pipelined, List<List<C
 
   public static final int MAX_PARTS = 8192;
 
+  /** How many of a generated writer id's latest numbers the origins can answer a retry for. */
+  public static final int NUMBERS_KEPT = 64;
+
   private static final int FORMAT = 1;
 
   public byte[] toBytes() {

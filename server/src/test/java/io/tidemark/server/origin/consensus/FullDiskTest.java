@@ -59,7 +59,9 @@ class FullDiskTest {
     TIED,
     AHEAD,
     /** Whichever comes of stopping all at once while c leads. */
-    AS_THE_LEADER_LEFT_IT
+    AS_THE_LEADER_LEFT_IT,
+    /** The same while a leads, so that c may be its heir. */
+    AS_A_FOLLOWER_LEFT_IT
   }
 
   private void stopAll(TestCluster cluster, Log log) throws IOException {
@@ -86,6 +88,7 @@ class FullDiskTest {
         assertThat(cluster.lastEntry("c")).isGreaterThan(bestOfAAndB(cluster));
       }
       case AS_THE_LEADER_LEFT_IT -> cluster.lead("c").stop("a", "b", "c");
+      case AS_A_FOLLOWER_LEFT_IT -> cluster.lead("a").stop("a", "b", "c");
     }
   }
 

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Submission;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
+import io.tidemark.server.http.Json;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +94,63 @@ class WriterTest {
       assertThatThrownBy(() -> writer.write(Change.delete("late")))
           .isInstanceOf(IllegalStateException.class);
     }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aWriteWhoseAnswerIsLostIsStillConfirmedHoweverManyFollowIt() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var origins = new Origins(cluster.urls(), null)) {
+      HttpServer proxy = losingTheFirstReceipt(origins);
+      try (var writer = Writer.connect("http://127.0.0.1:" + proxy.getAddress().getPort())) {
+        var keys = new ArrayList<>(List.of("first"));
+        var first = writer.write(Change.delete("first"));
+        soon().until(() -> cluster.member("a").consensus.head() == 1);
+        while (!first.isDone()) {
+          keys.add("k" + keys.size());
+          writer.write(Change.delete(keys.getLast())).join();
+        }
+
+        assertThat(first.join()).isEqualTo(new Saved(1, 1));
+        cluster.awaitLog(keys);
+      } finally {
+        proxy.stop(0);
+      }
+    }
+  }
+
+  /** It owns up once more requests have passed than the ledger remembers, or they stop coming. */
+  private static HttpServer losingTheFirstReceipt(Origins origins) throws IOException {
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var receipts = new AtomicInteger();
+    var forgotten = new CompletableFuture<Void>();
+    proxy.setExecutor(Thread::startVirtualThread);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          int status = 200;
+          byte[] answer;
+          try {
+            answer = origins.call(Call.post(path).body(Submission.CONTENT_TYPE, body));
+          } catch (RefusedException refusal) {
+            status = refusal.status();
+            answer = Json.bytes(Map.of("error", refusal.code(), "message", refusal.getMessage()));
+          }
+          int number = path.equals("/v1/changes") ? receipts.incrementAndGet() : 0;
+          if (number == 1) {
+            forgotten.completeOnTimeout(null, 3, TimeUnit.SECONDS).join();
+            status = 503;
+          } else if (number == 70) {
+            forgotten.complete(null);
+          }
+          exchange.sendResponseHeaders(status, answer.length);
+          exchange.getResponseBody().write(answer);
+          exchange.close();
+        });
+    proxy.start();
+    return proxy;
   }
 
   @Test

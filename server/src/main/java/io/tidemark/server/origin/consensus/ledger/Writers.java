@@ -1,6 +1,7 @@
 package io.tidemark.server.origin.consensus.ledger;
 
 import io.tidemark.client.write.Receipt;
+import io.tidemark.client.write.Submission;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.server.origin.consensus.ledger.Outcome.Reason;
@@ -21,9 +22,6 @@ final class Writers {
   static final int GENERATED_CAP = 20_000;
   static final Duration GENERATED_LIFE = Duration.ofHours(24);
 
-  /** The Java writer retries only its few requests in flight. */
-  private static final int GENERATED_KEPT = 64;
-
   private final Map<String, WriterHistory> named = new LinkedHashMap<>();
 
   /** The one that has been idle longest comes first. */
@@ -36,7 +34,7 @@ final class Writers {
       generated.pollFirstEntry();
     }
     String id = GENERATED_PREFIX + logId + "/" + ++opened;
-    generated.put(id, new WriterHistory(GENERATED_KEPT, nowMillis));
+    generated.put(id, new WriterHistory(Submission.NUMBERS_KEPT, nowMillis));
     return id;
   }
 
@@ -99,7 +97,7 @@ final class Writers {
       writers.named.put(in.string(), WriterHistory.decode(in, KEPT));
     }
     for (int left = in.count(); left > 0; left--) {
-      writers.generated.put(in.string(), WriterHistory.decode(in, GENERATED_KEPT));
+      writers.generated.put(in.string(), WriterHistory.decode(in, Submission.NUMBERS_KEPT));
     }
     return writers;
   }

@@ -84,3 +84,21 @@ and its loads took three times as long. The price of the choice is 110 MB a proc
 
 Origins still wait up to 190 ms for a thread to reach a safepoint while they build a publish, probably in first
 touches too. That origin is a follower, and its relays ask a standby, so we did not spend 2 GB on every origin to cure it.
+
+## The creep over an hour
+
+A subscriber's resident memory was 255, 282, 295 and 301 MB by quarter of an hour of 48 refreshes. Those figures are below what a heap
+touched in advance takes, so we infer that the run had the older flags, whose heap started at 80 MB and grew. We ran today's flags
+with native memory tracking: `bin/rig fleet --origins 1 --relays 2 --subscribers 2 --rows 30000 --tls --full-jvms
+--subscriber-jvm-flag=-XX:NativeMemoryTracking=summary`, with `build:10,publish+kill-relay+heal` over and over. One subscriber, in MB:
+
+| After refreshes | 1 | 6 | 11 | 15 | 21 |
+|---|---|---|---|---|---|
+| Code cache | 17.3 | 20.0 | 21.2 | 22.3 | 23.7 |
+| Metaspace | 19.2 | 19.7 | 19.9 | 20.0 | 20.2 |
+| Heap, and the collector's tables | 241 | 241 | 241 | 241 | 241 |
+| Direct buffers | 4.4 | 4.4 | 4.4 | 4.4 | 4.4 |
+| Anonymous resident memory, with the table | 337 | 335 | 340 | 337 | 349 |
+
+Only the code cache grows steadily, by 0.25 MB a refresh, as rare paths get compiled. The total swings by 10 MB with staging and the compiler's
+scratch. An earlier run of 19 refreshes agreed. We found no leak, but both runs took under ten minutes, and the hour was not repeated.

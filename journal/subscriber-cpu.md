@@ -81,3 +81,30 @@ Then six kinds of JVM followed one fleet side by side, four of each. Whole proce
 Checkpoints fell into some samples, and are worth about 2. Code that runs 50 times a second takes minutes
 to be optimised, so short runs overstate what a server pays. Even so, 3% is out of reach at 50 frames a
 second on these machines, and fewer frames would give up the 50 ms of healthy freshness. We kept the freshness.
+
+## Third look: a calm frame
+
+Each frame also compared digests, tidied, planned and posted its health, which was 0.55 of the stream's 8.8 in a profile. Now a frame
+that brings only changes is applied, and the rest runs every 250 ms. Shards keep their digests in two fields, tag names are compared
+in a plain loop, and a step reads its rows' slots and images ahead, so that their cache misses overlap.
+
+Builds followed one fleet side by side, two of each, with 100,000 rows, TLS and `conf/jvm/subscriber`, on five cores. Percent of a core
+over 30 s, three minutes after the start. The child's polling of its standbys changed between the first two rows as well.
+
+| | The stream's thread | Whole process |
+|---|---|---|
+| 3953f21 | 7.2, 7.0 | 9.1, 8.8 |
+| Calm frames | 6.3, 6.0 | 8.5, 7.4 |
+| Also reading ahead, and no map in the allocator | 5.9, 5.9 | 7.4, 7.9 |
+| The same with a read every 20 s | 5.9; the other wrote a checkpoint | 6.8 |
+
+Reading ahead gave 3%, here and 90 s later (6.1 and 5.9 against 5.7 and 5.7), where we had hoped for ten. The rig's listener is 0.45 of each
+total and its reads 0.3, so the product alone takes about 6.3, with its compiler still at work. We did not measure a process that has run for hours.
+
+| Left | Percent of a core |
+|---|---|
+| Applying 2,000 changes | 2.8 of 7.9 in a profile under `conf/jvm/crowded` |
+| Sockets, TLS and frames | 3.0 |
+| The scrub, which `scrubBytesPerSecond` now sets | 0.3 |
+| Unpacking each batch a second time | 0.06, so it stays. It also checks the window's memory |
+| A checkpoint, while it is written | 4 to 9 more |

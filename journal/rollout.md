@@ -87,7 +87,7 @@ rollout as it did.
 
 ## Ten gigabytes, every row changed
 
-Not run. These parts were measured at 1 GB, six times on a busy machine, with one origin and two subscribers on the reference network
+First estimated. These parts were measured at 1 GB, six times on a busy machine, with one origin and two subscribers on the reference network
 (`--full-jvms`, `rewrite:100,publish`), and are multiplied by ten.
 
 | Part | At 1 GB, s | At 10 GB, s |
@@ -101,6 +101,11 @@ Not run. These parts were measured at 1 GB, six times on a busy machine, with on
 
 The medians add up to about 580 s, so it fits 10 minutes with nothing to spare, and the worse runs do not. Staging
 each wave in turn would add about 130 s.
+
+We then ran it, with three subscribers on machines of their own: `publish` 126 s, the canary 195 s, its interval 30, and one staging of 170 to 185 s.
+That is 540 s, and three subscribers have only one pair of waves. A fleet has a second, so about 750 s: the target is missed. Staging cost 8 s of
+processor a GB there, of which first touches of memory are about 3. Letting everybody stage once the canaries have passed would give about 625 s.
+That still misses, and would bring the whole fleet's peak of memory at one moment, so we left it.
 
 The origins sent 445 MB for such a rewrite of a 445 MB snapshot. They used to send a delta of nearly that size too,
 since relays fetch everything on offer; one over two thirds of the snapshot is no longer kept.

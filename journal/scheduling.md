@@ -62,3 +62,21 @@ Nothing rules it out.
 A yielding thread can also keep a collection waiting, as every thread must reach a safepoint. With a
 machine to itself it runs as soon as the others stop. With a dozen subscribers on eight cores we saw whole
 processes stand still for 20 to 110 ms.
+
+## Yielding threads hold up collections on a saturated machine
+
+With 300 subscribers on 26 cores, a refresh reached 600 to 1,100 ms for the slowest while the median stayed near 100. We suspected long slices of
+staging in cold code. With 58 on five cores, `-Xlog:safepoint` showed collections of 400 to 880 ms instead, most of it spent waiting
+for a thread to stop. Worst second, in ms, each run on an 8-core machine of its own:
+
+| Bulk threads | 10% refresh | Rewrite | Longest pause, and the wait within it |
+|---|---|---|---|
+| **Nice 10**, five runs | 737, 730, 382, 201, 739 | 1,146, 746, 772, 678, 1,664 | 440 to 878, nearly all |
+| Nice 10 with turns of 0.1 ms, on the same five | 631, 474, 269, 277, 461 | 965, 1,245, 755, 867, 533 | 423 to 815, most |
+| Nice 4 with turns of 0.3 ms, one run | 519 | 1,207 | 539, 27 |
+| Nice 0 with those turns, and without | 459, 738 | 1,434, 1,809 | 481, 62; 928, 72 |
+| Nice 10, and a young generation of 16 MB for 4 | 494 | 911 | 761, 579 |
+
+Less niceness ends the wait, but the collection itself then competes with everybody's loading, and takes as long. Short turns looked like
+a gain of 1.7 times in one first run, and five pairs did not bear that out. We changed nothing. A process with an eleventh of a core pays
+eleven times for each pause; with 0.7 of a core, the longest pauses that we looked at were 83 ms.

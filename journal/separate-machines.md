@@ -37,18 +37,49 @@ These runs were of 0.1.0. 1,000 subscribers were planned, and machines for 306 c
 | A cache of profiles would spare the compilers | Not tried. Higher thresholds and nice 10 did most of it |
 | The healthy median doubles with children a relay | It does not: 53 ms at 304 subscribers and 62 at 1,008, with 168 a relay. The old cause was never isolated |
 
-The second set of runs is in [the benchmarks](../docs/benchmarks.md). Sixteen machines could be had for subscribers, of the 91 that
-1,000 with 1 GB each would take, so we traded the table's size for their number.
+For the second set, sixteen machines could be had for subscribers, of the 91 that 1,000 with 1 GB each would take, so we traded the table's
+size for their number. With 304 and 330 MB, three runs gave 52 to 66 ms steady, 149 to 211 through a rewrite with relay faults, and 365 to 418
+with the leader lost. With 1,008 and 55 MB, one gave 71 ms steady and 1,520 in the rewrite.
 
 | Subscribers a machine | First bottleneck | Done |
 |---|---|---|
 | 11, with 1 GB | Collections that touched new memory | [The heap is touched at the start](heap.md) |
-| 19, with 330 MB | The commit, in the worst seconds: an origin that builds a publish waits up to 200 ms for a safepoint | Nothing yet |
+| 19, with 330 MB | The commit, in the worst seconds: an origin that builds a publish waits up to 200 ms for a safepoint | [The heap no longer grows under the leader](origin-stalls.md) |
 | 63, with 55 MB | No spare cores. Staging rested so much that it hardly outran the log | [Replay no longer rests](scheduling.md). A rewrite still takes two minutes there |
+
+## At the test size
+
+91 machines then allowed [two runs of 1,001 subscribers with 1 GB each](../docs/benchmarks.md#1001-subscribers-with-1-gb-each). Nothing broke.
+
+| Found in the first | Cause | In the second |
+|---|---|---|
+| The origins sent up to 1.5 copies a zone | [Relays queued behind each other's subscribers](swarm.md#slow-subscribers-doubled-the-copies) | 1.00 to 1.06 |
+| All three origins warned of a term that could not be saved | A new check raced with the first election | Fixed |
+| 150 to 290 ms for half a minute after each rewrite, with idle cores | The machines; see below | The same |
+| Loads took 46 to 52 s, where 33 subscribers had taken 30 | The slowest of 91 saturated machines sets the time. In one rewrite they took 30 to 47 s | The same |
+
+The second run has the quicker `Writer` too. It moved the median second's commit from 13 to 11 ms, and freshness by 1 ms. A busy local
+machine had suggested that it cost 100 ms when the leader dies. Six pairs of kills on quiet ones said no: 157 to 342 ms, against 205 to 396 before.
+
+## Freeing memory stalls these machines
+
+The slow half minute began as subscribers switched, so we suspected the fold that frees the old rows. It did not happen on one machine. Each subscriber's own
+series then showed a delay every 2.5 s, shared by all eleven on a machine and by nobody else.
+
+That is the rhythm at which Linux reports free pages to a virtual machine's host. With no Tidemark at all, we touched 12 GB on one machine,
+freed it, and timed UDP round trips to another. The worst in each second had been 4 to 6 ms, with two of 25; afterwards it was 75 to 83, about every other second.
+The touching itself took 35 s, which is 3 s of each subscriber's load.
+
+The same stall is the likely cause of elections that came 2 s after a 10 GB publish had deleted its files, and 6 s after the origins had dropped an old table.
+
+| Option | Verdict |
+|---|---|
+| Keep the old table's memory for the next refresh | No stall and no first touch, but twice the memory all day |
+| Give it back slowly | The kernel reports a share of what is free in each pass, so a tenfold gain would need minutes a GB. Not built |
+| **Leave it** | Chosen. It belongs to one kind of host, and stayed under 300 ms at 1 GB |
 
 ## What to try next
 
-1. Find why the writer's answer takes 15 to 25 ms in a median second between zones 2 ms apart. With 20 ms between frames,
-   that is what keeps healthy freshness over 50 ms.
-2. Find the commits of 330 to 375 ms at the end of a publish, seen at 1 GB and at 10 GB. We suspect the disk.
-3. Copy chunks between origins while they are built.
+1. Find the second at the start of a rewrite's download that reached 260 and 314 ms for the whole fleet. In the worse one a relay's cores were 74% busy.
+2. Run the peers on separate machines. On one, Tidemark's 300 JVMs are short of cores, and Kafka's 300 threads are not.
+3. Pace [redials across a fleet](crowd.md#bottlenecks) while no origin leads.

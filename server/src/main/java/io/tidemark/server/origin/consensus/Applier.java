@@ -174,6 +174,11 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     return summary.marks;
   }
 
+  /** The last entry applied. It never goes back, even when Ratis is opened again. */
+  synchronized long appliedIndex() {
+    return ledger.index();
+  }
+
   synchronized long lastSeq(String writer) {
     return ledger.lastSeq(writer);
   }

@@ -116,7 +116,7 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     var canvass = new Canvass(env, links, awaited.toList(), this::offer);
     safeStart = new SafeStart(env, canvass);
     raft = new RaftMember(options.raft(), applier, env.workers(), safeStart::floor);
-    upkeep = new Upkeep(env, disk, raft, identity, options.reserveBytes());
+    upkeep = new Upkeep(env, disk, raft, applier, identity, options.reserveBytes());
     copier = new TailCopier(env, links, canvass, raft, upkeep::extend);
     var tls = options.credentials();
     redial =

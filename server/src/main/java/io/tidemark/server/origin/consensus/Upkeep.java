@@ -32,6 +32,7 @@ final class Upkeep {
   private final Env env;
   private final Disk disk;
   private final RaftMember raft;
+  private final Applier applier;
   private final Identity identity;
   private final long reserveBytes;
   private final StallWatch stalls = new StallWatch();
@@ -42,10 +43,12 @@ final class Upkeep {
   private long reopenAtNanos;
   private int unsavedTermLooks;
 
-  Upkeep(Env env, Disk disk, RaftMember raft, Identity identity, long reserveBytes) {
+  Upkeep(
+      Env env, Disk disk, RaftMember raft, Applier applier, Identity identity, long reserveBytes) {
     this.env = env;
     this.disk = disk;
     this.raft = raft;
+    this.applier = applier;
     this.identity = identity;
     this.reserveBytes = reserveBytes;
   }
@@ -124,7 +127,8 @@ final class Upkeep {
       } else if (isStranded()) {
         LOG.warn("The term of an election could not be saved: reopening the Raft log");
         reopen();
-      } else if (stalls.isStalled(raft.leader() != null, raft.nextIndex())) {
+      } else if (stalls.isStalled(
+          raft.leader() != null, raft.nextIndex(), applier.appliedIndex())) {
         LOG.warn(
             "The Raft log stands still at entry {} under a leader: reopening it", raft.nextIndex());
         reopen();

@@ -10,13 +10,20 @@ class StallWatchTest {
 
   @Test
   void aLogThatStandsStillUnderALeaderIsReopenedEverMoreSlowly() {
-    var looks = IntStream.rangeClosed(1, 700).filter(_ -> watch.isStalled(true, 0));
+    var looks = IntStream.rangeClosed(1, 700).filter(_ -> watch.isStalled(true, 0, 0));
     assertThat(looks).containsExactly(100, 300, 700);
   }
 
   @Test
   void aGrowingLogOrOneWithoutALeaderIsLeftAlone() {
-    assertThat(IntStream.range(0, 1000).filter(look -> watch.isStalled(true, look / 50))).isEmpty();
-    assertThat(IntStream.range(0, 1000).filter(_ -> watch.isStalled(false, 7))).isEmpty();
+    assertThat(IntStream.range(0, 1000).filter(look -> watch.isStalled(true, look / 50, 0)))
+        .isEmpty();
+    assertThat(IntStream.range(0, 1000).filter(_ -> watch.isStalled(false, 7, 0))).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatIsStillApplyingOlderEntriesIsLeftAlone() {
+    assertThat(IntStream.range(0, 1000).filter(look -> watch.isStalled(true, 7000, look / 50)))
+        .isEmpty();
   }
 }

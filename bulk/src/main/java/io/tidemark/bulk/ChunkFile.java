@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ChunkFile {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkFile.class);
-  private static final String CHUNKS = ".chunks";
-  private static final String INDEX = ".index";
-  private static final String MANIFEST = ".manifest";
+  static final String CHUNKS = ".chunks";
+  static final String INDEX = ".index";
+  static final String MANIFEST = ".manifest";
   static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
   private static final int ENTRY_BYTES = 40;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;

@@ -5,13 +5,17 @@ import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The folder of all manifests: which are in use, and which may go. Every call may block. */
+/**
+ * The folder of all manifests: which are in use, and which may go. Every call may block. Names are
+ * deleted under the lock, and their room is freed outside it.
+ */
 final class ChunkStore {
   private static final String DRAFT = "draft-";
   private static final String PROBE = "probe";
@@ -42,8 +46,12 @@ final class ChunkStore {
 
   /** Empty files for a manifest whose name is not known yet. */
   synchronized ChunkFile draft() throws IOException {
-    String name = DRAFT + drafts++;
-    delete(name);
+    // An earlier process's drafts may be large, and are left to the sweep.
+    Set<String> taken = names();
+    String name;
+    do {
+      name = DRAFT + drafts++;
+    } while (taken.contains(name));
     return use(name);
   }
 
@@ -70,9 +78,9 @@ final class ChunkStore {
     return true;
   }
 
-  synchronized void discard(ChunkFile draft) throws IOException {
+  void discard(ChunkFile draft) throws IOException {
     release(draft);
-    delete(draft.name());
+    unlink(draft.name()).run();
   }
 
   /**
@@ -81,20 +89,28 @@ final class ChunkStore {
    *
    * @param retained null to keep all but abandoned drafts
    */
-  synchronized void sweep(@Nullable Set<String> retained) throws IOException {
-    var marked = new HashSet<String>();
+  void sweep(@Nullable Set<String> retained) throws IOException {
+    for (String name : mark(retained)) {
+      unlinkIfStillUnwanted(name).run();
+    }
+  }
+
+  /** Notes what is unwanted now, and returns those of them that were so before. */
+  private synchronized List<String> mark(@Nullable Set<String> retained) throws IOException {
+    Set<String> before = unwanted;
+    var marked = new TreeSet<String>();
     for (String name : names()) {
       boolean wanted = !name.startsWith(DRAFT) && (retained == null || retained.contains(name));
-      if (wanted || inUse.containsKey(name)) {
-        continue;
-      }
-      if (unwanted.contains(name)) {
-        delete(name);
-      } else {
+      if (!wanted && !inUse.containsKey(name)) {
         marked.add(name);
       }
     }
     unwanted = marked;
+    return marked.stream().filter(before::contains).toList();
+  }
+
+  private synchronized Runnable unlinkIfStillUnwanted(String name) throws IOException {
+    return unwanted.remove(name) ? unlink(name) : () -> {};
   }
 
   /** Throws unless the disk takes writes. */
@@ -129,9 +145,9 @@ final class ChunkStore {
     return names;
   }
 
-  private void delete(String name) throws IOException {
-    for (String suffix : ChunkFile.SUFFIXES.reversed()) {
-      disk.deleteInSteps(name + suffix);
-    }
+  private synchronized Runnable unlink(String name) throws IOException {
+    disk.delete(name + ChunkFile.MANIFEST);
+    disk.delete(name + ChunkFile.INDEX);
+    return disk.unlink(name + ChunkFile.CHUNKS);
   }
 }

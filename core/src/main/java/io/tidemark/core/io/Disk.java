@@ -46,24 +46,48 @@ public interface Disk {
   /** Deletes a file, if it is there. */
   void delete(String name) throws IOException;
 
-  /**
-   * Deletes a file that may hold gigabytes, from its end and a step at a time. Freeing it all at
-   * once would hold up every other sync on the disk, such as the Raft log's. A crash may leave its
-   * start.
-   */
+  /** Deletes a file that may hold gigabytes: see {@link #unlink}. */
   default void deleteInSteps(String name) throws IOException {
-    long stepBytes = 16 << 20;
-    if (list().contains(name)) {
-      try (File file = open(name)) {
-        for (long left = file.size() - stepBytes; left > 0; left -= stepBytes) {
-          file.truncate(left);
-          file.sync();
-        }
-      } catch (IOException _) {
-        // A full disk may refuse a step, and needs the deletion all the more.
-      }
+    unlink(name).run();
+  }
+
+  /**
+   * Deletes a file's name at once, and returns the slow rest of the work, which must be run: to
+   * free its room from the end, a step at a time. Freeing gigabytes at once would hold up every
+   * other sync on the disk, such as the Raft log's. A new file of that name is not touched. A power
+   * loss may bring back the old one's start.
+   */
+  default Runnable unlink(String name) throws IOException {
+    if (!list().contains(name)) {
+      return () -> {};
     }
-    delete(name);
+    File file;
+    try {
+      file = open(name);
+    } catch (IOException _) {
+      // A file that cannot be opened must still go.
+      delete(name);
+      return () -> {};
+    }
+    try {
+      delete(name);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    return () -> shrinkAndClose(file);
+  }
+
+  private static void shrinkAndClose(File file) {
+    long stepBytes = 16 << 20;
+    try (file) {
+      for (long left = file.size() - stepBytes; left > 0; left -= stepBytes) {
+        file.truncate(left);
+        file.sync();
+      }
+    } catch (IOException _) {
+      // A full disk may refuse a step. Closing has freed the rest.
+    }
   }
 
   /** Makes earlier creations, renames and deletions durable. */

@@ -106,6 +106,12 @@ once Ratis has stopped.
 An entry that was never acknowledged may be committed this way, as after any election. Its writer was told that the
 outcome is unknown.
 
+The first version stored each part of 8 MiB by itself, and could stall. If the runner-up ends in an entry of term 3, and the
+full member has over 8 MiB of term 2 before its term 4, the first part ends in an earlier entry and was refused for ever.
+Storing it would break point 2, and a larger part only moves the limit. `Tail.gather` now joins parts in memory until they end
+in a later entry, and the whole passes the same check. The messages did not change. It gives up past 256 MiB, and the two then
+wait. `TailTest.partsThatEndInAnOlderTerm…` has the case.
+
 Only the runner-up copies. It can win with the third's vote, and as leader brings that one up by the usual means. If no
 disk was lost, it has every committed entry, so what it lacks cannot have been purged. If one was, and the runner-up lacks
 purged entries, the changes in them are on the full disk alone. The two then wait, and say for whom.

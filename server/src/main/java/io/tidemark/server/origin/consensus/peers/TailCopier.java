@@ -3,10 +3,12 @@ package io.tidemark.server.origin.consensus.peers;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.raft.EntryId;
+import io.tidemark.server.origin.consensus.raft.Outline;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
 import io.tidemark.server.origin.consensus.raft.Tail;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,14 +77,18 @@ public final class TailCopier {
     }
     String peer = ahead.getFirst().name();
     return env.offload(raft::outline)
-        .thenCompose(outline ->
-            links.call(peer, new Request.AskTail(outline), in -> in.optional(Tail::decode)))
-        .thenCompose(tail -> tail == null ? idle() : copy(peer, tail))
+        .thenCompose(own -> Tail.gather(own, outline -> ask(peer, outline)))
+        .thenCompose(tail -> tail.isEmpty() ? idle() : copy(peer, tail.get()))
         .whenComplete((_, failure) -> {
           if (failure != null) {
             report(peer + ", whose log is the longest (" + Failures.describe(failure) + ")");
           }
         });
+  }
+
+  private CompletableFuture<Optional<Tail>> ask(String peer, Outline log) {
+    return links.call(
+        peer, new Request.AskTail(log), in -> Optional.ofNullable(in.optional(Tail::decode)));
   }
 
   private CompletableFuture<Void> copy(String peer, Tail tail) {

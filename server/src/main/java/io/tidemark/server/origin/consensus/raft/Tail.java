@@ -3,12 +3,20 @@ package io.tidemark.server.origin.consensus.raft;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** A run of one member's entries, from where its log parts from another's. */
 public final class Tail {
+  /** Parts wait on the heap until they can be stored. */
+  private static final long GATHER_BYTES = 256 << 20;
+
   private final EntryId previous;
   private final List<LogEntryProto> entries;
 
@@ -18,6 +26,39 @@ public final class Tail {
   Tail(EntryId previous, List<LogEntryProto> entries) {
     this.previous = previous;
     this.entries = entries;
+  }
+
+  /**
+   * Asks a peer for parts until they end in a later entry than the log does. A part that ends in an
+   * older term cannot be stored alone, as it would set the log back.
+   *
+   * @param peer gives the first entries that a log lacks, or nothing if it can lead itself
+   */
+  public static CompletableFuture<Optional<Tail>> gather(
+      Outline log, Function<Outline, CompletableFuture<Optional<Tail>>> peer) {
+    return peer.apply(log).thenCompose(first -> gather(first, log.last(), peer));
+  }
+
+  private static CompletableFuture<Optional<Tail>> gather(
+      Optional<Tail> soFar,
+      EntryId past,
+      Function<Outline, CompletableFuture<Optional<Tail>>> peer) {
+    Tail tail = soFar.orElse(null);
+    if (tail == null || tail.last().compareTo(past) > 0) {
+      return CompletableFuture.completedFuture(soFar);
+    }
+    if (tail.entries.stream().mapToLong(LogEntryProto::getSerializedSize).sum() > GATHER_BYTES) {
+      return CompletableFuture.failedFuture(
+          new IOException("too many of its entries are older than " + past));
+    }
+    return peer.apply(new Outline(List.of(tail.last())))
+        .thenCompose(next -> gather(next.map(tail::followedBy), past, peer));
+  }
+
+  private Tail followedBy(Tail next) {
+    Decoder.require(
+        next.previous.equals(last()) && !next.entries.isEmpty(), "its log has changed meanwhile");
+    return new Tail(previous, Stream.concat(entries.stream(), next.entries.stream()).toList());
   }
 
   List<LogEntryProto> entries() {

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin.consensus.raft;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -88,8 +92,20 @@ class TailTest {
 
   private static void copy(RaftMember from, RaftMember to) throws IOException {
     from.stop();
-    Tail tail = from.tailFor(Decoder.whole(bytes(to.outline()::encode), Outline::decode));
-    to.extend(Decoder.whole(bytes(tail::encode), Tail::decode));
+    try {
+      to.extend(Tail.gather(to.outline(), log -> ask(from, log)).join().orElseThrow());
+    } catch (CompletionException e) {
+      throw new IOException(e.getCause());
+    }
+  }
+
+  private static CompletableFuture<Optional<Tail>> ask(RaftMember peer, Outline log) {
+    try {
+      Tail tail = peer.tailFor(Decoder.whole(bytes(log::encode), Outline::decode));
+      return completedFuture(Optional.of(Decoder.whole(bytes(tail::encode), Tail::decode)));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private void assertHolds(RaftMember member, String log) throws IOException {
@@ -141,6 +157,30 @@ class TailTest {
     assertHolds(to, "112");
     copy(from, to);
     assertHolds(to, "11222");
+  }
+
+  @Test
+  void partsThatEndInAnOlderTermAreStoredOnlyWithOneThatEndsInALater() throws Exception {
+    entryBytes = 3 << 20;
+    RaftMember to = member("13");
+
+    copy(member("122224"), to);
+    assertHolds(to, "122224");
+  }
+
+  @Test
+  void partsOfDifferentLogsAreNotJoined() {
+    var parts =
+        List.of(
+                new Tail(EntryId.NONE, entries("11")),
+                new Tail(new EntryId(2, 1), entries("124").subList(2, 3)))
+            .iterator();
+    var log = new Outline(List.of(new EntryId(3, 0)));
+
+    assertThat(Tail.gather(log, _ -> completedFuture(Optional.of(parts.next()))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("changed meanwhile");
   }
 
   @Test

@@ -3,8 +3,6 @@ package io.tidemark.replica;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Rollout;
 import io.tidemark.core.Catalog.Transfer;
@@ -12,13 +10,9 @@ import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
-import io.tidemark.core.Node;
-import io.tidemark.core.Role;
-import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
-import io.tidemark.store.TableSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,29 +28,13 @@ class PlanningTest {
 
   private final Simulation sim = new Simulation(1);
   private final SimHost host = sim.host("subscriber");
-  private final Env env = host.env();
-  private final Table table = new Table(TableSettings.defaults(), env.clock());
   private final WholeLog feed = new WholeLog();
-  private final Served served = new Served(env, feed, table, () -> {});
-  private final Parts parts =
-      new Parts(
-          env,
-          feed,
-          new Bulk(
-              env,
-              host.disk().folder("chunks"),
-              new Node("s", Role.SUBSCRIBER, "z", "", ""),
-              BulkSettings.defaults()),
-          table,
-          ReplicaSettings.defaults(),
-          Observer.NONE,
-          served,
-          new Integrity(env, feed, table, served, () -> {}),
-          () -> {});
+  private final Parts parts = feed.parts(host);
+  private final Table table = parts.table();
 
   @BeforeEach
   void loadEmptyTable() {
-    WholeLog.loadEmpty(table, served);
+    WholeLog.loadEmpty(table, parts.served());
   }
 
   @AfterEach

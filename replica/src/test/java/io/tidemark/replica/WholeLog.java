@@ -1,14 +1,21 @@
 package io.tidemark.replica;
 
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.io.Env;
+import io.tidemark.simkit.SimHost;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
 import io.tidemark.stream.Feed;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +33,24 @@ final class WholeLog implements Feed {
 
   /** How often a stretch of log has been priced. */
   int pricings;
+
+  /** Those of a subscriber that follows this feed. The caller closes the table. */
+  Parts parts(SimHost host) {
+    Env env = host.env();
+    var table = new Table(TableSettings.defaults(), env.clock());
+    var served = new Served(env, this, table, () -> {});
+    var self = new Node("s", Role.SUBSCRIBER, "z", "", "");
+    return new Parts(
+        env,
+        this,
+        new Bulk(env, host.disk().folder("chunks"), self, BulkSettings.defaults()),
+        table,
+        ReplicaSettings.defaults(),
+        Observer.NONE,
+        served,
+        new Integrity(env, this, table, served, () -> {}),
+        () -> {});
+  }
 
   /** Serves version 1, with no rows, at the start of this log. */
   static void loadEmpty(Table table, Served served) {

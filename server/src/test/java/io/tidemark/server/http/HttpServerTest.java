@@ -14,11 +14,13 @@ import io.tidemark.core.Failures;
 import io.tidemark.net.Address;
 import io.tidemark.net.http.Body;
 import io.tidemark.server.Metrics;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +181,43 @@ class HttpServerTest {
       sendChunks(socket, 3);
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
     }
+  }
+
+  @Test
+  void theConnectionOfARefusedChunkedBodyServesTheNextRequest() throws IOException {
+    try (var socket = connect(server, "POST /echo" + CHUNKED + "\n")) {
+      sendChunks(socket, 20);
+      String next = "POST /echo HTTP/1.1\r\nConnection: close\r\nContent-Length: 2\r\n\r\nhi";
+      socket.getOutputStream().write(("0\r\n\r\n" + next).getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString()
+          .startsWith("HTTP/1.1 413")
+          .containsSubsequence("too_large", "HTTP/1.1 200")
+          .endsWith("hi");
+    }
+  }
+
+  @Test
+  void aChunkedBodyTooLongToDiscardIsRefusedBeforeItsConnectionEnds() throws Exception {
+    try (var socket = connect(server, "POST /echo" + CHUNKED + "\n")) {
+      var sending =
+          new FutureTask<>(() -> {
+            for (int mebibyte = 0; mebibyte < 100; mebibyte++) {
+              sendChunks(socket, 1);
+            }
+            return true;
+          });
+      Thread.startVirtualThread(sending);
+      var answer = new ByteArrayOutputStream();
+      try {
+        socket.getInputStream().transferTo(answer);
+      } catch (SocketException _) {
+        // Closing with bytes unread resets the connection.
+      }
+      assertThat(answer.toString(UTF_8)).startsWith("HTTP/1.1 413").contains("too_large");
+      await().until(sending::isDone);
+    }
+    assertThat(caller.call(Call.post("/echo").json(new byte[3]))).hasSize(3);
   }
 
   @Test

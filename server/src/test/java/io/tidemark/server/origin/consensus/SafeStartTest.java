@@ -4,6 +4,7 @@ import static io.tidemark.server.origin.consensus.TestCluster.soon;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.net.Address;
@@ -12,6 +13,8 @@ import io.tidemark.server.origin.consensus.peers.Offer;
 import io.tidemark.server.origin.consensus.peers.PeerLinks;
 import io.tidemark.server.origin.consensus.peers.Request;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,6 +114,22 @@ class SafeStartTest {
       cluster.wipe("a");
 
       cluster.startAll().awaitLog(List.of("first"));
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void aMemberWhoseRaftPortIsTakenEnds() throws Exception {
+    try (var cluster = TestCluster.started(root, 3)) {
+      cluster.stop("a");
+      int raftPort = Address.parse(cluster.node("a").address()).port() + 1;
+      try (var _ = new ServerSocket(raftPort, 1, InetAddress.getLoopbackAddress())) {
+        Consensus a = cluster.start("a").consensus;
+
+        soon().until(() -> a.failed().isDone());
+        assertThatThrownBy(a.failed()::join).hasStackTraceContaining("Address already in use");
+        assertThat(a.raft().isRunning()).isFalse();
+      }
     }
   }
 

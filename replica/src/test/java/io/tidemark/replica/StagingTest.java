@@ -1,0 +1,88 @@
+package io.tidemark.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Rot;
+import io.tidemark.store.Table;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** How a staging ends when its own memory fails it. */
+class StagingTest {
+  private final Simulation sim = new Simulation(1);
+  private final Parts parts = new WholeLog().parts(sim.host("subscriber"));
+  private final Table table = parts.table();
+  private final List<Staging.End> ends = new ArrayList<>();
+
+  @AfterEach
+  void freeMemory() {
+    table.close();
+  }
+
+  @Test
+  void aDeltaWhoseWaitingEditsRotIsDroppedAndCanBeStagedAgain() throws Exception {
+    WholeLog.loadEmpty(table, parts.served());
+    table.apply(List.of(Change.put("k", Map.of("tag", "old"))), 0);
+    Digest served = table.digest();
+    var entries = new Encoder();
+    RowChunk.addEdit(entries, row("new"), new byte[0]);
+    Step delta = delta(new RowChunk(0, Shards.COUNT, entries.toBytes()));
+
+    Staging rotting = begin(delta);
+    sim.runUntil(() -> rotting.chunksStaged() == 1, ofSeconds(5));
+    Rot.inWaitingEdits(table);
+    sim.runUntil(() -> ends.size() == 1, ofSeconds(5));
+    assertThat(ends.getFirst())
+        .isInstanceOfSatisfying(
+            Staging.Failed.class, end -> assertThat(end.reason()).contains("staged delta"));
+    assertThat(table.digest()).isEqualTo(served);
+
+    begin(delta);
+    sim.runUntil(() -> ends.size() == 2, ofSeconds(5));
+    assertThat(ends.getLast()).isInstanceOf(Staging.Switched.class);
+    assertThat(table.version()).isEqualTo(2);
+    assertThat(table.digest()).isEqualTo(digestOf(row("new")));
+  }
+
+  private static byte[] row(String value) {
+    return new Encoder().bytes("k".getBytes(UTF_8)).string("tag").string(value).toBytes();
+  }
+
+  private static Digest digestOf(byte[] row) {
+    return Digest.ofRow(row, 0, row.length);
+  }
+
+  private Step delta(RowChunk chunk) throws IOException {
+    byte[] packed = chunk.pack();
+    var to =
+        new Manifest.Table(WholeLog.ID, 2, 1, 0, Batch.FIRST_CHAIN, digestOf(row("new")), 1, 0);
+    try (Chunks.Writer writer = parts.chunks().write()) {
+      writer.add(chunk.describe(packed), packed);
+      var id = writer.finish(new Manifest(to, List.of(chunk.describe(packed))));
+      return Step.delta(2, new Transfer(id, 1, 0, packed.length));
+    }
+  }
+
+  private Staging begin(Step step) {
+    var staging = new Staging(parts, step, ends::add);
+    staging.begin(new Pacer(parts.env(), Double.POSITIVE_INFINITY));
+    staging.release();
+    return staging;
+  }
+}

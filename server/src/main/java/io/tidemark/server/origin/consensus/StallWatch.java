@@ -2,8 +2,8 @@ package io.tidemark.server.origin.consensus;
 
 /**
  * Notices a Raft log that has stopped growing under a leader. Ticks add entries ten times a second,
- * so that is never idleness, unless a new leader is still applying older entries. One cause,
- * Ratis's queue of appends, is switched off. This bounds the cost of any other.
+ * so that is never idleness, unless a new leader is still applying or handing out older entries.
+ * One cause, Ratis's queue of appends, is switched off. This bounds the cost of any other.
  *
  * <p>It counts looks, not time, so that a pause of this process is not taken for a stall.
  */
@@ -13,17 +13,17 @@ final class StallWatch {
   private int patience = PATIENT_LOOKS;
   private int stillLooks;
   private long lastIndex;
-  private long lastApplied;
+  private long lastBacklogDone;
 
   /** Takes one look, and says whether Ratis should be opened afresh. */
-  boolean isStalled(boolean hasLeader, long nextIndex, long applied) {
+  boolean isStalled(boolean hasLeader, long nextIndex, long backlogDone) {
     if (nextIndex > lastIndex) {
       patience = PATIENT_LOOKS;
     }
-    boolean still = nextIndex == lastIndex && applied == lastApplied;
+    boolean still = nextIndex == lastIndex && backlogDone == lastBacklogDone;
     stillLooks = hasLeader && still ? stillLooks + 1 : 0;
     lastIndex = nextIndex;
-    lastApplied = applied;
+    lastBacklogDone = backlogDone;
     if (stillLooks < patience) {
       return false;
     }

@@ -127,8 +127,7 @@ final class Upkeep {
       } else if (isStranded()) {
         LOG.warn("The term of an election could not be saved: reopening the Raft log");
         reopen();
-      } else if (stalls.isStalled(
-          raft.leader() != null, raft.nextIndex(), applier.appliedIndex())) {
+      } else if (stalls.isStalled(raft.leader() != null, raft.nextIndex(), backlogDone())) {
         LOG.warn(
             "The Raft log stands still at entry {} under a leader: reopening it", raft.nextIndex());
         reopen();
@@ -145,6 +144,10 @@ final class Upkeep {
       }
       failure = now;
     }
+  }
+
+  private long backlogDone() {
+    return applier.appliedIndex() + raft.followersStored();
   }
 
   /** A candidate that fails to save its term stays one for good, and asks for no more votes. */

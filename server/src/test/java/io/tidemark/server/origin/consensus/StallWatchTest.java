@@ -22,7 +22,7 @@ class StallWatchTest {
   }
 
   @Test
-  void aLeaderThatIsStillApplyingOlderEntriesIsLeftAlone() {
+  void aLeaderThatIsStillBusyWithOlderEntriesIsLeftAlone() {
     assertThat(IntStream.range(0, 1000).filter(look -> watch.isStalled(true, 7000, look / 50)))
         .isEmpty();
   }

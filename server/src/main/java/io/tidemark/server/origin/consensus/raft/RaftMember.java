@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -216,6 +217,13 @@ public final class RaftMember {
   public long nextIndex() {
     var division = running;
     return division == null ? 0 : division.getRaftLog().getNextIndex();
+  }
+
+  /** How far its followers have stored its log, summed; 0 unless it leads. */
+  public long followersStored() {
+    var division = running;
+    long[] stored = division == null ? null : division.getInfo().getFollowerMatchIndices();
+    return stored == null ? 0 : LongStream.of(stored).sum();
   }
 
   private boolean hasPeers() {

@@ -25,6 +25,7 @@ Ratis has a price, most of which we found by reading its source:
 | Closes after a pause of 60 s | The threshold is a year. A leader frozen for 70 s took a write 2 s after it woke |
 | Stays up, and goes on leading, after its log has failed | We watch for that and open it again (see [faults found](faults-found/origin.md)) |
 | Stays a candidate for good if it cannot save a new term | The same, when the term file is behind the term |
+| Ignores the vote of an empty member, once the candidate has a snapshot | The floor already guards that vote, so we make it count ([faults found](faults-found/origin.md)) |
 | Queues a follower's appends, and mishandles the queue | It is switched off: see below |
 | Keeps sending a wiped follower the entries after those that it once had | Our appender goes back to where the follower says it is ([faults found](faults-found/origin.md)) |
 | Lets a follower commit one entry too many when a request names no previous entry | Our appender lowers the commit index of such a request |

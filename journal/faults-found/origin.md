@@ -21,6 +21,7 @@
 | Reading Ratis for the row above, then a test | Two members elected nobody, and the third was running | The third stood for election and could not save its term. Ratis then ends the election's thread and stays a candidate. It never stands again, even with room, and only another leader could have freed it | A candidate whose term file stays behind for 2 s reopens Ratis. `FullDiskTest.aRunningMember…` fails without that. We first looked once, under what we took for the lock of the save. It is not, and three fresh origins reopened for nothing |
 | Reading the `Writer` once it had four small requests in flight, then a test | A saved write failed with an unknown outcome, although the origin was up | Its answer was lost, and the other three places went on. The ledger keeps 64 numbers, a third of a second at that pace, so the retry was too old. The limit had been on requests in flight, and not on their span | The `Writer` waits for the request 64 numbers back. `WriterTest.aWriteWhoseAnswerIsLost…` fails without that |
 | The independent recorder, on saturated cores: the longest log on a full disk, a wiped peer and 20 MB to copy | The other two were ready after 62 s, past its limit of 60 | Mostly slowness; it takes 15 s on free cores. But the new leader, which adds no entry until a follower has the old ones and it has applied them, was also taken for a stalled log and reopened, which cost 6 s | Both count as progress. `StallWatchTest` covers the rule alone |
+| The same recorder, later in that run | After the copy, no leader for 60 s, until the full disk had room | Ratis does not count an empty member's vote for a candidate that has committed anything, and after a restart that means one with a Raft snapshot. All our tests of an empty voter had logs too short for one. So a lone survivor could not be elected either, with two empty replacements or with `--start-without` | An empty member's answer leaves out its last entry, which Ratis accepts. The floor does that rule's job, and covers old disks too. `EmptyVoterTest` |
 
 ## Two tests that depended on who led
 

@@ -180,7 +180,7 @@ public final class RaftMember {
 
   private RaftServer build(MachineAdapter adapter) throws IOException {
     var parameters = new Parameters();
-    var guards = new ArrayList<Guard>(List.of(new VoteGuard(hasPeers(), floor)));
+    var guards = new ArrayList<>(List.of(new VoteGuard(hasPeers(), floor), new EmptyVotes()));
     var tls = settings.credentials();
     if (tls != null) {
       guards.add(new CallerGuard(tls));

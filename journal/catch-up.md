@@ -70,6 +70,40 @@ A snapshot of that run's table was 4 MB against over 50 MB of sealed log, so it 
 reload must save 256 MiB. At 1 GB the log is the smaller by far, a reload needs memory for a second table, and
 listeners would miss the changes.
 
+## What the others felt
+
+The aim is that subscribers on healthy paths stay within 1 s. It had been missed in a deploy (1,422 ms) and as a zone returned
+(1,790 ms, with an election). One run each at commit 21eda3c, with 10,000 rows, the servers and the driver on five cores, and
+the subscribers on 23. *Waited* is the ms a second that the last subscriber's thread had no core, and how busy its cores were.
+
+| | Worst 99% and 100%, ms | Of which until saved | Waited |
+|---|---|---|---|
+| 300, a deploy with disks kept, on shared cores; stopped in the sixth wave of ten | 410, 876 | at most 118 | 645, 100% |
+| 200, the same with 8 cores for each wave of 20, and 15 for the rest | 208, 293 | at most 48 | 433, 94% |
+| 200, likewise with empty disks | 152, 189 | at most 58 | 352, 83% |
+| 300, a zone of 100 cut off for ten minutes | 133, 187 | at most 97 | 166, 67% |
+| Its return on 9 cores of its own, which took 249 s, with the rest on 14 | 418, 902 | at most 123 | |
+| The 4 s after that, with all 300 on those 14 cores | 1,371, 1,542 | at most 123 | 999, 100% |
+
+```sh
+taskset -c 0-4 bin/rig fleet --subscriber-cpus 5-27 --rows 10000 --fleet-work /dev/shm ...
+... --subscribers 300 --zones 3 --network namespaces --script build,publish,warm-up:20s,steady:10s,deploy
+... --subscribers 200 --relays 2 --fair-shares --script build,publish,warm-up:3s,cpus:5-19:20-27+wait:2s,deploy,deploy:empty
+... --subscribers 300 --zones 3 --network namespaces --fair-shares --patience 400s --script \
+  build,publish,warm-up:10s,cut-zone+wait:590s,cpus:5-18:19-27+wait:5s,heal+level+cpus:5-27
+```
+
+The last row is our own mistake, and the report's worst second for that phase: `level` moves the returned subscribers in with
+the rest, and 300 need about 19 cores. It does show the cause, as nothing else changed and the servers were not held up. The two rows
+are split at second 950 of `freshness.csv`. There was no election and no reload.
+
+The return was slow for the same reason. Two returning subscribers that we looked at used 22 core-seconds each, and waited
+over 700 ms a second on cores that were 99% busy; a hundred of them account for all nine cores. A healthy one used 16 in that time.
+
+On shared cores, the last subscriber in the deploy was 279 s old, so it was a bystander that lacked a core. With separate cores
+the last ones were 10 and 13 s old: they had just restarted themselves. That run also had fewer subscribers and `--fair-shares`, as 300
+leave too few cores to set aside, so it is not a clean comparison. Other work took two or three cores during the start of the first run.
+
 ## A burst past the relays' links
 
 Simulated: 2 relays at 20 Mbit/s, 20 subscribers, and 5 s of writes at twice what the links carry.

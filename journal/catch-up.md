@@ -78,7 +78,7 @@ the subscribers on 23. *Waited* is the ms a second that the last subscriber's th
 
 | | Worst 99% and 100%, ms | Of which until saved | Waited |
 |---|---|---|---|
-| 300, a deploy with disks kept, on shared cores; stopped in the sixth wave of ten | 410, 876 | at most 118 | 645, 100% |
+| 300, a deploy with disks kept, on shared cores; stopped about halfway, so no final table was checked | 410, 876 | at most 118 | 645, 100% |
 | 200, the same with 8 cores for each wave of 20, and 15 for the rest | 208, 293 | at most 48 | 433, 94% |
 | 200, likewise with empty disks | 152, 189 | at most 58 | 352, 83% |
 | 300, a zone of 100 cut off for ten minutes | 133, 187 | at most 97 | 166, 67% |

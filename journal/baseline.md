@@ -46,3 +46,16 @@ Timed alternately against it, three runs each. The newest comparison is in [the 
 Less CPU has not bought freshness. On one machine the whole fleet stages at once on the same 32 cores, and the baseline's
 own figure moved by half from one host to the next, so this rig may not be able to show a gain below that. In one
 of its 300-subscriber runs the baseline broke the 5 s promise during the first load (7.2 s).
+
+## Later comparisons
+
+Worst second for 99% of 100 subscribers, in ms, alternately with the baseline.
+
+| Commit | A refresh with relay faults | The baseline's | Leader killed | The baseline's |
+|---|---|---|---|---|
+| fcdc3b8 | 80, 120, 122 | 272, 165, 197 | 339, 315, 304 | 865, 634, 780 |
+| 0eb8676 | 81, 62, 75 | 231, 253, 196 | 356, 313, 370 | 860, 866, 653 |
+
+With 300 subscribers and all roles sharing the cores, the machine was saturated, and the refresh with faults was no better:
+1,877, 1,050 and 1,047 ms for the baseline, and 3,305, 1,102 and 941 at commit 9b71a17. The first of those met a busy
+host, and reached 5.8 s as its relays returned.

@@ -52,8 +52,10 @@ public final class LogLines implements SLF4JServiceProvider {
     if (failure != null) {
       var trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));
+      // Some of Ratis's assertions quote a whole entry, with its rows.
       trace
           .toString()
+          .replaceAll("logData: .*", "logData: (left out)")
           .lines()
           .forEach(part -> line.append("    ").append(Text.printable(part.strip())).append('\n'));
     }

@@ -160,4 +160,12 @@ class FrameTest {
     String flag = "\uD83C\uDFF4\uDB40\uDC67\u202E";
     assertThat(Json.mapper().readTree(Text.printable(Text.json(flag))).asString()).isEqualTo(flag);
   }
+
+  @Test
+  void aRaftEntryInAFailureIsLoggedWithoutItsRows() {
+    var failure = new IllegalStateException("entry == term: 14\n  logData: \"secret\"\ncallId: 7");
+    assertThat(LogLines.format(Instant.EPOCH, Level.ERROR, "a.Source", "failed", failure))
+        .contains("term: 14", "callId: 7")
+        .doesNotContain("secret");
+  }
 }

@@ -14,6 +14,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -135,6 +136,8 @@ final class LogFiles {
             .setMemberId(
                 RaftGroupMemberId.valueOf(RaftPeerId.valueOf(settings.name()), RaftFolder.GROUP))
             .setStorage(storage)
+            // Without one, a failed write is never reported, and the next is logged whole.
+            .setStateMachine(new BaseStateMachine())
             .setSnapshotIndexSupplier(() -> snapshotIndex)
             .setProperties(RatisProperties.of(settings))
             .build()) {

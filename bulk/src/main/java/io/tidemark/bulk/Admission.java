@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import java.time.Duration;
 

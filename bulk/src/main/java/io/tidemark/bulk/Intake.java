@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Pace;
 import io.tidemark.core.io.Clock;
 import java.time.Duration;
 

@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,16 +27,15 @@ final class Uploader {
   /** A receiver that takes this long is slow or frozen, and must not hold up the others. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
 
-  /**
-   * Longer than any queue. A relay that waited behind its sibling's subscribers would fetch across
-   * zones instead.
-   */
-  private static final long RELAY_HEAD_START_NANOS = Duration.ofMinutes(1).toNanos();
-
   private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
-  private static final Comparator<Job> BY_DUE_TIME =
-      Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order);
+
+  /** A relay that waited behind its sibling's subscribers would fetch across zones instead. */
+  private static final Comparator<Job> SIBLINGS_THEN_DUE_TIME =
+      Comparator.comparing((Job job) -> !job.siblingWaits)
+          .thenComparingLong(job -> job.dueAt)
+          .thenComparingLong(job -> job.order);
+
   private static final int LINK_QUEUE_BYTES = 1 << 20;
   private static final int MOST_BYTES = 8 << 20;
 
@@ -44,16 +44,24 @@ final class Uploader {
     final Neighbour to;
     final Holdings from;
     final Message.BlockId block;
+    final boolean siblingWaits;
     final long dueAt;
     final long order;
     int bytes;
     long sentAt;
     boolean counted;
 
-    Job(Neighbour to, Holdings from, Message.BlockId block, long dueAt, long order) {
+    Job(
+        Neighbour to,
+        Holdings from,
+        Message.BlockId block,
+        boolean siblingWaits,
+        long dueAt,
+        long order) {
       this.to = to;
       this.from = from;
       this.block = block;
+      this.siblingWaits = siblingWaits;
       this.dueAt = dueAt;
       this.order = order;
     }
@@ -69,7 +77,7 @@ final class Uploader {
   private final Site site;
   private final Window window;
   private final Pace budget;
-  private final PriorityQueue<Job> queue = new PriorityQueue<>(BY_DUE_TIME);
+  private final PriorityQueue<Job> queue = new PriorityQueue<>(SIBLINGS_THEN_DUE_TIME);
   private final Deque<Job> sent = new ArrayDeque<>();
 
   private long arrivals;
@@ -93,15 +101,14 @@ final class Uploader {
     int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
     Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
     long dueAt = site.now() + handicapNanos(request.urgency()) + leadNanos(request, holdings);
-    if (from.kind == Neighbour.Kind.PEER
-        && from.node.role() == Role.RELAY
-        && request.urgency() != Chunks.Fetch.BACKGROUND) {
-      dueAt -= RELAY_HEAD_START_NANOS;
-    }
+    boolean siblingWaits =
+        from.kind == Neighbour.Kind.PEER
+            && from.node.role() == Role.RELAY
+            && request.urgency() != Chunks.Fetch.BACKGROUND;
     for (Message.BlockId block : request.blocks()) {
       int chunkBytes = holdings.chunk(block.chunk()).bytes();
       Decoder.require(block.block() < Blocks.count(chunkBytes), "no such block");
-      var job = new Job(from, holdings, block, dueAt, arrivals++);
+      var job = new Job(from, holdings, block, siblingWaits, dueAt, arrivals++);
       job.bytes = Blocks.length(chunkBytes, block.block());
       account.waiting.add(job);
       queue.add(job);

@@ -7,6 +7,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Env;
@@ -54,12 +55,8 @@ public final class HistoryServer {
   private final History history;
   private final @Nullable Sealer sealer;
   private final LongFunction<CompletableFuture<ShardDigests>> digests;
-  private final long bytesPerSecond;
+  private final Pace budget;
   private final Set<Client> clients = new LinkedHashSet<>();
-
-  /** When the answers so far will have used up the budget. */
-  private long spentUntilNanos;
-
   private int largeAtOnce;
   private boolean closed;
 
@@ -76,7 +73,7 @@ public final class HistoryServer {
     this.history = history;
     this.sealer = sealer;
     this.digests = digests;
-    this.bytesPerSecond = settings.historyBytesPerSecond();
+    this.budget = new Pace(settings.historyBytesPerSecond(), Duration.ZERO);
   }
 
   public void listen() {
@@ -152,15 +149,15 @@ public final class HistoryServer {
   }
 
   private long backlogNanos() {
-    return spentUntilNanos - env.clock().nanos();
+    return budget.waitNanos(env.clock().nanos());
   }
 
   /** Charges an answer to the budget, and returns how long it must wait. */
   private Duration charge(int bytes) {
     long now = env.clock().nanos();
-    long start = Math.max(now, spentUntilNanos);
-    spentUntilNanos = start + bytes * 1_000_000_000L / bytesPerSecond;
-    return Duration.ofNanos(bytes <= SMALL_BYTES + 64 ? 0 : start - now);
+    long waitNanos = budget.waitNanos(now);
+    budget.spend(bytes, now);
+    return Duration.ofNanos(bytes <= SMALL_BYTES + 64 ? 0 : waitNanos);
   }
 
   private final class Client implements Link.Receiver {

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Pace;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Window;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.Set;
  * child from asking again at once.
  */
 final class Asks {
-  private static final long SAVINGS_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final Duration SAVINGS = Duration.ofSeconds(2);
 
   /** A small frame costs the thread about as much as one of this size. */
   private static final long LEAST_CHARGE_BYTES = 4 << 10;
@@ -27,19 +28,15 @@ final class Asks {
   private final Env env;
   private final Window window;
   private final Frames frames;
-  private final long bytesPerSecond;
+  private final Pace budget;
   private final Set<Child> waiting = new LinkedHashSet<>();
-
-  /** When the answers so far will have been paid for. */
-  private long spentUntilNanos = Long.MIN_VALUE;
-
   private boolean due;
 
   Asks(Env env, Window window, Frames frames, long bytesPerSecond) {
     this.env = env;
     this.window = window;
     this.frames = frames;
-    this.bytesPerSecond = bytesPerSecond;
+    this.budget = new Pace(bytesPerSecond, SAVINGS);
   }
 
   /** The child wants what follows its cursor, as soon as there is any. */
@@ -65,12 +62,11 @@ final class Asks {
   private void answerAll() {
     due = false;
     long now = env.clock().nanos();
-    spentUntilNanos = Math.max(spentUntilNanos, now - SAVINGS_NANOS);
     for (Child child : List.copyOf(waiting)) {
       if (child.cursor < window.head() && child.hasRoom()) {
         waiting.remove(child);
-        if (spentUntilNanos < now) {
-          spentUntilNanos += answer(child) * 1_000_000_000L / bytesPerSecond;
+        if (budget.waitNanos(now) == 0) {
+          budget.spend(answer(child), now);
         }
       }
     }

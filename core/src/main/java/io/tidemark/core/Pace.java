@@ -1,0 +1,25 @@
+package io.tidemark.core;
+
+import java.time.Duration;
+
+/** Spreads spending out to a steady rate, with a burst after a pause. */
+public final class Pace {
+  private final double nanosPerUnit;
+  private final long burstNanos;
+  private long paidUpAt = Long.MIN_VALUE;
+
+  /** A pause saves up at most {@code burst}'s worth of units. */
+  public Pace(long unitsPerSecond, Duration burst) {
+    this.nanosPerUnit = 1e9 / (double) unitsPerSecond;
+    this.burstNanos = burst.toNanos();
+  }
+
+  /** How long until more may be spent. */
+  public long waitNanos(long now) {
+    return Math.max(paidUpAt, now) - now;
+  }
+
+  public void spend(long units, long now) {
+    paidUpAt = Math.max(paidUpAt, now - burstNanos) + (long) (units * nanosPerUnit);
+  }
+}

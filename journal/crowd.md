@@ -84,4 +84,5 @@ Free memory never fell under 32 GB, so about 30,000 rows would fit. We did not t
 
 On such slow nodes the swarm did not form: relays sent 6,033 MB of the snapshot and peers 49, while the machine opened 2,200
 connections a second. The likely cause is the 2 s that a neighbour has to join, but we did not confirm it. Collections took 14% of the
-cores as the load ended, so 28 MB is too tight a heap. One origin logged Ratis's `Already running a method` during an election, and went on.
+cores as the load ended, so 28 MB is too tight a heap. One origin logged Ratis's `Already running a method` during an election, which led us to
+[a race that could lose a write](faults-found/origin.md#a-vote-in-the-middle-of-an-append).

@@ -42,3 +42,27 @@ explained by neither. Repeating the new tests on two cores brought out a likely 
 The tests now make each case and do not wait for it. `FullDiskTest` puts the full member behind, level and ahead, and
 asserts that it is. `TornLogTest` hands over, and then cuts the new term's segments back to four points at which power
 could have failed. The first order of stopping is kept in both.
+
+## A vote in the middle of an append
+
+On a starved machine, one origin logged Ratis's `Already running a method` during an election and went on. Ratis says that when two
+threads add to its log at once. In 3.3.0, `RaftServerImpl.appendEntriesAsync` checks the leader's term under the server's monitor, leaves
+the monitor, and only then adds the entries. Votes and elections need only the monitor. So a thread that loses its core in between allows:
+
+| Meanwhile | Result |
+|---|---|
+| The member votes for a candidate that lacks the entries | It then acknowledges them in the old term. The old leader commits and answers its writer, and the new one drops the write |
+| A new leader's entries arrive, or the member itself leads | The second thread is refused with that message. If the first is later still, it cuts off the new leader's entries as a conflict |
+
+The line itself was harmless, and the first row is not. We did not cause it: with Ratis's queue of appends on, the gap is only wider.
+No fault run has shown a lost write. `WholeAppendsTest` stalls the thread at that point, and without the fix the member both voted and
+acknowledged. The second row's cut is from reading alone.
+
+| Option | Judgement |
+|---|---|
+| Withdraw the acknowledgement if the term has moved on | Leaves the second row |
+| A lock of our own around appends and votes | Misses the member's own election, whose requests we cannot intercept |
+| Hold Ratis's monitor over the whole call | Chosen. A leader already holds it while it adds entries, so the order of locks is not new |
+
+A leader or candidate steps down inside that call, and waits for threads that need the monitor. So it is first given the same request
+without its entries, outside the monitor.

@@ -91,7 +91,7 @@ public final class RaftMember {
     return Outline.of(runningDivision());
   }
 
-  private RaftServer.Division runningDivision() throws IOException {
+  RaftServer.Division runningDivision() throws IOException {
     var division = running;
     if (division == null) {
       throw new IOException("Raft is not running");
@@ -375,10 +375,6 @@ public final class RaftMember {
   /** Fails if Ratis could not be closed; never completes otherwise. */
   public CompletableFuture<Void> stuck() {
     return stuck;
-  }
-
-  RaftServer.@Nullable Division division() {
-    return running;
   }
 
   public synchronized void close() throws IOException {

@@ -19,10 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.LifeCycle;
 import org.awaitility.core.ConditionFactory;
@@ -57,19 +55,10 @@ class RaftMemberTest {
   }
 
   private CompletableFuture<AppendEntriesReplyProto> append(long term, long first, long last) {
-    var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(TERM).setLeaderCommit(-1);
-    var header = request.getServerRequestBuilder();
-    header.setRequestorId(ByteString.copyFromUtf8("b")).setReplyId(ByteString.copyFromUtf8("a"));
-    header.getRaftGroupIdBuilder().setId(RaftFolder.GROUP.toByteString());
-    if (first > 0) {
-      request.getPreviousLogBuilder().setTerm(TERM).setIndex(first - 1);
-    }
-    for (long index = first; index <= last; index++) {
-      LogEntryProto.Builder entry = request.addEntriesBuilder().setTerm(term).setIndex(index);
-      entry.getStateMachineLogEntryBuilder().setClientId(RaftFolder.GROUP.toByteString());
-    }
+    var request = Appends.of("b", TERM, first, last);
+    request.getEntriesBuilderList().forEach(entry -> entry.setTerm(term));
     try {
-      return member.division().getRaftServer().appendEntriesAsync(request.build());
+      return member.runningDivision().getRaftServer().appendEntriesAsync(request.build());
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -81,7 +70,7 @@ class RaftMemberTest {
     for (long first = 0; first < 200; first += 10) {
       append(TERM, first, first);
       assertThat(append(TERM, first, first + 9).get().getMatchIndex()).isEqualTo(first + 9);
-      assertThat(member.division().getRaftLog().getFlushIndex()).isEqualTo(first + 9);
+      assertThat(member.runningDivision().getRaftLog().getFlushIndex()).isEqualTo(first + 9);
     }
   }
 
@@ -101,7 +90,7 @@ class RaftMemberTest {
         () -> {
           throw new IllegalStateException("the log is closed");
         };
-    var group = member.division().getThreadGroup();
+    var group = member.runningDivision().getThreadGroup();
     Daemon.newBuilder().setName("events").setThreadGroup(group).setRunnable(dies).build().start();
 
     soon().until(() -> !member.isRunning());
@@ -116,7 +105,7 @@ class RaftMemberTest {
     for (int megabytes = 0; megabytes <= 64; megabytes++) {
       member.commit(entry, entry.length).get();
     }
-    var log = (RaftLogBase) member.division().getRaftLog();
+    var log = (RaftLogBase) member.runningDivision().getRaftLog();
 
     // While the lock is held, first the close and then the trimming line up for it.
     var closing =
@@ -149,7 +138,7 @@ class RaftMemberTest {
           applying.complete(null);
           released.join();
         };
-    var server = member.division().getRaftServer();
+    var server = member.runningDivision().getRaftServer();
     member.commit(new byte[1], 1);
     applying.get();
 
@@ -178,7 +167,7 @@ class RaftMemberTest {
       member.open(TERM);
       var first = LogEntryProto.newBuilder().setTerm(name.equals("c") ? 2 : 1);
       first.getStateMachineLogEntryBuilder().setClientId(RaftFolder.GROUP.toByteString());
-      member.division().getRaftLog().appendEntry(first.build()).get();
+      member.runningDivision().getRaftLog().appendEntry(first.build()).get();
       member.stop();
     }
     try {
@@ -188,7 +177,7 @@ class RaftMemberTest {
 
       member.reopen();
       soon().until(() -> member.nextIndex() > 1);
-      assertThat(member.division().getRaftLog().getTermIndex(0).getTerm()).isEqualTo(1);
+      assertThat(member.runningDivision().getRaftLog().getTermIndex(0).getTerm()).isEqualTo(1);
     } finally {
       all.get(0).close();
       all.get(1).close();

@@ -67,12 +67,12 @@ class TailTest {
     List<LogEntryProto> all = entries(log.replace("|", ""));
     int purged = Math.max(0, log.indexOf('|'));
     if (purged > 0) {
-      var storage = member.division().getStateMachine().getStateMachineStorage();
+      var storage = member.runningDivision().getStateMachine().getStateMachineStorage();
       Snapshots.write(
           (SimpleStateMachineStorage) storage, EntryId.of(all.get(purged - 1)), new byte[0]);
       member.reopen();
     }
-    var raftLog = member.division().getRaftLog();
+    var raftLog = member.runningDivision().getRaftLog();
     raftLog.append(all.subList(purged, all.size())).forEach(stored -> stored.join());
     return member;
   }
@@ -110,7 +110,7 @@ class TailTest {
 
   private void assertHolds(RaftMember member, String log) throws IOException {
     List<LogEntryProto> all = entries(log.replace("|", ""));
-    RaftServer.Division division = member.division();
+    RaftServer.Division division = member.runningDivision();
     for (LogEntryProto entry : all.subList(Math.max(0, log.indexOf('|')), all.size())) {
       assertThat(division.getRaftLog().get(entry.getIndex())).isEqualTo(entry);
     }

@@ -1,0 +1,66 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Makes one step of checking a leader's term and adding its entries. Ratis does the first under the
+ * server's monitor and the second after leaving it. In between, the member could vote for a log
+ * that lacks the entries, or lead, and then still acknowledge them. So the monitor is held for
+ * both, as a leader holds it for its own entries. The sync comes later, outside it.
+ */
+final class WholeAppends implements InvocationHandler {
+  private final RaftServer server;
+
+  private WholeAppends(RaftServer server) {
+    this.server = server;
+  }
+
+  /** The server as its transport should call it. */
+  static RaftServer around(RaftServer server) {
+    return (RaftServer)
+        Proxy.newProxyInstance(
+            RaftServer.class.getClassLoader(),
+            new Class<?>[] {RaftServer.class},
+            new WholeAppends(server));
+  }
+
+  @Override
+  public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+    if (method.getName().equals("appendEntriesAsync")
+        && arguments[0] instanceof AppendEntriesRequestProto request
+        && request.getEntriesCount() > 0) {
+      return append(request);
+    }
+    try {
+      return method.invoke(server, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)
+      throws IOException {
+    RaftServer.Division division = server.getDivision(RaftFolder.GROUP);
+    DivisionInfo member = division.getInfo();
+    if (!member.isFollower()) {
+      // Stepping down waits for threads that need the monitor, so a bare heartbeat does it first.
+      var _ =
+          server.appendEntriesAsync(request.toBuilder().clearEntries().setLeaderCommit(-1).build());
+    }
+    synchronized (division) {
+      if (!member.isFollower() && request.getLeaderTerm() >= member.getCurrentTerm()) {
+        throw new IOException("this member has just stood for election");
+      }
+      return server.appendEntriesAsync(request);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidemark.server.origin.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.tidemark.net.Address;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** The test plays b and c to a, whose log ends at entry 4 of term 5. */
+@Execution(CONCURRENT)
+class WholeAppendsTest {
+  @TempDir Path folder;
+  private final CompletableFuture<Void> stalled = new CompletableFuture<>();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  /** Its requests for votes go unanswered, so that it stays a candidate. */
+  private ServerSocket silent;
+
+  private RaftMember member;
+  private RaftServer.Division division;
+  private ManagedChannel channel;
+
+  @BeforeEach
+  void open() throws Exception {
+    Address any = Address.ANY_LOOPBACK_PORT;
+    silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    var peer = new Address(any.host(), silent.getLocalPort());
+    var names = Map.of("a", any, "b", peer, "c", peer);
+    var settings = new RaftSettings(folder, "a", names, any, null, 1 << 20, Duration.ofSeconds(30));
+    member = new RaftMember(settings, new IdleMachine(), Runnable::run, () -> EntryId.NONE);
+    member.open(1);
+    division = member.runningDivision();
+    int port = division.getRaftServer().getServerRpc().getInetSocketAddress().getPort();
+    channel = NettyChannelBuilder.forAddress(any.host(), port).usePlaintext().build();
+    assertThat(send(Appends.of("b", 5, 0, 4).build()).get().getMatchIndex()).isEqualTo(4);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    released.complete(null);
+    channel.shutdownNow();
+    silent.close();
+    member.close();
+  }
+
+  @Test
+  void itNeverAcknowledgesEntriesAndVotesForALogThatLacksThem() throws Exception {
+    var append = stall(Appends.of("b", 5, 5, 9).build());
+    var vote =
+        RaftServerProtocolServiceGrpc.newFutureStub(channel)
+            .requestVote(
+                RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(LeaderWatch.header(RaftPeerId.valueOf("c"), division.getId()))
+                    .setCandidateTerm(6)
+                    .setCandidateLastEntry(TermIndex.valueOf(5, 4).toProto())
+                    .build());
+    releaseAfter(vote, "requestVote");
+    assertThat(append.get().getMatchIndex()).isEqualTo(9);
+    assertThat(vote.get().getServerReply().getSuccess()).as("voted").isFalse();
+  }
+
+  @Test
+  void aNewLeadersEntriesComeAfterThoseOfTheOldOneThatWereUnderWay() throws Exception {
+    var old = stall(Appends.of("b", 5, 5, 9).build());
+    var request = Appends.of("c", 6, 5, 6).setPreviousLog(TermIndex.valueOf(5, 4).toProto());
+    var next = send(request.build());
+    releaseAfter(next, "append");
+    old.get();
+    assertThat(next.get().getMatchIndex()).isEqualTo(6);
+    assertThat(member.standing().last()).isEqualTo(new EntryId(6, 6));
+  }
+
+  @Test
+  void aCandidateRefusesADeposedLeadersEntriesAndTakesThoseOfItsTerm() throws Exception {
+    await().until(division.getInfo()::isCandidate);
+    assertThat(send(Appends.of("c", 4, 0, 9).build()).get().getResult())
+        .isEqualTo(AppendResult.NOT_LEADER);
+    assertThat(send(Appends.of("b", 5, 5, 9).build()).get().getMatchIndex()).isEqualTo(9);
+  }
+
+  private Future<AppendEntriesReplyProto> send(AppendEntriesRequestProto request) {
+    var reply = new CompletableFuture<AppendEntriesReplyProto>();
+    RaftServerProtocolServiceGrpc.newStub(channel)
+        .appendEntries(
+            new StreamObserver<>() {
+              @Override
+              public void onNext(AppendEntriesReplyProto value) {
+                reply.complete(value);
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                reply.completeExceptionally(failure);
+              }
+
+              @Override
+              public void onCompleted() {}
+            })
+        .onNext(request);
+    return reply;
+  }
+
+  /** Sends an append whose thread loses its core just before it locks the log. */
+  private Future<AppendEntriesReplyProto> stall(AppendEntriesRequestProto request)
+      throws Exception {
+    var lock = RaftLogBase.class.getDeclaredField("lock");
+    lock.setAccessible(true);
+    lock.set(
+        division.getRaftLog(),
+        new ReentrantReadWriteLock(true) {
+          @Override
+          public WriteLock writeLock() {
+            if (isIn(new Throwable().getStackTrace(), "appendImpl") && stalled.complete(null)) {
+              released.join();
+            }
+            return super.writeLock();
+          }
+        });
+    var reply = send(request);
+    stalled.get();
+    return reply;
+  }
+
+  /** Lets the stalled append go on once the rival call has ended, or is waiting in that method. */
+  private void releaseAfter(Future<?> rival, String method) {
+    await().until(() -> rival.isDone() || waitsForTheServer(method));
+    released.complete(null);
+  }
+
+  private boolean waitsForTheServer(String method) {
+    return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+        .filter(thread -> thread.getLockInfo() != null && isIn(thread.getStackTrace(), method))
+        .anyMatch(thread ->
+            thread.getLockInfo().getIdentityHashCode() == System.identityHashCode(division));
+  }
+
+  private static boolean isIn(StackTraceElement[] stack, String method) {
+    return Arrays.stream(stack).anyMatch(frame -> frame.getMethodName().equals(method));
+  }
+}

@@ -114,6 +114,10 @@ Storing it would break point 2, and a larger part only moves the limit. `Tail.ga
 in a later entry, and the whole passes the same check. The messages did not change. It gives up past 256 MiB, and the two then
 wait. `TailTest.partsThatEndInAnOlderTerm…` has the case.
 
+That limit should never be met. The runner-up has all that the leader of its last entry began with, so the older entries that it lacks
+were uncommitted then. A leader adds no write until all before its term is committed, so they are the writes that one leader had in flight:
+six entries of at most 24 MiB. This is reasoning, not a test, and `--start-without` voids it.
+
 Only the runner-up copies. It can win with the third's vote, and as leader brings that one up by the usual means. If no
 disk was lost, it has every committed entry, so what it lacks cannot have been purged. If one was, and the runner-up lacks
 purged entries, the changes in them are on the full disk alone. The two then wait, and say for whom.

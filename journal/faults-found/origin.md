@@ -22,7 +22,7 @@
 | Reading the `Writer` once it had four small requests in flight, then a test | A saved write failed with an unknown outcome, although the origin was up | Its answer was lost, and the other three places went on. The ledger keeps 64 numbers, a third of a second at that pace, so the retry was too old. The limit had been on requests in flight, and not on their span | The `Writer` waits for the request 64 numbers back. `WriterTest.aWriteWhoseAnswerIsLost…` fails without that |
 | The independent recorder, on saturated cores: the longest log on a full disk, a wiped peer and 20 MB to copy | The other two were ready after 62 s, past its limit of 60 | Mostly slowness; it takes 15 s on free cores. But the new leader, which adds no entry until a follower has the old ones and it has applied them, was also taken for a stalled log and reopened, which cost 6 s | Both count as progress. `StallWatchTest` covers the rule alone |
 | The same recorder, later in that run | After the copy, no leader for 60 s, until the full disk had room | Ratis does not count an empty member's vote for a candidate that has committed anything, and after a restart that means one with a Raft snapshot. All our tests of an empty voter had logs too short for one. So a lone survivor could not be elected either, with two empty replacements or with `--start-without` | An empty member's answer leaves out its last entry, which Ratis accepts. The floor does that rule's job, and covers old disks too. `EmptyVoterTest` |
-| The same recorder: the copying member's own disk filled during the copy | It logged 462 entries with their rows, and waited 30 s. The data stayed whole | The copy opened Ratis's log with no state machine, so reporting the first failure threw. Each later entry then failed an assertion that quotes it | The copy has an idle state machine, and log lines leave out an entry's data. Only the second has a test |
+| The same recorder: the copying member's own disk filled during the copy | It logged 462 entries with their rows, and waited 30 s. The data stayed whole | The copy opened Ratis's log with no state machine, so reporting the first failure threw. Each later entry then failed an assertion that quotes it | The copy has an idle state machine, and log lines leave out an entry's data. `TailTest.aCopyThatTheDiskRefuses…`, `FrameTest` |
 
 ## Two tests that depended on who led
 

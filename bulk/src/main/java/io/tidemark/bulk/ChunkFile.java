@@ -70,7 +70,7 @@ final class ChunkFile {
 
   /** The manifest's bytes; null if they are missing or damaged. */
   synchronized byte @Nullable [] manifest() throws IOException {
-    if (!disk.list().contains(name + MANIFEST)) {
+    if (!disk.exists(name + MANIFEST)) {
       return null;
     }
     try (Disk.File file = disk.open(name + MANIFEST)) {

@@ -48,18 +48,20 @@ public final class LogLines implements SLF4JServiceProvider {
     var line =
         new StringBuilder().append(time.truncatedTo(ChronoUnit.MILLIS)).append(' ').append(level);
     line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
-    line.append(": ").append(Text.printable(message)).append('\n');
+    line.append(": ").append(Text.printable(withoutRows(message))).append('\n');
     if (failure != null) {
       var trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));
-      // Some of Ratis's assertions quote a whole entry, with its rows.
-      trace
-          .toString()
-          .replaceAll("logData: .*", "logData: (left out)")
+      withoutRows(trace.toString())
           .lines()
           .forEach(part -> line.append("    ").append(Text.printable(part.strip())).append('\n'));
     }
     return line.toString();
+  }
+
+  /** Some of Ratis's assertions quote a whole entry, and others pass their words on. */
+  private static String withoutRows(String text) {
+    return text.replaceAll("logData: .*", "logData: (left out)");
   }
 
   @Override

@@ -162,9 +162,29 @@ class FrameTest {
   }
 
   @Test
-  void aRaftEntryInAFailureIsLoggedWithoutItsRows() {
+  void theHelpOfFrameIntervalStatesTheLimitsThatAreEnforced() {
+    String refusal =
+        run(
+                "relay",
+                "--dir",
+                dir.toString(),
+                "--origin",
+                "http://127.0.0.1:1",
+                "--frame-interval",
+                "1s")
+            .err();
+    String limits = refusal.lines().findFirst().orElseThrow().replaceAll(".* must be ", "");
+    assertThat(limits).matches("from \\d+ms to \\d+ms");
+    assertThat(run("relay", "--help").out()).containsIgnoringWhitespaces(limits);
+  }
+
+  @Test
+  void aRaftEntryInAFailureOrAMessageIsLoggedWithoutItsRows() {
     var failure = new IllegalStateException("entry == term: 14\n  logData: \"secret\"\ncallId: 7");
     assertThat(LogLines.format(Instant.EPOCH, Level.ERROR, "a.Source", "failed", failure))
+        .contains("term: 14", "callId: 7")
+        .doesNotContain("secret");
+    assertThat(LogLines.format(Instant.EPOCH, Level.ERROR, "a.Source", failure.toString(), null))
         .contains("term: 14", "callId: 7")
         .doesNotContain("secret");
   }

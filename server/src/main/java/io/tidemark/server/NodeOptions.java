@@ -36,11 +36,6 @@ public record NodeOptions(
     return new NodeOptions(dir, name, "z1", any, any, null, origins, null, false);
   }
 
-  public NodeOptions withAddresses(Address otherListen, Address otherHttp) {
-    return new NodeOptions(
-        dir, name, zone, otherListen, otherHttp, advertise, origins, credentials, insecure);
-  }
-
   public NodeOptions withCredentials(@Nullable Credentials other) {
     return new NodeOptions(dir, name, zone, listen, http, advertise, origins, other, insecure);
   }

@@ -32,6 +32,12 @@ class SimFolder implements Disk {
   }
 
   @Override
+  public boolean exists(String name) throws IOException {
+    volume.use(0);
+    return volume.files.containsKey(prefix + name);
+  }
+
+  @Override
   public File open(String name) throws IOException {
     volume.use(0);
     Content content = volume.files.get(prefix + name);

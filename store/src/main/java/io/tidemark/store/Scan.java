@@ -63,11 +63,6 @@ public final class Scan implements AutoCloseable {
     return state.position();
   }
 
-  /** When the state was known to be the head, or {@link Table#UNKNOWN}. */
-  public long freshAsOfNanos() {
-    return state.freshAsOfNanos();
-  }
-
   public Digest digest() {
     return totals.digest();
   }

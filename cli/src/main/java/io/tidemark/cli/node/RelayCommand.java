@@ -38,9 +38,11 @@ public final class RelayCommand extends NodeCommand {
 
   @Override
   RunningNode start() throws IOException {
-    if (frameInterval.compareTo(SHORTEST_INTERVAL) < 0
-        || frameInterval.compareTo(DEFAULTS.longestFrameInterval()) > 0) {
-      throw usage("--frame-interval must be from 2ms to 50ms");
+    Duration longest = DEFAULTS.longestFrameInterval();
+    if (frameInterval.compareTo(SHORTEST_INTERVAL) < 0 || frameInterval.compareTo(longest) > 0) {
+      throw usage(
+          "--frame-interval must be from %dms to %dms"
+              .formatted(SHORTEST_INTERVAL.toMillis(), longest.toMillis()));
     }
     return RelayNode.start(
         options(Role.RELAY, cluster.urls(), cluster.credentials()),

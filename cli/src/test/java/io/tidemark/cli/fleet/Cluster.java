@@ -51,8 +51,16 @@ final class Cluster implements AutoCloseable {
       peers.put(name, listen.toString());
       options.put(
           name,
-          NodeOptions.loopback(dir.resolve(name), name, List.of())
-              .withAddresses(listen, listen.withPort(listen.port() + 2)));
+          new NodeOptions(
+              dir.resolve(name),
+              name,
+              "z1",
+              listen,
+              listen.withPort(listen.port() + 2),
+              null,
+              List.of(),
+              null,
+              false));
     }
     shared =
         OriginOptions.of(members == 1 ? Map.of() : peers)

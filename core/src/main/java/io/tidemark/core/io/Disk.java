@@ -37,6 +37,8 @@ public interface Disk {
   /** The names of the files here, sorted. */
   List<String> list() throws IOException;
 
+  boolean exists(String name) throws IOException;
+
   /** Opens a file, creating it if it is missing. */
   File open(String name) throws IOException;
 
@@ -58,7 +60,7 @@ public interface Disk {
    * loss may bring back the old one's start.
    */
   default Runnable unlink(String name) throws IOException {
-    if (!list().contains(name)) {
+    if (!exists(name)) {
       return () -> {};
     }
     File file;
@@ -113,7 +115,7 @@ public interface Disk {
    * @throws MalformedException if the file is damaged
    */
   default byte @Nullable [] load(String name) throws IOException {
-    if (!list().contains(name)) {
+    if (!exists(name)) {
       return null;
     }
     try (File file = open(name)) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
+import io.tidemark.simkit.LogHead;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -23,23 +24,20 @@ final class Truth {
   private final NavigableMap<Long, Long> savedAtNanos = new TreeMap<>();
   private final Map<Long, Map<String, NavigableMap<Long, Optional<Map<String, String>>>>> versions =
       new TreeMap<>();
-  private long head;
-  private long chain = Batch.FIRST_CHAIN;
+  private final LogHead head = new LogHead();
 
   Truth(UUID logId) {
     this.logId = logId;
   }
 
   void save(List<Change> changes, long nanos) {
-    var batch = Batch.of(head, chain, nanos / 1_000_000, List.of(Write.of(changes)));
-    batches.put(head, batch);
-    savedAtNanos.put(head, nanos);
-    head = batch.through();
-    chain = batch.chain();
+    var batch = head.append(nanos / 1_000_000, List.of(Write.of(changes)));
+    batches.put(batch.after(), batch);
+    savedAtNanos.put(batch.after(), nanos);
     for (long version : versions.keySet()) {
       for (Change change : changes) {
         String key = new String(change.key(), UTF_8);
-        set(version, key, apply(row(version, key, head).orElse(null), change));
+        set(version, key, apply(row(version, key, head.position()).orElse(null), change));
       }
     }
   }
@@ -73,7 +71,9 @@ final class Truth {
   }
 
   private void set(long version, String key, @Nullable Map<String, String> row) {
-    history(version).computeIfAbsent(key, _ -> new TreeMap<>()).put(head, Optional.ofNullable(row));
+    history(version)
+        .computeIfAbsent(key, _ -> new TreeMap<>())
+        .put(head.position(), Optional.ofNullable(row));
   }
 
   private Map<String, NavigableMap<Long, Optional<Map<String, String>>>> history(long version) {
@@ -98,7 +98,7 @@ final class Truth {
 
   /** Notes that another log has taken this one's place, so that its head is no longer current. */
   void supersede(long nanos) {
-    savedAtNanos.put(head, nanos);
+    savedAtNanos.put(head.position(), nanos);
   }
 
   /** How long ago the position stopped being the head. */
@@ -107,7 +107,7 @@ final class Truth {
   }
 
   boolean isBatchEnd(long position) {
-    return position == head || batches.containsKey(position);
+    return position == head.position() || batches.containsKey(position);
   }
 
   Collection<Batch> batchesAfter(long position) {
@@ -119,10 +119,10 @@ final class Truth {
   }
 
   long head() {
-    return head;
+    return head.position();
   }
 
   long chain() {
-    return chain;
+    return head.chain();
   }
 }

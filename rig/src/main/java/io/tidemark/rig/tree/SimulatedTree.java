@@ -2,17 +2,16 @@ package io.tidemark.rig.tree;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
+import io.tidemark.simkit.LogHead;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Directory;
@@ -53,8 +52,7 @@ final class SimulatedTree {
   private final Map<SimHost, String> zones = new HashMap<>();
   private final List<OriginFeed> feeds = new ArrayList<>();
   private int changesPerBatch;
-  private long head;
-  private long chain = Batch.FIRST_CHAIN;
+  private final LogHead head = new LogHead();
 
   SimulatedTree(
       long seed, int relayCount, int subscriberCount, Duration hopJitter, Arrivals arrivals)
@@ -140,7 +138,7 @@ final class SimulatedTree {
     feed.serving(true);
     feeds.add(feed);
     origins.add(host);
-    sim.every(TICK_EVERY, () -> feed.tick(new Tick(head, chain, host.clock().nanos())));
+    sim.every(TICK_EVERY, () -> feed.tick(head.tick(host.clock().nanos())));
   }
 
   private void startSubscriber(Node node, Directory directory) {
@@ -172,12 +170,10 @@ final class SimulatedTree {
     if (changesPerBatch > 0) {
       List<Change> changes =
           IntStream.range(0, changesPerBatch)
-              .mapToObj(i -> Changes.of(workload, head + i))
+              .mapToObj(i -> Changes.of(workload, head.position() + i))
               .toList();
-      var batch = Batch.of(head, chain, sim.nanos() / 1_000_000, List.of(Write.of(changes)));
-      head = batch.through();
-      chain = batch.chain();
-      arrivals.saved(head, sim.nanos());
+      var batch = head.append(sim.nanos() / 1_000_000, List.of(Write.of(changes)));
+      arrivals.saved(head.position(), sim.nanos());
       feeds.forEach(feed -> feed.append(batch));
     }
   }

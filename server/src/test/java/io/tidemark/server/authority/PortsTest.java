@@ -76,8 +76,7 @@ class PortsTest {
     List.of("a", "b", "c").forEach(name -> peers.put(name, "127.0.0.1:" + TestCluster.freePorts()));
     for (var peer : peers.entrySet()) {
       var options =
-          NodeOptions.loopback(dir.resolve(peer.getKey()), peer.getKey(), List.of())
-              .withAddresses(Address.parse(peer.getValue()), Address.ANY_LOOPBACK_PORT)
+          originAt(peer.getKey(), Address.parse(peer.getValue()), Address.ANY_LOOPBACK_PORT)
               .withCredentials(CREDENTIALS.get(Grant.ORIGIN));
       origin = OriginNode.start(options, OriginOptions.of(peers));
       OPENED.push(origin);
@@ -236,14 +235,18 @@ class PortsTest {
                 BulkSettings.defaults(),
                 StreamSettings.defaults()))
         .hasMessageContaining("needs relay");
-    var open = NodeOptions.loopback(dir.resolve("open"), "open", List.of());
     Address everywhere = Address.parse("0.0.0.0:0");
     for (var options :
         List.of(
-            open.withAddresses(everywhere, open.http()),
-            open.withAddresses(open.listen(), everywhere))) {
+            originAt("open", everywhere, Address.ANY_LOOPBACK_PORT),
+            originAt("open", Address.ANY_LOOPBACK_PORT, everywhere))) {
       assertThatThrownBy(() -> OriginNode.start(options, OriginOptions.of(Map.of())))
           .hasMessageContaining("--insecure");
     }
+  }
+
+  private static NodeOptions originAt(String name, Address listen, Address http) {
+    return new NodeOptions(
+        dir.resolve(name), name, "z1", listen, http, null, List.of(), null, false);
   }
 }

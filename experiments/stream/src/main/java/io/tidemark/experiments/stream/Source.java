@@ -2,16 +2,15 @@ package io.tidemark.experiments.stream;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Node;
-import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
+import io.tidemark.simkit.LogHead;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -26,8 +25,7 @@ final class Source implements AutoCloseable {
   private final Transport transport;
   private final OriginFeed feed;
   private final Env env;
-  private long head;
-  private long chain = Batch.FIRST_CHAIN;
+  private final LogHead head = new LogHead();
 
   Source(Plan plan) throws IOException {
     this.plan = plan;
@@ -42,18 +40,17 @@ final class Source implements AutoCloseable {
     feed.serving(true);
     env = transport.newEnv("source");
     env.every(Duration.ofMillis(2), this::save);
-    env.every(Duration.ofMillis(100), () -> feed.tick(new Tick(head, chain, env.clock().nanos())));
+    env.every(Duration.ofMillis(100), () -> feed.tick(head.tick(env.clock().nanos())));
   }
 
   private void save() {
     var changes = new ArrayList<Change>();
-    for (long now = env.clock().nanos(); plan.dueNanos(head + changes.size() + 1) <= now; ) {
-      changes.add(Changes.of(workload, head + changes.size()));
+    for (long now = env.clock().nanos();
+        plan.dueNanos(head.position() + changes.size() + 1) <= now; ) {
+      changes.add(Changes.of(workload, head.position() + changes.size()));
     }
     if (!changes.isEmpty()) {
-      var batch = Batch.of(head, chain, env.clock().wallMillis(), List.of(Write.of(changes)));
-      head = batch.through();
-      chain = batch.chain();
+      var batch = head.append(env.clock().wallMillis(), List.of(Write.of(changes)));
       feed.append(batch);
     }
   }

@@ -307,11 +307,6 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     return applier.head();
   }
 
-  /** Null until this member has applied an entry. */
-  public @Nullable UUID logId() {
-    return applier.logId();
-  }
-
   /** The ledger's time, which follows the leader's wall clock but never falls. */
   @Override
   public long wallMillis() {
@@ -333,6 +328,12 @@ public final class Consensus implements WriteRoutes.Member, AutoCloseable {
     return applier.lastChanges();
   }
 
+  /** For tests, which have no control state to tell them. Null until an entry is applied. */
+  @Nullable UUID logId() {
+    return applier.logId();
+  }
+
+  /** For tests, which strike Ratis alone. */
   RaftMember raft() {
     return raft;
   }

@@ -17,18 +17,10 @@ import java.lang.management.ManagementFactory;
  */
 public final class HeapTarget {
   private static final String OPTION = "SoftMaxHeapSize";
-  private static final long USUAL_BYTES = 512L << 20;
-  private static final long BUSY_BYTES = 2L << 30;
-
-  /** About 50,000 changes. */
-  private static final long FLOOD_BYTES_PER_SECOND = 2 << 20;
-
-  private static final int CALM_SECONDS = 30;
+  private static final HeapDemand DEMAND = new HeapDemand();
 
   private static boolean ours;
-  private static long logBytes = Long.MAX_VALUE;
-  private static int floodSecondsLeft;
-  private static int jobs;
+  private static long appliedBytes;
 
   private HeapTarget() {}
 
@@ -41,9 +33,7 @@ public final class HeapTarget {
 
   /** To be called every second, with the size of the log. */
   public static synchronized void watchLog(long bytes) {
-    boolean flood = bytes - logBytes > FLOOD_BYTES_PER_SECOND;
-    floodSecondsLeft = flood ? CALM_SECONDS : Math.max(0, floodSecondsLeft - 1);
-    logBytes = bytes;
+    DEMAND.onSecond(bytes);
     apply();
   }
 
@@ -58,15 +48,15 @@ public final class HeapTarget {
   }
 
   private static synchronized void addJobs(int more) {
-    jobs += more;
+    DEMAND.addJobs(more);
     apply();
   }
 
   private static void apply() {
-    if (ours) {
+    if (ours && appliedBytes != DEMAND.bytes()) {
+      appliedBytes = DEMAND.bytes();
       long limit = Long.parseLong(jvm().getVMOption("MaxHeapSize").getValue());
-      long target = jobs > 0 || floodSecondsLeft > 0 ? BUSY_BYTES : USUAL_BYTES;
-      jvm().setVMOption(OPTION, Long.toString(Math.min(limit, target)));
+      jvm().setVMOption(OPTION, Long.toString(Math.min(limit, appliedBytes)));
     }
   }
 

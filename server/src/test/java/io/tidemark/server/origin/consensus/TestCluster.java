@@ -10,6 +10,7 @@ import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.consensus.raft.EntryId;
+import io.tidemark.server.origin.consensus.raft.LogFiles;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
 import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import io.tidemark.server.origin.consensus.raft.Standing;
@@ -190,11 +191,7 @@ public final class TestCluster implements AutoCloseable {
   /** Where the member's oldest segment starts; 0 if that cannot be told just now. */
   long firstKeptIndex(String name) {
     try {
-      return raftFiles(name, "log_").stream()
-          .map(path -> path.getFileName().toString().replaceAll("^\\D+|-\\d+$", ""))
-          .mapToLong(Long::parseLong)
-          .min()
-          .orElse(0);
+      return raftFiles(name, "log_").stream().mapToLong(LogFiles::firstIndex).min().orElse(0);
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return 0;
     }

@@ -3,6 +3,7 @@ package io.tidemark.server.origin.publish;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
+import io.tidemark.simkit.LogHead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,6 +17,7 @@ final class MemoryLog implements Log {
   final List<Logged> changes = new ArrayList<>();
   final Map<String, Long> sources = new HashMap<>();
   private final TreeMap<Long, Batch> batches = new TreeMap<>();
+  private final LogHead end = new LogHead();
   long after;
 
   long head() {
@@ -30,8 +32,7 @@ final class MemoryLog implements Log {
   }
 
   Batch append(List<Write> writes) {
-    long chain = batches.isEmpty() ? Batch.FIRST_CHAIN : batches.lastEntry().getValue().chain();
-    Batch batch = Batch.of(head(), chain, 0, writes);
+    Batch batch = end.append(0, writes);
     batches.put(batch.through(), batch);
     for (Write write : writes) {
       for (int i = 0; i < write.changes().size(); i++) {

@@ -19,7 +19,6 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tags;
-import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.server.origin.consensus.ReplicatedState.Context;
@@ -28,6 +27,7 @@ import io.tidemark.server.origin.control.ControlState;
 import io.tidemark.server.origin.control.Hold;
 import io.tidemark.server.origin.control.NewVersion;
 import io.tidemark.server.origin.control.Terms;
+import io.tidemark.simkit.LogHead;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Scan;
@@ -70,8 +70,7 @@ class OriginTablesTest {
   private OriginFeed feed;
   private OriginTables tables;
   private List<Long> votedFor = List.of();
-  private long head;
-  private long chain = Batch.FIRST_CHAIN;
+  private final LogHead head = new LogHead();
 
   @BeforeEach
   void start() throws IOException {
@@ -92,11 +91,13 @@ class OriginTablesTest {
     goLive(build("monday"));
     Built tuesday = build("tuesday");
     sim.runFor(SOON);
-    assertThat(tables.allDigestsAt(head)).map(StateDigest::version).containsExactly(1L, 2L);
+    assertThat(tables.allDigestsAt(head.position()))
+        .map(StateDigest::version)
+        .containsExactly(1L, 2L);
     assertThat(votedFor).containsExactly(1L);
 
     commit(tuesday, 0);
-    assertThat(tables.digestsAt(head)).map(StateDigest::version).containsExactly(1L, 2L);
+    assertThat(tables.digestsAt(head.position())).map(StateDigest::version).containsExactly(1L, 2L);
     sim.runFor(SOON);
     assertThat(tables.each(Table::rows)).containsOnlyKeys("1");
     assertThat(night()).isEqualTo("monday");
@@ -124,7 +125,7 @@ class OriginTablesTest {
     build("a rival of monday");
     sim.runFor(SOON);
     commit(first, 0);
-    assertThat(tables.digestsAt(head)).isEmpty();
+    assertThat(tables.digestsAt(head.position())).isEmpty();
     assertThatThrownBy(tables::liveView).hasMessageContaining("loading");
     sim.runFor(SOON);
     assertThat(night()).isEqualTo("monday");
@@ -133,7 +134,7 @@ class OriginTablesTest {
     build("a rival of tuesday");
     sim.runFor(SOON);
     commit(second, 0);
-    assertThat(tables.digestsAt(head)).map(StateDigest::version).containsExactly(1L);
+    assertThat(tables.digestsAt(head.position())).map(StateDigest::version).containsExactly(1L);
     promote(2);
     assertThat(night()).isEqualTo("tuesday");
   }
@@ -178,7 +179,7 @@ class OriginTablesTest {
 
   /** What an origin does on each tick: it votes, and with no other member its vote is agreed. */
   private void step() {
-    List<StateDigest> votes = tables.digestsAt(head);
+    List<StateDigest> votes = tables.digestsAt(head.position());
     for (StateDigest vote : votes) {
       assertThat(vote.digest()).isEqualTo(digest(published.get(vote.version())));
       feed.agreed(vote);
@@ -187,17 +188,15 @@ class OriginTablesTest {
     feed.catalog(state.applied().catalog());
     keeper.keep(state.control().retainedManifests());
     tables.reconcile(keeper.arriving(state.control().holds()));
-    write("user-" + sim.random().nextInt(ROWS), "t" + head);
+    write("user-" + sim.random().nextInt(ROWS), "t" + head.position());
   }
 
   private void write(String key, String tag) {
     var write = Write.of(List.of(Change.setTags(key, Map.of(tag, "1"))));
-    Batch batch = Batch.of(head, chain, sim.nanos() / 1_000_000, List.of(write));
-    head = batch.through();
-    chain = batch.chain();
+    Batch batch = head.append(sim.nanos() / 1_000_000, List.of(write));
     builds.forEach(built -> built.rows().get(key).put(tag, "1"));
     feed.append(batch);
-    feed.tick(new Tick(head, chain, env.clock().nanos()));
+    feed.tick(head.tick(env.clock().nanos()));
   }
 
   /** Starts the next version on its way to a majority. One row in ten tells the night. */
@@ -208,7 +207,8 @@ class OriginTablesTest {
       rows.put("user-" + row, new TreeMap<>(Map.of("night", row % 10 == 0 ? night : "any")));
     }
     RowChunk chunk = chunk(rows);
-    var table = new Manifest.Table(LOG, number, 0, head, chain, digest(chunk), ROWS, 0);
+    var table =
+        new Manifest.Table(LOG, number, 0, head.position(), head.chain(), digest(chunk), ROWS, 0);
     try (var writer = bulk.write()) {
       var manifest = new Manifest(table, List.of(writer.add(chunk)));
       ChunkId id = writer.finish(manifest);
@@ -220,7 +220,7 @@ class OriginTablesTest {
               Hold.NO_VERSION,
               List.of(id),
               600_000));
-      builds.add(new Built(number, new Transfer(id, 0, head, manifest.bytes()), rows));
+      builds.add(new Built(number, new Transfer(id, 0, head.position(), manifest.bytes()), rows));
     }
     return builds.getLast();
   }
@@ -249,7 +249,7 @@ class OriginTablesTest {
   }
 
   private void apply(Command command) {
-    state.apply(command.toBytes(), new Context(LOG, 0, head, sim.nanos() / 1_000_000));
+    state.apply(command.toBytes(), new Context(LOG, 0, head.position(), sim.nanos() / 1_000_000));
   }
 
   private String night() {

@@ -23,7 +23,7 @@ import org.apache.ratis.util.SizeInBytes;
  * The snapshot and entries on disk at one moment, while no Ratis server has them open. Reading
  * takes no room, so that a member with a full disk can still answer its peers.
  */
-final class LogFiles {
+public final class LogFiles {
   /** A tail stops short of this, unless its first entry alone is larger. */
   private static final int TAIL_BYTES = 8 << 20;
 
@@ -103,12 +103,12 @@ final class LogFiles {
   }
 
   private List<LogSegmentPath> segmentsUpTo(long index) {
-    return segments.stream().filter(each -> firstIndex(each) <= index).toList();
+    return segments.stream().filter(each -> firstIndex(each.getPath()) <= index).toList();
   }
 
-  private static long firstIndex(LogSegmentPath segment) {
-    String name = segment.getPath().getFileName().toString();
-    return Long.parseLong(name.replaceAll("^\\D+|-\\d+$", ""));
+  /** Where a segment starts, by its name. */
+  public static long firstIndex(Path segment) {
+    return Long.parseLong(segment.getFileName().toString().replaceAll("^\\D+|-\\d+$", ""));
   }
 
   private static List<LogEntryProto> entries(LogSegmentPath segment) throws IOException {

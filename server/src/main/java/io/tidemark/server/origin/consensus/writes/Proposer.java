@@ -2,6 +2,7 @@ package io.tidemark.server.origin.consensus.writes;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Pace;
 import io.tidemark.core.io.Clock;
 import io.tidemark.server.origin.consensus.ledger.Entry;
 import io.tidemark.server.origin.consensus.ledger.Outcome;
@@ -77,7 +78,7 @@ public final class Proposer {
   private final Semaphore room = new Semaphore(ENTRIES_IN_FLIGHT);
   private final Thread thread = Thread.ofPlatform().name("proposer").daemon().unstarted(this::run);
 
-  private long notBeforeNanos = System.nanoTime();
+  private final Pace gaps = new Pace(Duration.ofSeconds(1).dividedBy(BUSY_GAP), SAVED_GAP);
 
   public Proposer(RaftMember raft, Applied applied, Vetting vetting, Clock clock, int maxWriters) {
     this.raft = raft;
@@ -119,7 +120,7 @@ public final class Proposer {
 
   /** Waits for room in flight, and takes what then fits in one entry. */
   private List<Waiting> take(Waiting first) throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(notBeforeNanos - System.nanoTime());
+    TimeUnit.NANOSECONDS.sleep(gaps.waitNanos(System.nanoTime()));
     room.acquire();
     var batch = new ArrayList<Waiting>();
     batch.add(first);
@@ -132,8 +133,7 @@ public final class Proposer {
     // A lone caller that waits for each answer would gain nothing from the gap, nor would a
     // full entry.
     if (queue.isEmpty() && batch.stream().mapToInt(Proposer::callers).sum() > 1) {
-      notBeforeNanos =
-          Math.max(notBeforeNanos, System.nanoTime() - SAVED_GAP.toNanos()) + BUSY_GAP.toNanos();
+      gaps.spend(1, System.nanoTime());
     }
     return batch;
   }

@@ -14,6 +14,11 @@ import java.util.function.ToLongFunction;
  */
 final class Turnstile {
   private static final int WRITERS = 4096;
+
+  /**
+   * Only a request that is out of turn asks the ledger, and only while patience lasts. Entries are
+   * applied about this often under load, so being woken by each would save no looks.
+   */
   private static final long LOOK_NANOS = Duration.ofMillis(2).toNanos();
 
   private final ToLongFunction<String> lastSaved;

@@ -10,6 +10,8 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.Address;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,12 +22,15 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.JavaUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +44,7 @@ class TailTest {
   @TempDir Path root;
   private final List<RaftMember> members = new ArrayList<>();
   private int entryBytes = 10;
+  private String name = "a";
 
   private List<LogEntryProto> entries(String terms) {
     return IntStream.range(0, terms.length())
@@ -60,7 +66,8 @@ class TailTest {
     Address any = Address.ANY_LOOPBACK_PORT;
     var names = Map.of("a", any, "b", any, "c", any);
     Path folder = root.resolve("member" + members.size());
-    var settings = new RaftSettings(folder, "a", names, any, null, 1 << 20, Duration.ofSeconds(30));
+    var settings =
+        new RaftSettings(folder, name, names, any, null, 1 << 20, Duration.ofSeconds(30));
     var member = new RaftMember(settings, new IdleMachine(), Runnable::run, () -> EntryId.NONE);
     members.add(member);
     member.open(1);
@@ -166,6 +173,37 @@ class TailTest {
 
     copy(member("122224"), to);
     assertHolds(to, "122224");
+  }
+
+  @Test
+  void aCopyThatTheDiskRefusesFailsAtOnceAndCanBeMadeAgain() throws Exception {
+    RaftMember from = member("11222");
+    name = "c";
+    RaftMember to = member("11");
+    Path current = to.runningDivision().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    Path next = current.resolve("log_inprogress_2");
+    // A broken link gives an IOException, as a full disk does. It is put there once the copy has
+    // read the folder, by Ratis's hook, which names no server for a copy.
+    var full = new AtomicBoolean(true);
+    CodeInjectionForTesting.put(
+        "SegmentedRaftLogWorker.runWorker",
+        (server, _, _) -> {
+          if (server == null
+              && Thread.currentThread().getName().startsWith("c@")
+              && full.getAndSet(false)) {
+            JavaUtils.callAsUnchecked(
+                () -> Files.createSymbolicLink(next, Path.of("missing/file")));
+          }
+          return true;
+        });
+
+    assertThatThrownBy(() -> copy(from, to)).hasRootCauseInstanceOf(NoSuchFileException.class);
+
+    Files.delete(next);
+    to.reopen();
+    assertHolds(to, "11");
+    copy(from, to);
+    assertHolds(to, "11222");
   }
 
   @Test

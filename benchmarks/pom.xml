@@ -37,6 +37,12 @@
       <groupId>com.spotify.sparkey</groupId>
       <artifactId>sparkey</artifactId>
       <version>3.2.5</version>
+      <exclusions>
+        <exclusion>
+          <groupId>com.github.luben</groupId>
+          <artifactId>zstd-jni</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
@@ -54,6 +60,12 @@
           <artifactId>zstd-jni</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <!-- The product's version. Kafka's older one would win, and break the driver's publish. -->
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-annotations</artifactId>
+      <version>2.23</version>
     </dependency>
     <dependency>
       <groupId>redis.clients</groupId>

@@ -1,69 +1,57 @@
 package io.tidemark.peers;
 
 import io.tidemark.cli.Quantities;
-import io.tidemark.rig.workload.Workload;
+import io.tidemark.net.FileTrees;
+import io.tidemark.rig.history.Event.ClockSample;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.report.Report;
+import io.tidemark.rig.roles.ClockClient;
+import io.tidemark.rig.roles.ClockServer;
+import io.tidemark.rig.roles.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** One run of a script on one peer. */
+/** One machine's part in a run of a script on one system. */
 @Command(
     name = "peers",
     showDefaultValues = true,
     mixinStandardHelpOptions = true,
-    description = "Measures the fleet freshness of Kafka or Valkey on the rig's workload.")
+    description = "Runs Kafka, Valkey or Tidemark through the same workload and timetable.")
 public final class Peers implements Callable<Integer> {
+  /** How long servers outlast the script, so that its last write reaches every machine. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
   private enum Kind {
     KAFKA,
-    VALKEY
+    VALKEY,
+    TIDEMARK
   }
 
-  @Parameters(description = "kafka, or valkey with valkey-server on the PATH.")
+  @Parameters(description = "kafka, tidemark, or valkey with valkey-server on the PATH.")
   private Kind kind;
 
-  @Option(
-      names = "--script",
-      description =
-          "Steps as for a fleet, of: warm-up, steady, wait, build, rewrite, publish, kill-relay,"
-              + " freeze-relay, kill-leader, freeze-leader and heal. The first table is in place.")
-  private String script = "warm-up:10s,steady:10s,build:10,publish+kill-relay+freeze-relay+wait:5s";
+  @Mixin private Setup setup;
 
-  @Option(names = "--readers", description = "Consumers, or leaf replicas.")
-  private int readers = 30;
-
-  @Option(names = "--rows", description = "The size of the initial table.")
-  private int rows = 10_000;
-
-  @Option(names = "--seed", description = "Picks the table and the changes.")
-  private long seed = 1;
-
-  @Option(names = "--tick", description = "The time between writes, in whole milliseconds.")
-  private Duration tick = Duration.ofMillis(5);
-
-  @Option(names = "--pace", description = "Rows that a refresh sends in a second.")
-  private int pace = 500;
-
-  @Option(names = "--timeout", description = "The silence after which a server counts as dead.")
-  private Duration timeout = Duration.ofMillis(500);
-
-  @Option(names = "--from-followers", description = "Kafka's consumers fetch from its followers.")
-  private boolean fromFollowers;
+  @Option(names = "--script", description = "The steps; docs/testing.md lists them.")
+  private String script =
+      "warm-up:10s,steady:10s,build:10+wait:3s,publish+kill-relay+freeze-relay+wait:10s";
 
   @Option(
-      names = "--server-cpus",
-      paramLabel = "LIST",
-      description = "Run the servers and the writer on these cores. Start the rig on the others.")
-  private @Nullable String serverCpus;
-
-  @Option(names = "--port-base", description = "The first port; a run takes ten, and one a reader.")
-  private int port = 12_000;
+      names = "--start",
+      paramLabel = "SECONDS",
+      description = "When the script begins, since 1970 on the driver's clock. Default: in 30 s.")
+  private @Nullable Long start;
 
   public static void main(String[] arguments) {
     System.exit(
@@ -75,26 +63,54 @@ public final class Peers implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (tick.toMillis() < 1 || pace < 1 || readers < 1) {
+    if (setup.tick.toMillis() < 1 || setup.pace < 1 || setup.readers < 1) {
       throw new IllegalArgumentException("--tick, --pace and --readers must be at least 1");
+    } else if (start == null && !setup.alone()) {
+      throw new IllegalArgumentException("separate machines need the same --start");
     }
-    Path folder = Files.createTempDirectory("peers-");
-    System.err.println("starting; logs are in " + folder);
-    var servers = new Servers(folder, serverCpus);
-    var setup =
-        new Setup(new Workload(seed, rows), readers, (int) timeout.toMillis(), port, servers);
-    Peer peer = kind == Kind.KAFKA ? new Kafka(setup, fromFollowers) : new Valkey(setup);
-    servers.joinServers();
-    peer.connect();
-    var source = new Source(setup.workload(), peer, tick, pace);
-    var play = new Play(peer, source, servers);
+    Instant begin = start == null ? Instant.now().plusSeconds(30) : Instant.ofEpochSecond(start);
+    Files.createDirectory(setup.out);
+    Files.createDirectory(setup.work);
+    Peer peer =
+        switch (kind) {
+          case KAFKA -> new Kafka(setup);
+          case VALKEY -> new Valkey(setup);
+          case TIDEMARK -> new Tidemark(setup);
+        };
+    List<Node> nodes = peer.nodes();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> nodes.forEach(Node::kill)));
     try {
-      play.run(script);
+      run(peer, nodes, begin);
     } finally {
-      play.printFreshness();
+      nodes.forEach(Node::kill);
+      nodes.forEach(Node::stop);
+      FileTrees.delete(setup.work);
     }
-    long right = peer.rightReaders(source.expected());
-    System.out.printf("peer=%s right_readers=%d/%d %s%n", kind, right, readers, peer.figures());
-    return right == readers ? 0 : 1;
+    return !setup.alone() || Report.print(setup.out, System.out) ? 0 : 1;
+  }
+
+  private void run(Peer peer, List<Node> nodes, Instant begin) throws IOException {
+    boolean drives = setup.isHere(setup.driver());
+    String role = drives ? "driver" : "machine";
+    try (var _ = drives ? new ClockServer(setup.driver().address()) : null;
+        Recorder trace = setup.trace(role, role)) {
+      var timetable = new Timetable(setup, script, nodes, trace);
+      Instant beginHere = begin.minusMillis(driverAheadMillis());
+      // Nodes may wait for the first table.
+      var started = CompletableFuture.runAsync(() -> Tasks.each(nodes, Node::run), Tasks::start);
+      Feed feed = drives ? peer.feed(trace) : null;
+      started.join();
+      timetable.play(beginHere, feed);
+      Instant leave = Instant.now().plus(LINGER);
+      Tasks.each(nodes, Node::finish);
+      Waits.sleep(Duration.between(Instant.now(), leave));
+    }
+  }
+
+  private long driverAheadMillis() {
+    Tasks.await("the driver", () -> ClockClient.sample(setup.driver().address()).isPresent());
+    return ClockClient.sample(setup.driver().address())
+        .map(ClockSample::wallOffsetMillis)
+        .orElseThrow();
   }
 }

@@ -1,159 +1,194 @@
 package io.tidemark.peers;
 
 import io.tidemark.core.Change;
+import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Built;
+import io.tidemark.rig.history.Event.Phase;
+import io.tidemark.rig.history.Event.Run;
 import io.tidemark.rig.history.Event.Saved;
-import io.tidemark.rig.model.Model;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.roles.ShortageMeter;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writer. Changes fall due at a fixed rate whatever the peer does. At every tick it sends those
- * that are due, with a refresh's next rows unless the peer is behind with its answers.
+ * A peer's writer. Changes fall due at a fixed rate whatever the peer does. At every tick it sends
+ * those that are due, with a refresh's next rows unless the peer is behind with its answers.
  */
-final class Source {
-  private static final int CHANGES_PER_MILLI = 2;
-  private static final long MILLI_NANOS = 1_000_000;
-  private static final int BEHIND_MILLIS = 100;
+final class Source implements Feed {
+  private static final int BEHIND_MICROS = 100_000;
 
+  /** Changes that readers show together. */
+  record Write(Mark mark, List<Change> changes) {}
+
+  /** The table as a write left it. */
+  record Cut(Mark mark, Table table) {}
+
+  /** Where writes go. */
+  interface Sink {
+    /** Never waits. The future completes when the write is acknowledged. */
+    CompletableFuture<?> send(Write write);
+
+    /** As {@link Feed#healed}. */
+    default void healed() {}
+  }
+
+  private final Setup setup;
   private final Workload workload;
-  private final Peer peer;
-  private final int tickMillis;
-  private final double rowsPerTick;
+  private final Sink sink;
+  private final Recorder trace;
+  private final long tickMicros;
   private final Table served;
-  private final List<Built> builds = new ArrayList<>();
-  private final long startNanos;
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile int rate;
+  private Mark mark = Mark.START;
   private @Nullable Refresh refresh;
   private boolean publishing;
-  private boolean ended;
+  private boolean ending;
   private double rowsOwed;
-  private int writes;
-  private int lastRefreshed;
-  private long position;
+  private Churn churn = Churn.NONE;
+  private long cut;
 
-  Source(Workload workload, Peer peer, Duration tick, int refreshRowsPerSecond) {
-    this.workload = workload;
-    this.peer = peer;
-    tickMillis = (int) tick.toMillis();
-    rowsPerTick = refreshRowsPerSecond * tickMillis / 1000.0;
+  /** Starts to write to a peer that holds the first table. */
+  Source(Setup setup, Sink sink, Recorder trace) {
+    this.setup = setup;
+    this.sink = sink;
+    this.trace = trace;
+    workload = setup.workload();
+    rate = setup.rate;
+    tickMicros = setup.tick.toNanos() / 1000;
     served = Table.initial(workload);
-    record(Churn.NONE);
-    startNanos = System.nanoTime();
-    Thread.ofPlatform().daemon().name("source").start(this::run);
+    trace.add(new Run(Event.now(), workload.seed(), workload.rows(), setup.readers, 0));
+    recordBuild(0);
+    ShortageMeter.follow(ProcessHandle.current().pid(), trace::add);
+    Tasks.start(this::run);
   }
 
   private void run() {
-    for (int write = 1; ; write++) {
-      long lastDue = dueNanos(write + 1) - MILLI_NANOS / CHANGES_PER_MILLI;
-      while (lastDue - System.nanoTime() > 0) {
-        LockSupport.parkNanos(lastDue - System.nanoTime());
+    boolean last = false;
+    for (long due = Event.now(); !last; due += tickMicros) {
+      long count = Math.max(1, rate * tickMicros / 1_000_000);
+      long lastDue = due + tickMicros - tickMicros / count;
+      while (lastDue > Event.now()) {
+        LockSupport.parkNanos((lastDue - Event.now()) * 1000);
       }
-      peer.send(nextWrite());
+      Write write = next(count);
+      send(write, count, due, lastDue);
+      last = write.mark().last();
     }
   }
 
-  /** When a write's first change was due, so that its wait for the tick counts. */
-  long dueNanos(int write) {
-    return startNanos + (write - 1) * MILLI_NANOS * tickMillis;
+  private void send(Write write, long count, long firstDue, long lastDue) {
+    long end = write.mark().position();
+    var _ =
+        sink.send(write)
+            .thenRun(() -> {
+              trace.add(
+                  new Saved(
+                      Event.now(), end - count, count, end - count + 1, end, firstDue, lastDue));
+              unanswered.decrementAndGet();
+            });
   }
 
-  private synchronized List<Change> nextWrite() {
+  private synchronized Write next(long count) {
     var changes = new ArrayList<Change>();
-    writes++;
-    for (int i = 0; i < tickMillis * CHANGES_PER_MILLI && !ended; i++) {
-      Change change = Changes.of(workload, position++);
+    for (int i = 0; i < count; i++) {
+      Change change = Changes.of(workload, mark.position() + i);
       changes.add(change);
       served.apply(change);
       if (refresh != null) {
         refresh.note(change);
       }
     }
-    boolean behind = (writes - peer.acknowledged() - 1) * tickMillis > BEHIND_MILLIS;
-    if (publishing && refresh != null && !behind) {
-      for (rowsOwed += rowsPerTick; rowsOwed >= 1 && !refresh.sent(); rowsOwed--) {
-        List<Change> edits = refresh.nextRow(served);
-        changes.addAll(edits);
-        edits.forEach(served::apply);
-        lastRefreshed = writes;
-      }
+    boolean behind = unanswered.getAndIncrement() * tickMicros > BEHIND_MICROS;
+    boolean switched = publishing && !behind && addRows(changes);
+    if (ending) {
+      // Valkey drops a hash with its last field, and is told only now which rows have no tags.
+      changes.addAll(served.bareRows());
     }
-    return changes;
+    long version = mark.version() + (switched ? 1 : 0);
+    mark = new Mark(mark.write() + 1, mark.position() + count, version, ending);
+    return new Write(mark, changes);
   }
 
-  /** The number of the last write so far. */
-  synchronized int writes() {
-    return writes;
+  /** Adds a tick's rows of the refresh, and returns whether they were its last. */
+  private boolean addRows(List<Change> changes) {
+    Refresh sending = Objects.requireNonNull(refresh);
+    for (rowsOwed += setup.pace * tickMicros / 1e6; rowsOwed >= 1 && !sending.sent(); rowsOwed--) {
+      List<Change> edits = sending.nextRow(served);
+      changes.addAll(edits);
+      edits.forEach(served::apply);
+    }
+    publishing = !sending.sent();
+    refresh = publishing ? sending : null;
+    return !publishing;
   }
 
-  /** The number of the last write that held a refresh's row. */
-  synchronized int lastRefreshed() {
-    return lastRefreshed;
+  synchronized Cut cut() {
+    return new Cut(mark, served.copy());
   }
 
-  /** Takes a cut, and rebuilds this share of the rows as the rig's pipeline does. */
-  void build(double share, boolean whole) {
+  @Override
+  public void build(double share, boolean whole) {
+    Tasks.await("the last refresh to be sent", this::idle);
     Refresh next;
-    Churn churn;
     synchronized (this) {
-      if (refresh != null) {
-        throw new IllegalArgumentException("a script must publish each table that it builds");
-      }
-      churn = new Churn(builds.size(), Math.round(share * 1e6) / 1e6, whole);
+      churn = new Churn(mark.version(), Math.round(share * 1e6) / 1e6, whole);
+      cut = mark.position();
       next = new Refresh(served.copy());
       refresh = next;
-      record(churn);
     }
     next.build(workload, churn);
   }
 
-  private void record(Churn churn) {
-    long base = builds.size();
-    long perMillion = Math.round(churn.share() * 1e6);
-    int whole = churn.whole() ? 1 : 0;
-    builds.add(new Built(0, 0, base + 1, base, position, churn.night(), perMillion, whole, 0, 0));
+  private synchronized boolean idle() {
+    return !publishing;
   }
 
-  /** Starts to send the table that was last built. */
-  synchronized void publish() {
+  @Override
+  public synchronized void publish() {
     Objects.requireNonNull(refresh, "a script must build before it publishes");
+    recordBuild(mark.version());
     publishing = true;
     rowsOwed = 0;
   }
 
-  /** Returns whether the refresh has been sent, and if so forgets it. */
-  synchronized boolean finishRefresh() {
-    if (refresh != null && refresh.sent()) {
-      refresh = null;
-      publishing = false;
-    }
-    return !publishing;
+  private void recordBuild(long base) {
+    long now = Event.now();
+    long perMillion = Math.round(churn.share() * 1e6);
+    int whole = churn.whole() ? 1 : 0;
+    trace.add(new Built(now, now, base + 1, base, cut, churn.night(), perMillion, whole, 0, 0));
   }
 
-  /** Makes all further writes empty, and returns the number of the last one that was not. */
-  synchronized int end() {
-    ended = true;
-    return writes;
+  @Override
+  public void rate(int changesPerSecond) {
+    rate = changesPerSecond;
   }
 
-  /** After the end, the rows by the rig's model, which shares no code with the tables here. */
-  Map<String, Map<String, String>> expected() {
-    var model = new Model(workload, List.of(new Saved(0, 0, position, 1, position, 0, 0)), builds);
-    var rows = new HashMap<String, Map<String, String>>();
-    for (int key = 0; key < workload.keys(); key++) {
-      Map<String, String> row = model.row(key, model.last());
-      if (row != null) {
-        rows.put(workload.key(key), row);
-      }
+  @Override
+  public void healed() {
+    sink.healed();
+  }
+
+  @Override
+  public void finish() {
+    Tasks.await("the refresh to be sent", this::idle);
+    trace.add(new Phase(Event.now(), "finish"));
+    synchronized (this) {
+      ending = true;
     }
-    return rows;
+    Tasks.await("the last answer", this::answered);
+  }
+
+  private synchronized boolean answered() {
+    return mark.last() && unanswered.get() == 0;
   }
 }

@@ -3,11 +3,15 @@ package io.tidemark.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
+import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.workload.Workload;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -51,14 +55,37 @@ final class Table {
 
   /** A row's tags, or none if it does not exist. The caller may change the map. */
   Map<String, String> tags(String key) {
-    byte[] row = rows.get(key);
-    Tags tags = row == null ? null : editor.load(row, 0, row.length).tags();
-    return tags == null ? new HashMap<>() : tags.toMap();
+    return encoded(key).toMap();
   }
 
-  boolean sameRows(Table other) {
-    return rows.size() == other.rows.size()
-        && rows.entrySet().stream()
-            .allMatch(row -> Arrays.equals(row.getValue(), other.rows.get(row.getKey())));
+  private Tags encoded(String key) {
+    byte[] row = rows.get(key);
+    return row == null
+        ? Tags.EMPTY
+        : Objects.requireNonNull(editor.load(row, 0, row.length).tags());
+  }
+
+  /** A put for each row that has no tags. */
+  List<Change> bareRows() {
+    return rows.keySet().stream()
+        .filter(key -> encoded(key).equals(Tags.EMPTY))
+        .map(key -> Change.put(key, Map.of()))
+        .toList();
+  }
+
+  /** As the rig hashes a table. */
+  long hash() {
+    return rows.keySet().stream().mapToLong(key -> RowHash.of(key, tags(key))).sum();
+  }
+
+  void encode(Encoder out) {
+    out.list(rows.entrySet(), (row, to) -> to.string(row.getKey()).bytes(row.getValue()));
+  }
+
+  static Table decode(Decoder in) {
+    var table = new Table();
+    in.list(row -> Map.entry(row.string(), row.bytes()))
+        .forEach(row -> table.rows.put(row.getKey(), row.getValue()));
+    return table;
   }
 }

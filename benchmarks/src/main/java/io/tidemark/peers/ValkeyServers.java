@@ -1,171 +1,163 @@
 package io.tidemark.peers;
 
+import io.tidemark.net.Address;
+import io.tidemark.rig.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisException;
 
-/** A primary, three relay replicas, the leaves below them, and three Sentinels over the primary. */
+/**
+ * A primary and two replicas that may succeed it in the origins' places, each with a Sentinel, and
+ * a replica that is never promoted in each relay's.
+ */
 final class ValkeyServers {
-  private static final int SENTINELS = 3;
   private static final String GROUP = "table";
-  private static final int PATIENCE_MILLIS = 2000;
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  /** The backlog lets a moved replica resume without a full copy. */
-  private static final String UPPER = "repl-backlog-size 64mb\nrepl-diskless-sync-delay 0\n";
+  /** About what one change adds to the replication stream. */
+  private static final int CHANGE_BYTES = 170;
 
   private final Setup setup;
+  private final List<Place> sentinels;
 
   ValkeyServers(Setup setup) {
     this.setup = setup;
+    sentinels = setup.origins().stream().map(origin -> origin.beside("sentinel", 1)).toList();
   }
 
-  void startPrimary() throws IOException {
-    setup.servers().startServer(setup.port(), server(setup.port(), UPPER));
-    await(setup.port(), _ -> true);
+  List<Node> here() {
+    var nodes = new ArrayList<Node>();
+    setup.here(setup.origins()).forEach(place -> nodes.add(new Server(place)));
+    setup.here(setup.relays()).forEach(place -> nodes.add(new Server(place)));
+    setup.here(sentinels).forEach(place -> nodes.add(new Sentinel(place)));
+    return nodes;
   }
 
-  void startRest() throws IOException {
-    List<Integer> relays = upper().subList(1, upper().size());
-    for (int port : relays) {
-      setup.servers().startServer(port, server(port, UPPER + replicaOf(setup.port())));
-    }
-    relays.forEach(this::awaitLink);
-    for (int port : sentinels()) {
-      setup.servers().startServer(port, command("valkey-sentinel", port, ""));
-    }
-    for (int port : leaves()) {
-      String parent = replicaOf(relays.get(leaves().indexOf(port) % relays.size()));
-      setup.servers().start(port, server(port, parent + "replica-priority 0\n"));
-    }
-    leaves().forEach(this::awaitLink);
-    monitor(setup.port());
-  }
-
-  /** The primary and the relays, whichever is which by now. */
-  List<Integer> upper() {
-    return ports(0, 1 + Setup.RELAYS);
-  }
-
-  private List<Integer> sentinels() {
-    return ports(upper().size(), SENTINELS);
-  }
-
-  List<Integer> leaves() {
-    return ports(upper().size() + SENTINELS, setup.readers());
-  }
-
-  private List<Integer> ports(int first, int count) {
-    return IntStream.range(first, first + count).mapToObj(each -> setup.port() + each).toList();
-  }
-
-  /** The primary's port, as a Sentinel gives it. It waits while none watches. */
-  synchronized int primary() {
-    try (Jedis sentinel = connect(sentinels().getFirst(), PATIENCE_MILLIS)) {
-      return Integer.parseInt(sentinel.sentinelGetMasterAddrByName(GROUP).get(1));
+  /** As the first Sentinel gives it; empty until that one runs. */
+  Optional<Address> primary() {
+    try {
+      List<String> found =
+          ask(sentinels.getFirst(), sentinel -> sentinel.sentinelGetMasterAddrByName(GROUP));
+      return Optional.of(new Address(found.get(0), Integer.parseInt(found.get(1))));
+    } catch (JedisException _) {
+      return Optional.empty();
     }
   }
 
-  List<Integer> relays() {
-    int primary = primary();
-    return upper().stream().filter(port -> port != primary).toList();
+  static Jedis connect(Address address, Duration timeout) {
+    return new Jedis(address.host(), address.port(), (int) timeout.toMillis());
   }
 
-  /** Makes a server that was struck follow the primary. */
-  void rejoin(int port) {
-    await(port, server -> server.replicaof(Servers.HOST, primary()).startsWith("OK"));
-    awaitLink(port);
+  static <T> T ask(Place place, Function<Jedis, T> question) {
+    try (Jedis server = connect(place.address(), PATIENCE)) {
+      return question.apply(server);
+    }
   }
 
   /**
-   * Moves leaves while no Sentinel watches. They count the leaves below a promoted relay as theirs,
-   * and would put them back.
+   * The command for a server or a leaf. Nothing is saved, not even the copy that it starts from.
    */
-  synchronized void unwatched(Consumer<List<Integer>> move) {
-    int primary = primary();
-    List<Integer> relays = relays();
-    sentinels().forEach(port -> await(port, sentinel -> sentinel.sentinelRemove(GROUP) != null));
-    move.accept(relays);
-    monitor(primary);
+  static List<String> server(Path folder, Address address, String settings) throws IOException {
+    String common =
+        """
+        save ""
+        repl-diskless-load swapdb
+        repl-diskless-sync-delay 0
+        repl-timeout 10
+        repl-ping-replica-period 1
+        """;
+    return command("valkey-server", folder, address, common + settings);
   }
 
-  private void monitor(int primary) {
-    Map<String, String> settings =
-        Map.of(
-            "down-after-milliseconds", Integer.toString(setup.timeoutMillis()),
-            "failover-timeout", Integer.toString(4 * setup.timeoutMillis()),
-            "parallel-syncs", Integer.toString(Setup.RELAYS));
-    for (int port : sentinels()) {
-      await(port, sentinel -> sentinel.sentinelMonitor(GROUP, Servers.HOST, primary, 2) != null);
-      await(port, sentinel -> sentinel.sentinelSet(GROUP, settings) != null);
+  private static List<String> command(String program, Path folder, Address address, String settings)
+      throws IOException {
+    String common =
+        "bind %s\nport %d\ndir \"%s\"\nprotected-mode no\n"
+            .formatted(address.host(), address.port(), folder);
+    return List.of(
+        program, Files.writeString(folder.resolve("valkey.conf"), common + settings).toString());
+  }
+
+  static String replicaOf(Address parent) {
+    return "replicaof " + parent.host() + " " + parent.port() + "\n";
+  }
+
+  private final class Server extends Program {
+    Server(Place place) {
+      super(setup, place);
     }
-    String whole = "slaves=" + Setup.RELAYS + ",sentinels=" + SENTINELS;
-    sentinels().forEach(port -> await(port, sentinel -> sentinel.info().contains(whole)));
-  }
 
-  /** How many full copies the leaves have taken since their first. */
-  long leafReloads() throws IOException {
-    long copies = 0;
-    for (int port : leaves()) {
-      List<String> lines = Files.readAllLines(setup.servers().log(port));
-      copies += lines.stream().filter(line -> line.contains("Full resync from")).count();
+    @Override
+    List<String> command() throws IOException {
+      Address own = place().address();
+      Address primary = primary().orElse(setup.origins().getFirst().address());
+      // The backlog lets a moved replica resume without a full copy.
+      String settings =
+          """
+          repl-backlog-size %d
+          replica-priority %d
+          replica-announce-ip %s
+          """
+              .formatted(
+                  setup.retention.toSeconds() * setup.rate * CHANGE_BYTES,
+                  place().role().equals(Place.RELAY) ? 0 : 100,
+                  own.host());
+      return server(folder, own, settings + (own.equals(primary) ? "" : replicaOf(primary)));
     }
-    return copies - setup.readers();
+
+    @Override
+    public boolean leads() {
+      return primary().equals(Optional.of(place().address()));
+    }
   }
 
-  void awaitLink(int port) {
-    await(port, server -> server.info("replication").contains("master_link_status:up"));
-  }
+  private final class Sentinel extends Program {
+    Sentinel(Place place) {
+      super(setup, place);
+    }
 
-  private void await(int port, Predicate<Jedis> condition) {
-    setup
-        .servers()
-        .await(
-            "port " + port,
-            () -> {
-              try (Jedis server = connect(port, PATIENCE_MILLIS)) {
-                return server.ping() != null && condition.test(server);
-              } catch (JedisException notYet) {
-                return false;
-              }
-            });
-  }
+    @Override
+    List<String> command() throws IOException {
+      // It would look for further replicas only every 10 s.
+      Place first = setup.origins().getFirst();
+      String all = "connected_slaves:" + (2 * Place.ZONES - 1);
+      Tasks.await("the replicas", () -> ask(first, Jedis::info).contains(all));
+      String settings =
+          """
+          sentinel announce-ip %2$s
+          sentinel monitor %1$s %3$s %4$d 2
+          sentinel down-after-milliseconds %1$s %5$d
+          sentinel failover-timeout %1$s %6$d
+          sentinel parallel-syncs %1$s 1000
+          """
+              .formatted(
+                  GROUP,
+                  place().address().host(),
+                  first.address().host(),
+                  first.address().port(),
+                  setup.timeoutMillis(),
+                  4 * setup.timeoutMillis());
+      return ValkeyServers.command("valkey-sentinel", folder, place().address(), settings);
+    }
 
-  static Jedis connect(int port, int timeoutMillis) {
-    return new Jedis(Servers.HOST, port, timeoutMillis);
-  }
-
-  /** Does something for all these ports at once. */
-  static <T> List<T> onEach(List<Integer> ports, Function<Integer, T> action) {
-    List<CompletableFuture<T>> started =
-        ports.stream()
-            .map(port ->
-                CompletableFuture.supplyAsync(() -> action.apply(port), Thread::startVirtualThread))
-            .toList();
-    return started.stream().map(CompletableFuture::join).toList();
-  }
-
-  private static String replicaOf(int port) {
-    return "replicaof " + Servers.HOST + " " + port + "\n";
-  }
-
-  /** Nothing is saved, not even the copy that a replica starts from. */
-  private List<String> server(int port, String more) throws IOException {
-    String common = "save \"\"\nrepl-diskless-load swapdb\nenable-debug-command local\n";
-    return command("valkey-server", port, common + more);
-  }
-
-  private List<String> command(String program, int port, String settings) throws IOException {
-    Path file = setup.servers().folder(port).resolve("valkey.conf");
-    Files.writeString(file, "bind " + Servers.HOST + "\nport " + port + "\n" + settings);
-    return List.of(program, file.toString());
+    /**
+     * Sentinel dials a new primary no sooner than one ping period after the old. At the default of
+     * a second, it may call the new one down first, and fail over again.
+     */
+    @Override
+    void started(long pid, Recorder trace) {
+      String[] words = {"DEBUG", "PING-PERIOD", Integer.toString(setup.timeoutMillis() / 2)};
+      Tasks.await(
+          place().name(),
+          () -> ask(place(), to -> to.sendCommand(Command.SENTINEL, words)) != null);
+    }
   }
 }

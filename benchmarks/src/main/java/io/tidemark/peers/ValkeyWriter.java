@@ -6,98 +6,103 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import redis.clients.jedis.AbstractTransaction;
+import java.util.concurrent.CompletableFuture;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisException;
 
 /**
- * Sends the writes that are waiting as one transaction. It keeps them all, so after a failover it
- * resumes from what the new primary holds, and counts what that one lacks.
+ * Sends the writes that are waiting as one transaction, in one round trip. It keeps them all, so
+ * after a failover it resumes from what the new primary holds.
  */
-final class ValkeyWriter {
-  /** The key, and the channel, with the number of the last write. */
-  static final String LAST = "last";
+final class ValkeyWriter implements Source.Sink {
+  /** A longer transaction would keep a server from answering its pings. */
+  private static final int MOST_CHANGES = 5000;
+
+  private record Entry(Source.Write write, CompletableFuture<Boolean> saved) {}
 
   private final ValkeyServers servers;
-  private final int timeoutMillis;
-  private final List<List<Change>> log = new ArrayList<>();
-  private final Semaphore added = new Semaphore(0);
-  private volatile int acknowledged;
-  private final AtomicInteger lost = new AtomicInteger();
+  private final Duration timeout;
+  private final List<Entry> log = new ArrayList<>();
 
-  ValkeyWriter(ValkeyServers servers, int timeoutMillis) {
+  ValkeyWriter(ValkeyServers servers, Duration timeout) {
     this.servers = servers;
-    this.timeoutMillis = timeoutMillis;
+    this.timeout = timeout;
+    Tasks.start(this::run);
   }
 
-  void start() {
-    Thread.ofPlatform().daemon().name("writer").start(this::run);
-  }
-
-  synchronized void add(List<Change> changes) {
-    log.add(changes);
-    added.release();
-  }
-
-  int acknowledged() {
-    return acknowledged;
-  }
-
-  /** How many acknowledged writes a failover took back. */
-  int lost() {
-    return lost.get();
+  @Override
+  public synchronized CompletableFuture<?> send(Source.Write write) {
+    log.add(new Entry(write, new CompletableFuture<>()));
+    notifyAll();
+    return log.getLast().saved();
   }
 
   private void run() {
-    while (true) {
-      try (Jedis primary = ValkeyServers.connect(servers.primary(), timeoutMillis)) {
-        int held = Integer.parseInt(primary.get(LAST));
-        lost.addAndGet(Math.max(0, acknowledged - held));
-        for (acknowledged = held; ; added.drainPermits()) {
-          write(primary, after(acknowledged));
-          added.acquireUninterruptibly();
+    for (int acknowledged = 0; ; ) {
+      try (Jedis primary = ValkeyServers.connect(servers.primary().orElseThrow(), timeout)) {
+        int held = Mark.parse(primary.get(Valkey.LAST)).write();
+        if (held < acknowledged) {
+          System.err.println("a failover lost " + (acknowledged - held) + " acknowledged writes");
         }
-      } catch (JedisException e) {
+        for (; ; held = write(primary, after(held))) {
+          between(Math.min(acknowledged, held), held).forEach(each -> each.saved().complete(true));
+          acknowledged = held;
+        }
+      } catch (JedisException _) {
         Waits.sleep(Duration.ofMillis(20));
+      } catch (InterruptedException _) {
+        return;
       }
     }
   }
 
-  private synchronized List<List<Change>> after(int write) {
-    return List.copyOf(log.subList(write, log.size()));
+  private synchronized List<Entry> between(int after, int through) {
+    return List.copyOf(log.subList(after, through));
   }
 
-  private void write(Jedis primary, List<List<Change>> writes) {
-    int through = acknowledged + writes.size();
-    String last = Integer.toString(through);
-    if (writes.stream().allMatch(List::isEmpty)) {
-      // The data stays as it is, so that digests can be compared at the end.
-      primary.publish(LAST, last);
-    } else {
-      AbstractTransaction transaction = primary.multi();
-      writes.forEach(changes -> changes.forEach(change -> queue(transaction, change)));
-      transaction.set(LAST, last);
-      transaction.publish(LAST, last);
-      transaction.exec();
+  /** Waits for the writes that follow this one. */
+  private synchronized List<Entry> after(int write) throws InterruptedException {
+    while (log.size() == write) {
+      wait();
     }
-    acknowledged = through;
+    int through = write;
+    for (int changes = 0; through < log.size() && changes < MOST_CHANGES; through++) {
+      changes += log.get(through).write().changes().size();
+    }
+    return between(write, through);
   }
 
-  private static void queue(AbstractTransaction transaction, Change change) {
+  /** Returns the number of the last write. */
+  private static int write(Jedis primary, List<Entry> entries) {
+    Mark mark = entries.getLast().write().mark();
+    try (Pipeline commands = primary.pipelined()) {
+      commands.sendCommand(Command.MULTI, new String[0]);
+      entries.forEach(each -> each.write().changes().forEach(change -> queue(commands, change)));
+      commands.set(Valkey.LAST, mark.text());
+      commands.publish(Valkey.LAST, mark.text());
+      var outcome = commands.sendCommand(Command.EXEC, new String[0]);
+      commands.sync();
+      // Throws if the server refused, as a deposed primary does.
+      outcome.get();
+    }
+    return mark.write();
+  }
+
+  private static void queue(Pipeline commands, Change change) {
     String key = Table.key(change);
     Map<String, String> tags = change.tags().toMap();
     String[] names = tags.keySet().toArray(String[]::new);
     switch (change.op()) {
       case PUT -> {
-        transaction.del(key);
-        transaction.hset(key, tags);
+        commands.del(key);
+        commands.hset(key, tags.isEmpty() ? Map.of(Valkey.BARE, "") : tags);
       }
-      case DELETE -> transaction.del(key);
-      case SET_TAGS -> transaction.hset(key, tags);
-      case REMOVE_TAGS -> transaction.hdel(key, names);
-      case INCREMENT -> transaction.hincrBy(key, names[0], change.by());
+      case DELETE -> commands.del(key);
+      case SET_TAGS -> commands.hset(key, tags);
+      case REMOVE_TAGS -> commands.hdel(key, names);
+      case INCREMENT -> commands.hincrBy(key, names[0], change.by());
     }
   }
 }

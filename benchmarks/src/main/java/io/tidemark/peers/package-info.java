@@ -1,8 +1,9 @@
 /**
- * Runs the rig's workload, refreshes and faults through Kafka and Valkey, and measures fleet
- * freshness as the rig does.
+ * Runs the rig's workload, refreshes and faults through Kafka, Valkey or Tidemark, on one machine
+ * or many.
  *
- * <p>Servers are processes on loopback. The writer and the readers are threads of this JVM, so they
- * share one clock. The writer sends one write at every tick, and writes are numbered from 1.
+ * <p>Every machine is given the same {@link io.tidemark.peers.Setup} and script, starts the nodes
+ * that are placed on it, and strikes them by the clock. None takes orders from another. All leave
+ * the rig's traces, so one report checks and measures the three systems.
  */
 package io.tidemark.peers;

@@ -14,7 +14,8 @@ public final class Jvms {
     return Stream.of(files).map(file -> "@" + home().resolve("conf/jvm").resolve(file)).toList();
   }
 
-  private static Path home() {
+  /** The checkout or release that this process was started from. */
+  public static Path home() {
     return Path.of(System.getProperty("tidemark.home", "")).toAbsolutePath();
   }
 

@@ -3,7 +3,7 @@ package io.tidemark.rig.fleet;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.roles.Driver;
-import io.tidemark.rig.roles.Script;
+import io.tidemark.rig.roles.Steps;
 import io.tidemark.rig.roles.Waits;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,8 +31,8 @@ final class Mishaps {
     this.driver = driver;
   }
 
-  Map<String, Script.Action> actions() {
-    var actions = new HashMap<String, Script.Action>();
+  Map<String, Steps.Action> actions() {
+    var actions = new HashMap<String, Steps.Action>();
     actions.put("kill-relay", _ -> strike(busiestRelay()).kill());
     actions.put("freeze-relay", _ -> strike(busiestRelay()).freeze());
     actions.put("kill-leader", _ -> strike(leader()).kill());

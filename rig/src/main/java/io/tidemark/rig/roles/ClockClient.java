@@ -14,14 +14,14 @@ import java.util.Comparator;
 import java.util.Optional;
 
 /** Measures this machine's clock against the driver's, by the quickest of a few round trips. */
-final class ClockClient {
+public final class ClockClient {
   private static final int TRIPS = 8;
   private static final int PATIENCE_MILLIS = 250;
 
   private ClockClient() {}
 
   /** Samples on a daemon thread for as long as the process lives. The driver may start later. */
-  static void follow(Address driver, Recorder recorder) {
+  public static void follow(Address driver, Recorder recorder) {
     Thread.ofPlatform()
         .daemon()
         .name("clock")
@@ -34,7 +34,8 @@ final class ClockClient {
         });
   }
 
-  static Optional<ClockSample> sample(Address driver) {
+  /** Empty if the driver does not answer. */
+  public static Optional<ClockSample> sample(Address driver) {
     var samples = new ArrayList<ClockSample>();
     try (var socket = new DatagramSocket()) {
       socket.connect(driver.resolve());

@@ -8,12 +8,12 @@ import java.net.DatagramSocket;
 import java.nio.ByteBuffer;
 
 /** Tells other machines the driver's time. An answer is the question with both clocks filled in. */
-final class ClockServer implements AutoCloseable {
+public final class ClockServer implements AutoCloseable {
   static final int PACKET_BYTES = 3 * Long.BYTES;
 
   private final DatagramSocket socket;
 
-  ClockServer(Address listen) throws IOException {
+  public ClockServer(Address listen) throws IOException {
     socket = new DatagramSocket(listen.resolve());
     Thread.ofPlatform().daemon().name("clock").start(this::answer);
   }

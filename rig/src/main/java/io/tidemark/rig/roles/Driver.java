@@ -15,7 +15,6 @@ import io.tidemark.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -71,20 +70,8 @@ public final class Driver implements AutoCloseable {
     ledger = new Ledger(workload, recorder);
     load = new Load(writer, ledger, settings.rate());
     pipeline = new Pipeline(target, origins, ledger, settings.work(), settings.patience());
-    meter = Thread.ofPlatform().name("shortages").daemon().start(() -> recordShortages(recorder));
-  }
-
-  /** A driver that waits for a core sends late, which counts against freshness. */
-  private static void recordShortages(Recorder recorder) {
-    try {
-      var shortages = new ShortageMeter(ProcessHandle.current().pid());
-      while (true) {
-        Waits.sleep(Duration.ofSeconds(1));
-        recorder.add(shortages.sample());
-      }
-    } catch (IOException | CancellationException _) {
-      // The driver has closed.
-    }
+    // A driver that waits for a core sends late, which counts against freshness.
+    meter = ShortageMeter.follow(ProcessHandle.current().pid(), recorder::add);
   }
 
   public Ledger ledger() {
@@ -95,8 +82,9 @@ public final class Driver implements AutoCloseable {
     return pipeline;
   }
 
-  Load load() {
-    return load;
+  /** Sets the changes a second, and returns the rate before. */
+  public int rate(int changesPerSecond) {
+    return load.rate(changesPerSecond);
   }
 
   /** How long the run has lasted. */

@@ -1,36 +1,29 @@
 package io.tidemark.rig.roles;
 
 import io.tidemark.cli.Quantities;
+import io.tidemark.rig.roles.Steps.Action;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
- * What a driver does, in words: steps between commas, each a phase of the report. A step is actions
- * joined by {@code +}, and an action is a name with arguments behind colons. A step that publishes
- * does its other actions once the table is accepted, and lasts until the whole fleet serves it.
+ * What a driver does for the {@link Steps} of a script. A step that publishes does its other
+ * actions once the table is accepted, and lasts until the whole fleet serves it.
  */
 public final class Script {
-  /** One thing that a script can do. */
-  @FunctionalInterface
-  public interface Action {
-    void run(List<String> arguments) throws IOException;
-  }
-
   private final Driver driver;
-  private final Map<String, Action> actions = new TreeMap<>();
+  private final Map<String, Action> actions = new HashMap<>();
 
   /** A script that knows the driver's own actions and these further ones. */
   public Script(Driver driver, Map<String, Action> more) {
     this.driver = driver;
-    actions.put("build", percent -> driver.pipeline().build(share(percent), false));
-    actions.put("rewrite", percent -> driver.pipeline().build(share(percent), true));
+    actions.put("build", percent -> driver.pipeline().build(Steps.share(percent), false));
+    actions.put("rewrite", percent -> driver.pipeline().build(Steps.share(percent), true));
     actions.put("publish", flags -> driver.pipeline().publish(flags.contains("one-wave")));
-    for (String pause : List.of("steady", "wait", "warm-up")) {
+    for (String pause : Steps.PAUSES) {
       actions.put(pause, time -> Waits.sleep(Quantities.duration(time.getFirst())));
     }
     actions.put("rollback", _ -> driver.pipeline().rollBack());
@@ -42,15 +35,11 @@ public final class Script {
 
   /** Runs the steps, and returns false if a {@link Stall} ended them early. */
   public boolean run(String script) throws IOException {
-    for (String action : split(script, "[,+]")) {
-      if (!actions.containsKey(split(action, ":").getFirst())) {
-        throw new IllegalArgumentException("'" + action + "' is none of " + actions.keySet());
-      }
-    }
+    var steps = new Steps(script, actions);
     try {
       driver.start();
-      for (String step : split(script, ",")) {
-        runStep(step);
+      for (String step : steps.all()) {
+        runStep(steps, step);
       }
       driver.finish();
       return true;
@@ -60,14 +49,10 @@ public final class Script {
     }
   }
 
-  private void runStep(String step) throws IOException {
+  private void runStep(Steps steps, String step) throws IOException {
     System.err.printf("%6.1f s  %s%n", driver.elapsed().toMillis() / 1e3, step);
     driver.phase(step);
-    List<String> parts = split(step, "\\+");
-    for (String part : parts) {
-      List<String> words = split(part, ":");
-      Objects.requireNonNull(actions.get(words.getFirst())).run(words.subList(1, words.size()));
-    }
+    steps.run(step);
     if (step.contains("publish")) {
       driver.awaitLevel();
     }
@@ -80,16 +65,8 @@ public final class Script {
   }
 
   private void burst(List<String> rateAndTime) {
-    int usual = driver.load().rate(Integer.parseInt(rateAndTime.get(0)));
+    int usual = driver.rate(Integer.parseInt(rateAndTime.get(0)));
     Waits.sleep(Quantities.duration(rateAndTime.get(1)));
-    driver.load().rate(usual);
-  }
-
-  private static double share(List<String> percent) {
-    return percent.isEmpty() ? 0 : Double.parseDouble(percent.getFirst()) / 100;
-  }
-
-  private static List<String> split(String text, String separator) {
-    return List.of(text.split(separator, -1));
+    driver.rate(usual);
   }
 }

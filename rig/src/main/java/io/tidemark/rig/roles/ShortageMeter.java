@@ -5,15 +5,18 @@ import io.tidemark.rig.history.Event.Shortage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Reads from {@code /proc} what one process and its machine had to wait for. */
-final class ShortageMeter {
+public final class ShortageMeter {
   private static final int BULK_NICE = 10;
 
   /** Clock ticks of one core, or of several. */
@@ -47,6 +50,24 @@ final class ShortageMeter {
     this.proc = proc;
     process = proc.resolve(Long.toString(pid));
     last = totals();
+  }
+
+  /** Samples every second, until the process has gone or the returned thread is interrupted. */
+  public static Thread follow(long pid, Consumer<Event> trace) {
+    return Thread.ofPlatform()
+        .name("shortages")
+        .daemon()
+        .start(() -> {
+          try {
+            var meter = new ShortageMeter(pid);
+            while (true) {
+              Waits.sleep(Duration.ofSeconds(1));
+              trace.accept(meter.sample());
+            }
+          } catch (IOException | CancellationException _) {
+            // One of the two ends that we wait for.
+          }
+        });
   }
 
   /** Covers the time since the last sample. */

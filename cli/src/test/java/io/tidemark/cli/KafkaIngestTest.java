@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
+import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,9 +112,7 @@ class KafkaIngestTest {
 
   @Test
   void everyRecordIsSavedOnceAndInOrderThroughKillsRebalancesAndARival() throws Exception {
-    long seed = Long.getLong("seed", System.nanoTime());
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     Path config =
         Files.writeString(
             dir.resolve("quick.properties"),

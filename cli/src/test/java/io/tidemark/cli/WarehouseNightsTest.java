@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.server.http.Json;
+import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,9 +48,7 @@ class WarehouseNightsTest {
 
   @Test
   void everySubscriberEndsEachNightWithTheModelsTable() throws Exception {
-    long seed = Long.getLong("seed", System.nanoTime());
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     try (var kafka = Launcher.kafka();
         var admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
         var producer =

@@ -13,10 +13,9 @@ import io.tidemark.server.NodeOptions;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
+import io.tidemark.simkit.Ports;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +25,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
@@ -44,10 +42,9 @@ final class Cluster implements AutoCloseable {
   Cluster(Path dir, int members, Duration retention) throws IOException {
     this.dir = dir;
     var peers = new TreeMap<String, String>();
-    int base = freePorts(3 * members);
     for (int i = 0; i < members; i++) {
       String name = "origin-" + (i + 1);
-      Address listen = Address.ANY_LOOPBACK_PORT.withPort(base + 3 * i);
+      Address listen = Address.ANY_LOOPBACK_PORT.withPort(Ports.three());
       peers.put(name, listen.toString());
       options.put(
           name,
@@ -67,21 +64,6 @@ final class Cluster implements AutoCloseable {
             .withTimes(retention, Duration.ofMillis(200));
     for (String name : options.keySet()) {
       start(name);
-    }
-  }
-
-  /** Below the ephemeral range, so that no outgoing connection takes a port during a restart. */
-  private static int freePorts(int count) {
-    while (true) {
-      int base = 30_000 + new Random().nextInt(2_700);
-      try {
-        for (int port = base; port < base + count; port++) {
-          new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-        }
-        return base;
-      } catch (IOException taken) {
-        // Another range is drawn.
-      }
     }
   }
 

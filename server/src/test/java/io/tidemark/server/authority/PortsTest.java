@@ -19,9 +19,9 @@ import io.tidemark.server.RunningNode;
 import io.tidemark.server.http.Json;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
-import io.tidemark.server.origin.consensus.TestCluster;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.server.sidecar.SidecarNode;
+import io.tidemark.simkit.Ports;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,7 +73,7 @@ class PortsTest {
       CREDENTIALS.put(grant, Credentials.load(folder));
     }
     var peers = new TreeMap<String, String>();
-    List.of("a", "b", "c").forEach(name -> peers.put(name, "127.0.0.1:" + TestCluster.freePorts()));
+    List.of("a", "b", "c").forEach(name -> peers.put(name, "127.0.0.1:" + Ports.three()));
     for (var peer : peers.entrySet()) {
       var options =
           originAt(peer.getKey(), Address.parse(peer.getValue()), Address.ANY_LOOPBACK_PORT)

@@ -46,11 +46,13 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
   }
 
   private Member member(Node node) {
+    String http = node.http().isEmpty() ? null : node.http();
     Sighting sighting = survey.sightings().get(node.name());
     if (sighting == null) {
       return new Member(
           node.name(),
           node.zone(),
+          http,
           FleetStatus.SILENT,
           null,
           null,
@@ -80,6 +82,7 @@ record Census(Roster roster, FleetWatch watch, Survey survey, UUID logId, long h
     return new Member(
         node.name(),
         node.zone(),
+        http,
         state,
         health.version() > 0 ? health.version() : null,
         known(health.position()),

@@ -88,6 +88,7 @@ public record FleetStatus(
   /**
    * A relay or subscriber. What is not known is null.
    *
+   * @param http where it answers for itself
    * @param lag how many changes it may be behind the head
    * @param stalenessMs never below the truth, so it includes the age of the report
    * @param reportedStalenessMs as the node measured it when it reported
@@ -97,6 +98,7 @@ public record FleetStatus(
   public record Member(
       String name,
       String zone,
+      @Nullable String http,
       String state,
       @Nullable Long version,
       @Nullable Long position,

@@ -14,6 +14,7 @@ import io.tidemark.server.origin.consensus.raft.LogFiles;
 import io.tidemark.server.origin.consensus.raft.RaftMember;
 import io.tidemark.server.origin.consensus.raft.RaftSettings;
 import io.tidemark.server.origin.consensus.raft.Standing;
+import io.tidemark.simkit.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -29,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,7 +64,7 @@ public final class TestCluster implements AutoCloseable {
     this.root = root;
     this.snapshotBytes = snapshotBytes;
     for (String name : List.of("a", "b", "c").subList(0, size)) {
-      int port = freePorts();
+      int port = Ports.three();
       nodes.put(
           name,
           new Node(name, Role.ORIGIN, "z1", "127.0.0.1:" + port, "http://127.0.0.1:" + (port + 2)));
@@ -75,35 +75,7 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(root, size, ConsensusOptions.DEFAULT_SNAPSHOT_BYTES).startAll();
   }
 
-  /**
-   * Three in a row, below the ports that the system hands out, as members return to them. The next
-   * one stays bound, so that no test in this process or another takes the same three.
-   */
-  public static int freePorts() {
-    while (true) {
-      int port = 30_000 + 4 * new Random().nextInt(675);
-      try {
-        CLAIMS.add(new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress()));
-      } catch (IOException claimed) {
-        continue;
-      }
-      if (isFree(port) && isFree(port + 1) && isFree(port + 2)) {
-        return port;
-      }
-    }
-  }
-
-  private static final Set<ServerSocket> CLAIMS = ConcurrentHashMap.newKeySet();
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException inUse) {
-      return false;
-    }
-  }
-
-  static ConditionFactory soon() {
+  public static ConditionFactory soon() {
     return await()
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(10))

@@ -8,6 +8,7 @@ import io.tidemark.core.Write;
 import io.tidemark.server.origin.consensus.ledger.Claim;
 import io.tidemark.server.origin.consensus.ledger.Proposal;
 import io.tidemark.server.origin.consensus.ledger.TestLedger;
+import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +68,7 @@ class RetentionEdgeTest {
 
   @Test
   void aStampIsRefusedExactlyWhenAChangeThatItLacksIsGone() {
-    long seed = Long.getLong("seed", System.nanoTime());
-    System.out.println("seed " + seed);
-    var random = new Random(seed);
+    var random = new Random(Seed.fresh());
     int refused = 0;
     int rounds = 3000;
     for (int round = 0; round < rounds; round++) {

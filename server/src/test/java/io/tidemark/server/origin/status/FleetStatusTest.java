@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.server.Metrics;
 import io.tidemark.server.origin.control.Story;
 import io.tidemark.server.origin.control.Terms;
@@ -55,6 +57,15 @@ class FleetStatusTest {
     story.actors.get("sub-3").state = Health.State.CUT_OFF;
     story.run(Duration.ofSeconds(8));
     assertThat(status().verdict()).isEqualTo(Level.CRITICAL);
+  }
+
+  @Test
+  void aSubscriberIsListedWithItsUrlIfItGaveOne() {
+    var node = new Node("bidder", Role.SUBSCRIBER, "z1", "bidder:1", "https://bidder/status");
+    story.actors.put(node.name(), new Story.Actor(node));
+    story.run(Duration.ofSeconds(1));
+    assertThat(member("bidder").http()).isEqualTo("https://bidder/status");
+    assertThat(member("sub-0").http()).isNull();
   }
 
   @Test

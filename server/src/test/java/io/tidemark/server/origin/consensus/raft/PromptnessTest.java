@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tidemark.net.Address;
-import io.tidemark.server.origin.consensus.TestCluster;
+import io.tidemark.simkit.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -129,7 +129,7 @@ class PromptnessTest {
   /** Starts a, b and c, and has a stand. An idle leader beats twice in each timeout. */
   private void start(TimeDuration leastTimeout) throws IOException {
     var addresses = new TreeMap<String, Address>();
-    int port = TestCluster.freePorts();
+    int port = Ports.three();
     for (String name : new String[] {"a", "b", "c"}) {
       addresses.put(name, new Address("127.0.0.1", port++));
     }

@@ -1,11 +1,11 @@
 package io.tidemark.server.origin.consensus.raft;
 
+import static io.tidemark.server.origin.consensus.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.net.Address;
-import io.tidemark.server.origin.consensus.TestCluster;
+import io.tidemark.simkit.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,7 +23,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.Daemon;
 import org.apache.ratis.util.LifeCycle;
-import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,10 +42,6 @@ class RaftMemberTest {
     member = new RaftMember(settings, machine, Runnable::run, () -> EntryId.NONE);
     member.open(1);
     soon().until(() -> !alone || member.isLeader());
-  }
-
-  private static ConditionFactory soon() {
-    return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(30));
   }
 
   @AfterEach
@@ -150,7 +145,7 @@ class RaftMemberTest {
 
   @Test
   void aFollowerWhoseVeryFirstEntryLostIsGivenTheLeaders() throws Exception {
-    int port = TestCluster.freePorts();
+    int port = Ports.three();
     var members =
         Map.of(
             "a", new Address("127.0.0.1", port),
@@ -186,7 +181,7 @@ class RaftMemberTest {
 
   @Test
   void aLeaderClosesWithoutWaitingForItsStreamsToAFrozenPeer() throws Exception {
-    int port = TestCluster.freePorts();
+    int port = Ports.three();
     try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       var members =
           Map.of(

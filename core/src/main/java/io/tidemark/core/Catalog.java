@@ -65,20 +65,51 @@ public record Catalog(
   /**
    * A version on its way out. Everyone downloads it; those it has reached switch to it.
    *
-   * @param share how much of the fleet it has reached beside the canaries, from 0 to 1
+   * @param share how much of the fleet it has reached beside the canaries, from 0 to 1, in whole
+   *     millionths
+   * @param stagingPercent how much of the fleet is to stage it, if that is more than one wave ahead
    */
-  public record Rollout(long version, List<String> canaries, double share) {
-    public boolean reaches(String subscriber) {
-      return canaries.contains(subscriber) || Rendezvous.draw(subscriber, "v" + version) < share;
+  public record Rollout(long version, List<String> canaries, double share, int stagingPercent) {
+    /** As much of the fleet as one wave adds. */
+    private static final double WAVE_SHARE = 0.3;
+
+    public Rollout(long version, List<String> canaries, double share) {
+      this(version, canaries, share, 0);
     }
 
+    /** The subscriber's place in the order of the waves, from 0 up to 1. */
+    public double place(String subscriber) {
+      return Rendezvous.draw(subscriber, "v" + version);
+    }
+
+    public boolean reaches(String subscriber) {
+      return canaries.contains(subscriber) || place(subscriber) < share;
+    }
+
+    /** Whether the subscriber may hold the version in memory, even if its wave has not started. */
+    public boolean stages(String subscriber) {
+      double nextWave = share > 0 ? share + WAVE_SHARE : 0;
+      return place(subscriber) < Math.max(nextWave, stagingPercent / 100.0);
+    }
+
+    /**
+     * The staging percent is taken off the share as billionths. Nodes that know nothing of it
+     * forward that as it is, and read a share that reaches nobody more.
+     */
     public void encode(Encoder out) {
       out.varint(version).list(canaries, (name, to) -> to.string(name));
-      out.i64(Double.doubleToLongBits(share));
+      out.i64(Double.doubleToLongBits(share - stagingPercent / 1e9));
     }
 
     public static Rollout decode(Decoder in) {
-      return new Rollout(in.varint(), in.list(Decoder::string), Double.longBitsToDouble(in.i64()));
+      long version = in.varint();
+      List<String> canaries = in.list(Decoder::string);
+      long billionths = Math.round(Double.longBitsToDouble(in.i64()) * 1e9);
+      int percent = Math.floorMod(-billionths, 1000);
+      Decoder.require(
+          billionths >= -100 && billionths <= 1e9 && percent <= 100,
+          "a rollout's share is out of range");
+      return new Rollout(version, canaries, (billionths + percent) / 1e9, percent);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -60,6 +61,26 @@ class EncodingsTest {
             new Format<>("manifest", samples::manifest, Manifest::toBytes, Manifest::fromBytes),
             new Format<>("catalog", samples::catalog, Catalog::toBytes, Catalog::fromBytes))
         .map(format -> DynamicTest.dynamicTest(format.name, () -> check(format)));
+  }
+
+  @Test
+  void aRolloutsStagingPercentLeavesTheShareAsEarlierReleasesReadIt() {
+    for (double share : new double[] {0, 0.1, 0.4, 0.7, 1}) {
+      assertThat(shareOnTheWire(share, 0)).isEqualTo(share);
+      assertThat(shareOnTheWire(share, 100)).isLessThan(share).isGreaterThan(share - 1e-6);
+    }
+  }
+
+  private static double shareOnTheWire(double share, int stagingPercent) {
+    var out = new Encoder();
+    new Catalog.Rollout(2, List.of(), share, stagingPercent).encode(out);
+    return Decoder.whole(
+        out.toBytes(),
+        in -> {
+          assertThat(in.varint()).isEqualTo(2);
+          assertThat(in.list(Decoder::string)).isEmpty();
+          return Double.longBitsToDouble(in.i64());
+        });
   }
 
   private static Batch readBatch(Decoder in) {

@@ -145,7 +145,9 @@ final class Samples {
   }
 
   Catalog catalog() {
-    var rollout = new Catalog.Rollout(position(), list(this::text), random.nextDouble());
+    var rollout =
+        new Catalog.Rollout(
+            position(), list(this::text), random.nextInt(1_000_001) / 1e6, random.nextInt(101));
     return new Catalog(
         uuid(),
         position(),

@@ -1,7 +1,6 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Catalog.Rollout;
 import io.tidemark.core.Catalog.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,6 @@ sealed interface Target {
 
   /** A subscriber's: whichever version the rollout gives its name. */
   record ByRollout(String name) implements Target {
-    /** As much of the fleet as one wave adds. */
-    private static final double AHEAD_SHARE = 0.3;
-
     @Override
     public long wanted(Catalog catalog) {
       return catalog.versionFor(name);
@@ -38,13 +34,9 @@ sealed interface Target {
       return catalog.rollout() == null ? 0 : catalog.rollout().version();
     }
 
-    /** Not before the canaries have passed, in case staging the version is what does harm. */
     @Override
     public boolean stagesAhead(Catalog catalog) {
-      Rollout now = catalog.rollout();
-      return now != null
-          && now.share() > 0
-          && new Rollout(now.version(), List.of(), now.share() + AHEAD_SHARE).reaches(name);
+      return catalog.rollout() != null && catalog.rollout().stages(name);
     }
 
     @Override

@@ -63,6 +63,17 @@ class PlanningTest {
   }
 
   @Test
+  void itStagesEarlyWithoutSwitchingAndStopsWhenCalledBack() {
+    var planner = new Planner(parts, Keeper.NONE, () -> {});
+    var target = new Target.ByRollout("s");
+    planner.plan(rollout(0, 100), target, true);
+    assertThat(planner.staging()).matches(Staging::begun).matches(early -> !early.released());
+
+    planner.plan(rollout(0), target, true);
+    assertThat(planner.staging()).as("it only downloads").matches(back -> !back.begun());
+  }
+
+  @Test
   void aLargeTablesCheckpointWaitsAfterADeltaButNotOnceTheOriginsAreLost() {
     for (int row = 0; row < 140; row++) {
       table.apply(List.of(Change.put("k" + row, Map.of("blob", "x".repeat(1_000_000)))), 0);
@@ -85,8 +96,19 @@ class PlanningTest {
   }
 
   private static Catalog rollout(double share) {
+    return rollout(share, 0);
+  }
+
+  private static Catalog rollout(double share, int stagingPercent) {
     var versions = List.of(new Version(2, SNAPSHOT, List.of(DELTA)));
     return new Catalog(
-        WholeLog.ID, 1, List.of(), versions, 1, new Rollout(2, List.of(), share), 0, 0);
+        WholeLog.ID,
+        1,
+        List.of(),
+        versions,
+        1,
+        new Rollout(2, List.of(), share, stagingPercent),
+        0,
+        0);
   }
 }

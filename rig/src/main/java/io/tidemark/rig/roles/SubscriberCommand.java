@@ -71,6 +71,9 @@ public final class SubscriberCommand implements Callable<Integer> {
       description = "How much of its table to re-hash each second.")
   private @Nullable Long scrub;
 
+  @Option(names = "--staging-cores", description = "The share of a core that staging may use.")
+  private @Nullable Double stagingCores;
+
   @Option(names = "--read-every", description = "The mean time between sampled reads.")
   private Duration readEvery = Duration.ofMillis(100);
 
@@ -129,6 +132,9 @@ public final class SubscriberCommand implements Callable<Integer> {
         .insecure(insecure);
     if (scrub != null) {
       builder.scrubBytesPerSecond(scrub);
+    }
+    if (stagingCores != null) {
+      builder.stagingCores(stagingCores);
     }
     return memoryCap == null ? builder : builder.memoryCapBytes(memoryCap);
   }

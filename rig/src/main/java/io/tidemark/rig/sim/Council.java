@@ -68,7 +68,8 @@ final class Council {
     if (live == 0) {
       live = version;
     } else {
-      rollout = new Rollout(version, List.of("subscriber-1"), 0);
+      // Everyone stages every second version early, and the first wave calls the last back.
+      rollout = new Rollout(version, List.of("subscriber-1"), 0, version % 2 == 0 ? 100 : 0);
     }
     revise();
   }

@@ -12,6 +12,9 @@ import java.util.function.Predicate;
 
 /** The subscribers that can be expected to take a version: heard from, in touch and on this log. */
 public record Audience(List<Report> members) {
+  /** A wave this far along lets the next begin, so that a few slow nodes do not set the pace. */
+  private static final double ENOUGH = 0.9;
+
   public static Audience of(Survey survey, UUID logId) {
     return new Audience(survey.heard(Role.SUBSCRIBER))
         .where(report -> !awaitsAdoption(report.health(), logId));
@@ -53,6 +56,10 @@ public record Audience(List<Report> members) {
 
   public Audience lacking(long version) {
     return where(report -> !serves(report, version));
+  }
+
+  boolean mostlyServe(long version) {
+    return serving(version).size() >= ENOUGH * size();
   }
 
   public int size() {

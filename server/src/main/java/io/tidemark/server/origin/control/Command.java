@@ -41,6 +41,9 @@ public sealed interface Command {
   /** Starts the next wave, or after the last makes the version live. */
   record Advance(long version, int fromStep) implements Command {}
 
+  /** Sets how much of the fleet stages the version before its turn. */
+  record Stage(long version, int step, int percent) implements Command {}
+
   record Halt(long version, String reason) implements Command {}
 
   record Steer(long version, boolean pause) implements Command {}
@@ -75,6 +78,7 @@ public sealed interface Command {
       case Steer c -> out.u8(9).varint(c.version).bool(c.pause);
       case Sweep c -> out.u8(10).varint(c.oldThrough).varint(c.retentionMillis);
       case Adopt c -> out.u8(11).varint(c.fromStep).varint(c.toStep);
+      case Stage c -> out.u8(12).varint(c.version).varint(c.step).varint(c.percent);
     }
     return out.toBytes();
   }
@@ -105,6 +109,7 @@ public sealed interface Command {
       case 9 -> new Steer(in.varint(), in.bool());
       case 10 -> new Sweep(in.varint(), in.varint());
       case 11 -> new Adopt(in.upTo(Wave.LAST_STEP), in.upTo(Wave.LAST_STEP));
+      case 12 -> new Stage(in.varint(), in.upTo(Wave.LAST_STEP), in.upTo(100));
       default -> throw new MalformedException("unknown control command");
     };
   }

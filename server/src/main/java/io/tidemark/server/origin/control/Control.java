@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the origins have decided, as one immutable value.
@@ -48,6 +49,7 @@ public record Control(Roster roster, Releases releases, Holds holds, long logAft
           adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot()), now);
       case Command.Draft c -> with(releases.draft(c.version(), c.canaries()), now);
       case Command.Advance c -> with(releases.advance(c.version(), c.fromStep(), now), now);
+      case Command.Stage c -> with(releases.stage(c.version(), c.step(), c.percent()), now);
       case Command.Halt c -> with(releases.halt(c.version(), c.reason(), now), now);
       case Command.Steer c -> with(releases.steer(c.version(), c.pause()), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
@@ -124,6 +126,17 @@ public record Control(Roster roster, Releases releases, Holds holds, long logAft
         wave == null ? null : wave.rollout(),
         logAfter,
         Wave.share(adoptStep));
+  }
+
+  /** Takes back from its catalog what {@link #encode} leaves out. */
+  Control restored(@Nullable Catalog catalog) {
+    Wave wave = releases.wave();
+    if (wave == null || catalog == null || catalog.rollout() == null) {
+      return this;
+    }
+    Releases whole =
+        releases.stage(wave.version(), wave.step(), catalog.rollout().stagingPercent());
+    return new Control(roster, whole, holds, logAfter, adoptStep);
   }
 
   void encode(Encoder out) {

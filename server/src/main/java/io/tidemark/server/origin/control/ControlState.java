@@ -114,14 +114,15 @@ public final class ControlState implements ReplicatedState {
 
   @Override
   public void restore(byte[] snapshot) {
-    publish(
+    Applied read =
         Decoder.whole(
             snapshot,
             in ->
                 new Applied(
                     in.format("control state", FORMAT).varint(),
                     Control.decode(in),
-                    in.optional(bytes -> Catalog.fromBytes(bytes.bytes())))));
+                    in.optional(bytes -> Catalog.fromBytes(bytes.bytes()))));
+    publish(new Applied(read.commands(), read.control().restored(read.catalog()), read.catalog()));
   }
 
   @Override

@@ -20,6 +20,7 @@ interface Decider {
     return List.of(
         new RosterKeeper(settings),
         new RolloutPilot(settings),
+        new EarlyStaging(settings),
         new AdoptionPilot(settings),
         new Housekeeper(settings, wallMillis, positionAt));
   }

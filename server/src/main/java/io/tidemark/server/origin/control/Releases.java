@@ -120,6 +120,12 @@ public record Releases(History history, @Nullable Wave wave) {
     return new Releases(promoted, null).startNext(List.of(), nowMillis);
   }
 
+  Releases stage(long version, int step, int percent) {
+    return wave == null || wave.version() != version || wave.step() != step || !wave.mayStageEarly()
+        ? this
+        : new Releases(history, wave.staging(percent));
+  }
+
   Releases halt(long version, String reason, long nowMillis) {
     if (wave == null || wave.version() != version) {
       return this;

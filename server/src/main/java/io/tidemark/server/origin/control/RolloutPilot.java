@@ -19,9 +19,6 @@ final class RolloutPilot implements Decider {
   /** Without a limit, a build that kills its hosts would be fed the whole fleet, 1% at a time. */
   private static final long MAX_ROUNDS = 4;
 
-  /** A wave this far along lets the next begin, so that a few slow nodes do not set the pace. */
-  private static final double ENOUGH = 0.9;
-
   private final ControlSettings settings;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
@@ -36,7 +33,7 @@ final class RolloutPilot implements Decider {
     if (wave == null) {
       return Optional.empty();
     }
-    Duration elapsed = inWave.unchanged(wave, survey.nowNanos());
+    Duration elapsed = inWave.unchanged(wave.staging(0), survey.nowNanos());
     if (!control.releases().restoresLive(control.releases().rolling().orElseThrow())) {
       Optional<Command> halt = rejection(wave, logId, survey);
       if (halt.isPresent()) {
@@ -114,17 +111,16 @@ final class RolloutPilot implements Decider {
     Audience canaries = audience.reachedBy(wave.rollout());
     int serving = canaries.serving(wave.version()).size();
     boolean well = serving > 0 && (serving == canaries.size() || impatient);
-    return soak.lasted(List.of(wave, well), settings.waveInterval(), nowNanos) && well;
+    return soak.lasted(List.of(wave.staging(0), well), settings.waveInterval(), nowNanos) && well;
   }
 
   private boolean wavePassed(Wave wave, Audience audience, Duration elapsed) {
     Audience reached = audience.reachedBy(wave.rollout());
-    int serving = reached.serving(wave.version()).size();
     if (wave.step() == Wave.LAST_STEP) {
-      return serving == reached.size();
+      return reached.lacking(wave.version()).size() == 0;
     }
     boolean empty = reached.size() == audience.reachedBy(wave.at(wave.step() - 1).rollout()).size();
-    return serving >= ENOUGH * reached.size()
+    return reached.mostlyServe(wave.version())
         && (empty || elapsed.compareTo(settings.waveInterval()) >= 0);
   }
 }

@@ -157,6 +157,7 @@ class RetentionTest {
             new Command.TakeHold("h", Hold.Kind.CUT, 1, 1, List.of(), 5),
             new Command.Draft(2, List.of("sub-1")),
             new Command.Advance(2, 0),
+            new Command.Stage(2, 0, 10),
             new Command.Halt(2, "why"),
             new Command.Steer(2, false),
             new Command.Sweep(5, 5),

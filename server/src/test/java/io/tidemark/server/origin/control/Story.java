@@ -55,6 +55,14 @@ public final class Story implements Clock {
     public final Set<Long> served = new TreeSet<>();
     private long rejected = Health.NONE;
 
+    /** How long it takes to stage a version, and how long it has been at the one going out. */
+    Duration staging = Duration.ZERO;
+
+    Duration staged = Duration.ZERO;
+
+    /** The wall time before which it has not downloaded and staged that version. */
+    long downloadedMillis;
+
     public Actor(Node node) {
       this.node = node;
     }
@@ -68,11 +76,18 @@ public final class Story implements Clock {
   public final List<FleetStatus.Source> sources = new ArrayList<>();
   int commands;
   private final TreeMap<Long, Long> headByMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+  private final ControlSettings settings;
+  boolean stagesEarly = true;
   private List<Decider> deciders = List.of();
   private long millis = 1_000_000;
   private long manifests;
 
   public Story(int subscribers) {
+    this(subscribers, SETTINGS);
+  }
+
+  Story(int subscribers, ControlSettings settings) {
+    this.settings = settings;
     apply(new Command.Barrier());
     newLeader();
     for (int i = 0; i < subscribers; i++) {
@@ -99,7 +114,7 @@ public final class Story implements Clock {
   /** A leader that has just started, and so has heard nothing. */
   public void newLeader() {
     watch = newWatch();
-    deciders = Decider.all(SETTINGS, () -> millis, at -> headByMillis.floorEntry(at).getValue());
+    deciders = Decider.all(settings, () -> millis, at -> headByMillis.floorEntry(at).getValue());
   }
 
   public void apply(Command command) {
@@ -211,7 +226,10 @@ public final class Story implements Clock {
     watch.tick(new Tick(head, 0, nanos()));
     watch.hear(actors.values().stream().filter(actor -> !actor.silent).map(this::act).toList());
     for (Decider decider : deciders) {
-      decider.decide(control(), LOG, watch.survey()).ifPresent(this::apply);
+      decider
+          .decide(control(), LOG, watch.survey())
+          .filter(command -> stagesEarly || !(command instanceof Command.Stage))
+          .ifPresent(this::apply);
     }
   }
 
@@ -221,9 +239,13 @@ public final class Story implements Clock {
       actor.logId = LOG;
     }
     long wanted = catalog().versionFor(name);
+    Catalog.Rollout rollout = catalog().rollout();
+    boolean stages = wanted > actor.version || (rollout != null && rollout.stages(name));
+    actor.staged = stages ? actor.staged.plusMillis(STEP_MILLIS) : Duration.ZERO;
+    boolean ready = actor.staged.compareTo(actor.staging) >= 0 && millis >= actor.downloadedMillis;
     if (wanted == actor.vetoes) {
       actor.rejected = wanted;
-    } else if (!actor.stuck && actor.logId.equals(LOG) && wanted > actor.version) {
+    } else if (ready && !actor.stuck && actor.logId.equals(LOG) && wanted > actor.version) {
       actor.version = wanted;
       actor.served.add(wanted);
     }

@@ -28,6 +28,7 @@ Ratis has a price, most of which we found by reading its source:
 | Ignores the vote of an empty member, once the candidate has a snapshot | The floor already guards that vote, so we make it count ([faults found](faults-found/origin.md)) |
 | Queues a follower's appends, and mishandles the queue | It is switched off: see below |
 | Lets a follower vote between checking an append and storing it | We hold its monitor over both ([faults found](faults-found/origin.md#a-vote-in-the-middle-of-an-append)) |
+| Acknowledges entries that are sent again once they are in memory | The answer waits for the sync ([faults found](faults-found/origin.md#an-acknowledgement-without-a-sync)) |
 | Keeps sending a wiped follower the entries after those that it once had | Our appender goes back to where the follower says it is ([faults found](faults-found/origin.md)) |
 | Lets a follower commit one entry too many when a request names no previous entry | Our appender lowers the commit index of such a request |
 | Can deadlock with its own cache thread as it closes | That thread is stopped first: see below |

@@ -23,6 +23,7 @@
 | The independent recorder, on saturated cores: the longest log on a full disk, a wiped peer and 20 MB to copy | The other two were ready after 62 s, past its limit of 60 | Mostly slowness; it takes 15 s on free cores. But the new leader, which adds no entry until a follower has the old ones and it has applied them, was also taken for a stalled log and reopened, which cost 6 s | Both count as progress. `StallWatchTest` covers the rule alone |
 | The same recorder, later in that run | After the copy, no leader for 60 s, until the full disk had room | Ratis does not count an empty member's vote for a candidate that has committed anything, and after a restart that means one with a Raft snapshot. All our tests of an empty voter had logs too short for one. So a lone survivor could not be elected either, with two empty replacements or with `--start-without` | An empty member's answer leaves out its last entry, which Ratis accepts. The floor does that rule's job, and covers old disks too. `EmptyVoterTest` |
 | The same recorder: the copying member's own disk filled during the copy | It logged 462 entries with their rows, and waited 30 s. The data stayed whole | The copy opened Ratis's log with no state machine, so reporting the first failure threw. Each later entry then failed an assertion that quotes it | The copy has an idle state machine, and log lines leave out an entry's data. `TailTest.aCopyThatTheDiskRefuses…`, `FrameTest` |
+| `RecoveryTest.writersSourcesAndCommands…`, once | A new member was caught up, and had no log id | Its own tick made it caught up while that entry, its first, was still being applied, and the log id and head are shown to other threads only afterwards | It is told of the tick after that. No test forces the timing |
 
 ## Two tests that depended on who led
 
@@ -66,3 +67,22 @@ acknowledged. The second row's cut is from reading alone.
 
 A leader or candidate steps down inside that call, and waits for threads that need the monitor. So it is first given the same request
 without its entries, outside the monitor.
+
+Thirty rounds of kills, freezes, wipes and restores then kept every promise (`bin/rig faults --network loopback --seed 41`).
+
+## An acknowledgement without a sync
+
+Reading on from there: a follower waits only for the entries of a request that it does not yet have, and it has them from the moment
+they are in memory. So a request that is sent again is acknowledged at once. A leader does that after a broken connection, and straight after
+a follower's write has failed. In `WholeAppendsTest` the disk refused two entries, and the member acknowledged them at the second try.
+The leader would then answer its writer with one copy on disk, and lose the write if it died before the third member had it. The window
+lasts until we reopen the failed log, up to about a second. No fault run has shown it.
+
+| Option | Judgement |
+|---|---|
+| Have each answer wait for the one before | One that never comes, as when a snapshot empties the queue of writes, would hold up all later ones |
+| Fail the request, or answer that the logs differ | A disk that is only slow would cost a new stream, or a round of steps back through the log |
+| Hold an answer that is ahead of the synced index, and fail it after a second | Chosen. The usual path costs one comparison |
+
+One gap is left, from reading alone. While a truncation is queued, the synced index still counts the entries that are about to go. Their
+replacements, if sent twice within that time, are acknowledged early.

@@ -44,6 +44,9 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
   private final TreeMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
   private volatile Summary summary = new Summary(null, 0, 0, List.of());
 
+  /** Whether the entry being applied holds a tick of this member's own. */
+  private boolean ticked;
+
   Applier(
       int memberCount,
       ReplicatedState control,
@@ -73,6 +76,11 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     var answer = new Encoder();
     change(() ->
         answer.list(ledger.apply(index, Decoder.whole(entry, Entry::decode)), Outcome::encode));
+    if (ticked) {
+      // Only now, so that whoever finds this member caught up also finds the entry's summary.
+      ticked = false;
+      catchUp.onOwnTick(control.logAfter(), ledger.head());
+    }
     return answer.toBytes();
   }
 
@@ -114,7 +122,7 @@ final class Applier implements Machine, Ledger.Output, Proposer.Applied {
     members.put(beat.member().name(), new Heard(beat, ledger.wallMillis()));
     if (beat.clockId() == clockId) {
       feed.tick(tick);
-      catchUp.onOwnTick(control.logAfter(), tick.position());
+      ticked = true;
     }
   }
 

@@ -6,18 +6,29 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Makes one step of checking a leader's term and adding its entries. Ratis does the first under the
  * server's monitor and the second after leaving it. In between, the member could vote for a log
  * that lacks the entries, or lead, and then still acknowledge them. So the monitor is held for
- * both, as a leader holds it for its own entries. The sync comes later, outside it.
+ * both, as a leader holds it for its own entries. The sync comes later, outside it, and nothing is
+ * acknowledged before that.
  */
 final class WholeAppends implements InvocationHandler {
+  private static final Executor NEXT_LOOK =
+      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
+
+  /** After so many the request fails, and the leader sends it again. */
+  private static final int LOOKS_FOR_A_SYNC = 200;
+
   private final RaftServer server;
 
   private WholeAppends(RaftServer server) {
@@ -60,7 +71,26 @@ final class WholeAppends implements InvocationHandler {
       if (!member.isFollower() && request.getLeaderTerm() >= member.getCurrentTerm()) {
         throw new IOException("this member has just stood for election");
       }
-      return server.appendEntriesAsync(request);
+      return server
+          .appendEntriesAsync(request)
+          .thenCompose(reply -> onceSynced(reply, division.getRaftLog(), LOOKS_FOR_A_SYNC));
     }
+  }
+
+  /**
+   * Ratis acknowledges entries that are sent again as soon as it has them in memory, even if they
+   * could not be written. It offers no notice of a sync, so that rare case polls.
+   */
+  private static CompletableFuture<AppendEntriesReplyProto> onceSynced(
+      AppendEntriesReplyProto reply, RaftLog log, int looksLeft) {
+    if (reply.getResult() != AppendResult.SUCCESS || reply.getMatchIndex() <= log.getFlushIndex()) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    if (looksLeft == 0) {
+      return CompletableFuture.failedFuture(
+          new IOException("entry " + reply.getMatchIndex() + " has not reached the disk"));
+    }
+    return CompletableFuture.completedFuture(reply)
+        .thenComposeAsync(_ -> onceSynced(reply, log, looksLeft - 1), NEXT_LOOK);
   }
 }

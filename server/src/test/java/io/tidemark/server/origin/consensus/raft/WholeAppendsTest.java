@@ -7,14 +7,18 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.tidemark.net.Address;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -25,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
@@ -89,11 +94,11 @@ class WholeAppendsTest {
 
   @Test
   void aNewLeadersEntriesComeAfterThoseOfTheOldOneThatWereUnderWay() throws Exception {
-    var old = stall(Appends.of("b", 5, 5, 9).build());
+    // The old leader may get no acknowledgement, as its entries are soon cut off.
+    var _ = stall(Appends.of("b", 5, 5, 9).build());
     var request = Appends.of("c", 6, 5, 6).setPreviousLog(TermIndex.valueOf(5, 4).toProto());
     var next = send(request.build());
     releaseAfter(next, "append");
-    old.get();
     assertThat(next.get().getMatchIndex()).isEqualTo(6);
     assertThat(member.standing().last()).isEqualTo(new EntryId(6, 6));
   }
@@ -104,6 +109,40 @@ class WholeAppendsTest {
     assertThat(send(Appends.of("c", 4, 0, 9).build()).get().getResult())
         .isEqualTo(AppendResult.NOT_LEADER);
     assertThat(send(Appends.of("b", 5, 5, 9).build()).get().getMatchIndex()).isEqualTo(9);
+  }
+
+  @Test
+  void entriesThatCouldNotBeWrittenAreNotAcknowledgedWhenTheyAreSentAgain() throws Exception {
+    Path current = division.getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    Files.createSymbolicLink(current.resolve("log_inprogress_5"), Path.of("missing/file"));
+    var request = Appends.of("c", 6, 5, 6).setPreviousLog(TermIndex.valueOf(5, 4).toProto());
+    assertThat(send(request.build()))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableOfType(ExecutionException.class);
+    assertThat(send(request.build()))
+        .as("sent again")
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableOfType(ExecutionException.class);
+  }
+
+  @Test
+  void entriesThatAreSentAgainDuringTheirSyncAreAcknowledgedAfterIt() throws Exception {
+    Object worker =
+        field(division.getRaftLog().getClass(), "fileLogWorker").get(division.getRaftLog());
+    var synced = (RaftLogIndex) field(worker.getClass(), "flushIndex").get(worker);
+    synced.setUnconditionally(2, _ -> {});
+    var again = send(Appends.of("b", 5, 3, 4).build());
+    assertThat(again)
+        .failsWithin(Duration.ofMillis(100))
+        .withThrowableOfType(TimeoutException.class);
+    synced.setUnconditionally(4, _ -> {});
+    assertThat(again.get().getMatchIndex()).isEqualTo(4);
+  }
+
+  private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   private Future<AppendEntriesReplyProto> send(AppendEntriesRequestProto request) {
@@ -131,8 +170,7 @@ class WholeAppendsTest {
   /** Sends an append whose thread loses its core just before it locks the log. */
   private Future<AppendEntriesReplyProto> stall(AppendEntriesRequestProto request)
       throws Exception {
-    var lock = RaftLogBase.class.getDeclaredField("lock");
-    lock.setAccessible(true);
+    Field lock = field(RaftLogBase.class, "lock");
     lock.set(
         division.getRaftLog(),
         new ReentrantReadWriteLock(true) {

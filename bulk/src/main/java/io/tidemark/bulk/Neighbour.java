@@ -18,8 +18,8 @@ final class Neighbour implements Link.Receiver {
     CHILD
   }
 
-  private static final long JOIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long KEEPALIVE_NANOS = Duration.ofSeconds(2).toNanos();
+  static final Duration JOIN = Duration.ofSeconds(2);
   static final Duration SILENCE = Duration.ofSeconds(10);
 
   final Node node;
@@ -48,7 +48,7 @@ final class Neighbour implements Link.Receiver {
     this.kind = kind;
     this.dialled = accepted == null;
     this.openedAt = site.now();
-    this.heardAt = openedAt;
+    this.heardAt = site.awakeNanos();
     this.spokeAt = openedAt;
     this.link =
         accepted != null ? accepted : site.env.network().connect(node.address(), Plane.BULK, this);
@@ -58,7 +58,7 @@ final class Neighbour implements Link.Receiver {
   public void onFrame(byte[] frame) {
     if (!closed) {
       Decoder.require(link.peerMayBe(node), "its credentials are not for that node");
-      heardAt = site.now();
+      heardAt = site.awakeNanos();
       site.traffic.addReceived(node.role(), frame.length);
       swarm.onMessage(this, Wire.decode(frame));
     }
@@ -92,15 +92,13 @@ final class Neighbour implements Link.Receiver {
     return link.queuedBytes();
   }
 
-  /** Keeps the link alive, or closes it if the other end has gone quiet. */
-  void tick(boolean satisfied, int patience) {
-    long now = site.now();
-    if (now - heardAt > SILENCE.toNanos()
-        || (dialled && !joined && now - openedAt > JOIN_NANOS * patience)) {
+  /** Keeps the link alive, or closes it if the other end has been quiet for too long. */
+  void tick(Duration patience, boolean satisfied) {
+    if (site.awakeNanos() - heardAt > patience.toNanos()) {
       close("no answer");
     } else if (link.queuedBytes() > Limits.CHUNK_BYTES / 8) {
       close("it does not read");
-    } else if (joined && now - spokeAt > KEEPALIVE_NANOS) {
+    } else if (joined && site.now() - spokeAt > KEEPALIVE_NANOS) {
       send(new Message.Have(new BitSet(), satisfied));
     }
   }
@@ -111,6 +109,10 @@ final class Neighbour implements Link.Receiver {
 
   boolean isJoined() {
     return joined;
+  }
+
+  boolean isLateToJoin() {
+    return !joined && site.awakeNanos() - heardAt > JOIN.toNanos();
   }
 
   boolean isClosed() {

@@ -90,9 +90,10 @@ final class Parents {
   void maintain() {
     long now = site.now();
     refresh();
-    reportIfStuck(now);
+    long awake = site.awakeNanos();
+    reportIfStuck(awake);
     for (Candidate candidate : linked) {
-      long quietNanos = now - Math.max(candidate.usefulAt, swarm.puller.movedAt());
+      long quietNanos = awake - Math.max(candidate.usefulAt, swarm.puller.movedAt());
       if (!candidate.idle && candidate.asker != null && quietNanos > PATIENCE_NANOS) {
         candidate.idle = true;
         candidate.failures++;
@@ -136,16 +137,21 @@ final class Parents {
     }
   }
 
-  /** How many times longer than usual a join may take: a slow link is slow at that too. */
-  int patience(Neighbour link) {
+  boolean includes(Neighbour link) {
+    return find(link) != null;
+  }
+
+  /** How long a join may take. It grows with failures, as a slow link is slow at that too. */
+  Duration patience(Neighbour link) {
     Candidate candidate = find(link);
-    return candidate == null ? 1 : 1 + candidate.failures;
+    return Neighbour.JOIN.multipliedBy(
+        candidate == null ? 1 : 1 + Math.min(WORST_SCORE, candidate.failures));
   }
 
   void onWelcome(Neighbour link) {
     Candidate candidate = find(link);
     if (candidate != null) {
-      candidate.usefulAt = site.now();
+      candidate.usefulAt = site.awakeNanos();
       candidate.asker = new Asker(site, swarm, link);
     }
   }
@@ -164,7 +170,7 @@ final class Parents {
     if (candidate != null && candidate.asker != null) {
       candidate.asker.onOffer(offer);
       if (offer.chunks().isEmpty()) {
-        candidate.usefulAt = site.now();
+        candidate.usefulAt = site.awakeNanos();
       }
     }
   }
@@ -174,7 +180,7 @@ final class Parents {
     if (candidate != null) {
       candidate.failures = 0;
       candidate.idle = false;
-      candidate.usefulAt = site.now();
+      candidate.usefulAt = site.awakeNanos();
       if (link.node.role() == Role.RELAY) {
         leaveOriginsOfLastResort();
       }

@@ -145,7 +145,10 @@ final class Peers {
     }
   }
 
-  /** Looks for more peers while too few are quick, in place of the slowest if need be. */
+  /**
+   * Looks for more peers while too few are quick, in place of the slowest if need be. One that is
+   * late to join does not count, but may still answer.
+   */
   void maintain() {
     long now = site.now();
     boolean due = now - dialledAt > DIAL_EVERY_NANOS;
@@ -153,10 +156,11 @@ final class Peers {
       return;
     }
     List<Neighbour> slow = peers.keySet().stream().filter(swarm.puller::isSlow).toList();
-    if (peers.size() - slow.size() >= WANTED) {
+    long late = peers.keySet().stream().filter(Neighbour::isLateToJoin).count();
+    if (peers.size() - slow.size() - late >= WANTED || (peers.size() >= MOST && slow.isEmpty())) {
       return;
     }
-    while (!known.isEmpty() && swarm.mayDial() && (due || peers.size() < FIRST_DIALS)) {
+    while (!known.isEmpty() && mayDial() && (due || peers.size() < FIRST_DIALS)) {
       Node node = known.removeLast();
       if (!includes(node) && !site.isBanned(node)) {
         if (peers.size() >= MOST) {
@@ -172,6 +176,13 @@ final class Peers {
       meetAt = now + site.env.jitter(MEET_EVERY).toNanos();
       swarm.parents.askForSiblings();
     }
+  }
+
+  /** Answers pace the dials, so slow nodes finish the handshakes that they have begun. */
+  private boolean mayDial() {
+    return swarm.mayDial()
+        && peers.keySet().stream().filter(peer -> !peer.isJoined() && !peer.isLateToJoin()).count()
+            < FIRST_DIALS;
   }
 
   private Told told(Neighbour peer) {

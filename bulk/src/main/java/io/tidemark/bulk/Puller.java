@@ -78,7 +78,7 @@ final class Puller {
     long now = site.now();
     int chunk = block.id().chunk();
     if (source.supply.chunks().get(chunk)) {
-      movedAt = now;
+      movedAt = site.awakeNanos();
       peerGaveAt = source.kind == Neighbour.Kind.PEER && !isSlow(source) ? now : peerGaveAt;
       site.intake.delivered(block.length());
     }
@@ -95,7 +95,10 @@ final class Puller {
         && (blocks == 0 || site.intake.hasRoom(holdings.urgency()));
   }
 
-  /** When a wanted block last came, or this node's own limits last held a request back. */
+  /**
+   * When, in time awake, a wanted block last came or this node's own limits last held a request
+   * back.
+   */
   long movedAt() {
     return movedAt;
   }
@@ -172,14 +175,14 @@ final class Puller {
       underWay.stream().forEach(this::cancel);
     }
     if (needed.isEmpty()) {
-      movedAt = now;
+      movedAt = site.awakeNanos();
     }
     Chunks.Fetch urgency = holdings.urgency();
     var able = new ArrayList<>(sources);
     while (!needed.isEmpty()) {
       // Every swarm may have one block under way, so that urgent ones cannot starve it.
       if (!site.intake.hasBudget() || (blocks > 0 && !site.intake.hasRoom(urgency))) {
-        movedAt = blocks == 0 ? now : movedAt;
+        movedAt = blocks == 0 ? site.awakeNanos() : movedAt;
         break;
       }
       able.removeIf(source -> !source.supply.hasRoom(now));
@@ -222,7 +225,7 @@ final class Puller {
     }
     int bytes = holdings.chunk(chunk).bytes();
     if (!holdings.hasRoomBeside(chunks) || (chunks >= 2 && !site.intake.hasMemory(bytes))) {
-      movedAt = blocks == 0 ? site.now() : movedAt;
+      movedAt = blocks == 0 ? site.awakeNanos() : movedAt;
       return false;
     }
     open.clear(chunk);

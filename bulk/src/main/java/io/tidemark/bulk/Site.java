@@ -27,6 +27,7 @@ final class Site {
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;
   private List<Node> tree = List.of();
+  private long awakeNanos;
   private boolean woken;
   private boolean closed;
 
@@ -45,6 +46,18 @@ final class Site {
 
   long now() {
     return env.clock().nanos();
+  }
+
+  /**
+   * A clock for judging others. It runs only while a swarm is active, and hardly at all while this
+   * node stands still.
+   */
+  long awakeNanos() {
+    return awakeNanos;
+  }
+
+  void wasAwake(long nanos) {
+    awakeNanos += nanos;
   }
 
   /** The origins and relays of the newest catalog. */

@@ -6,6 +6,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -240,13 +241,23 @@ final class Swarm implements Holdings.Listener {
     reviewDue = true;
     boolean satisfied = !holdings.wantsMore();
     for (Neighbour neighbour : List.copyOf(neighbours)) {
-      neighbour.tick(satisfied, neighbour.isJoined() ? 1 : parents.patience(neighbour));
+      neighbour.tick(patienceWith(neighbour), satisfied);
     }
   }
 
   void close() {
     List.copyOf(neighbours).forEach(neighbour -> neighbour.close("closing"));
     holdings.close();
+  }
+
+  /**
+   * Only a join that holds the download up is given up early. Any other may well be slow rather
+   * than dead, and dialling again would cost both ends another handshake.
+   */
+  private Duration patienceWith(Neighbour neighbour) {
+    return dialling.contains(neighbour) && (!holdings.hasManifest() || parents.includes(neighbour))
+        ? parents.patience(neighbour)
+        : Neighbour.SILENCE;
   }
 
   private void onAnswer(Neighbour from, Message answer) {

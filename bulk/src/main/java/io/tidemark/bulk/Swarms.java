@@ -25,6 +25,9 @@ final class Swarms {
   /** Runs only while something moves. Also the least time between announcements to one peer. */
   static final Duration TICK = Duration.ofMillis(40);
 
+  /** Past this, a late tick means that this node stood still, for which no neighbour is blamed. */
+  private static final long LONGEST_TICK_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final Duration SWEEP_EVERY = Duration.ofSeconds(2);
 
   /** How long an unneeded swarm goes on giving to its peers, and remembers its children. */
@@ -133,14 +136,16 @@ final class Swarms {
     site.uploader.serve();
     if (!ticking && !active.isEmpty()) {
       ticking = true;
-      site.later(
-          TICK,
-          () -> {
-            ticking = false;
-            swarms.values().forEach(Swarm::tick);
-            step();
-          });
+      long since = site.now();
+      site.later(TICK, () -> tick(site.now() - since));
     }
+  }
+
+  private void tick(long tookNanos) {
+    ticking = false;
+    site.wasAwake(Math.min(LONGEST_TICK_NANOS, tookNanos));
+    swarms.values().forEach(Swarm::tick);
+    step();
   }
 
   private void onDiskChange() {

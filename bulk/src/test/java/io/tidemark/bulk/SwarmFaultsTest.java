@@ -97,6 +97,40 @@ class SwarmFaultsTest {
   }
 
   @Test
+  void starvedSubscribersKeepTheConnectionsThatTheyOpenAndTrade() {
+    var joins = new AtomicInteger();
+    for (Member subscriber : subscribers) {
+      subscriber.tamper =
+          env ->
+              TappedLink.around(
+                  env,
+                  (_, end) -> end == TappedLink.End.OPENED,
+                  (frame, link) -> {
+                    joins.addAndGet(Wire.decode(frame) instanceof Message.Join ? 1 : 0);
+                    link.send(frame);
+                  });
+      subscriber.restart().host.starve(Duration.ofSeconds(4));
+    }
+    Table table = fleet.publish(200, 20_000);
+    fleet.finish(fleet.load(subscribers, table));
+
+    // Each has two parents, and half of the dials between peers are the other end's.
+    assertThat(joins.get()).isLessThan(12 * subscribers.size());
+    assertThat(fleet.copies(RELAY, SUBSCRIBER, table)).isLessThan(2.5);
+    assertThat(fleet.copies(ORIGIN, SUBSCRIBER, table)).isZero();
+  }
+
+  @Test
+  void aNewcomerIntroducedToFrozenPeersFindsThoseThatLive() {
+    List<Member> crowd = fleet.add(SUBSCRIBER, 20, 1);
+    Table table = fleet.publish(100, 20_000);
+    fleet.finish(fleet.load(crowd, table));
+    crowd.subList(2, 20).forEach(member -> member.host.pause());
+    relays.forEach(relay -> relay.host.linkRate(100_000, 1_000_000_000));
+    assertThat(fleet.finish(subscribers.getFirst().load(table))).isLessThan(6);
+  }
+
+  @Test
   void throttledRelaysDoNotSendTheCrowdToTheOrigins() {
     List<Member> crowd = fleet.add(SUBSCRIBER, 60, 1);
     relays.forEach(relay -> relay.host.linkRate(400_000, 1_000_000_000));

@@ -67,6 +67,20 @@ final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** A timer that is set while the sockets are served would run before they are polled again. */
+  @Override
+  public Timer afterInput(Runnable task) {
+    var cancelled = new AtomicBoolean();
+    Runnable unlessCancelled =
+        () -> {
+          if (!cancelled.get()) {
+            task.run();
+          }
+        };
+    execute(() -> schedule(Duration.ZERO, unlessCancelled));
+    return () -> cancelled.set(true);
+  }
+
   /** Runs a task now, handing what it throws to the owner. */
   void guard(Runnable task) {
     try {

@@ -224,6 +224,30 @@ class TransportTest {
   }
 
   @Test
+  void aLoopThatStoodStillOverAFrameCanReadTheNextBeforeItGoesOn() throws Exception {
+    var frames = new AtomicInteger();
+    var framesAfterInput = new CompletableFuture<Integer>();
+    var first = new CompletableFuture<Link>();
+    answerWith(
+        server.streamEnv(),
+        Plane.STREAM,
+        frame -> {
+          if (frames.incrementAndGet() == 2) {
+            Link other = first.join();
+            client.streamEnv().loop().execute(() -> other.send(new byte[1]));
+            await().until(() -> on(client.streamEnv(), other::queuedBytes) == 0);
+            server.streamEnv().loop().afterInput(() -> framesAfterInput.complete(frames.get()));
+          }
+          return frame;
+        });
+    var inbox = new Inbox();
+    first.complete(send(Plane.STREAM, inbox, new byte[1]));
+    inbox.next();
+    send(Plane.STREAM, new Inbox(), new byte[1]);
+    assertThat(framesAfterInput.get(20, TimeUnit.SECONDS)).isEqualTo(3);
+  }
+
+  @Test
   void aJobThatGoesBySlicesLetsFramesThroughBetweenThem() throws Exception {
     var slices = new AtomicInteger();
     answerWith(server.streamEnv(), Plane.STREAM, _ -> new Encoder().varint(slices.get()).toBytes());

@@ -86,6 +86,21 @@ public final class SimHost {
     process.resume();
   }
 
+  /**
+   * From now on the process runs for a millisecond between stalls of up to this long. As when a
+   * thread loses its core in mid-turn, it meets its timers before the input that has waited.
+   */
+  public void starve(Duration longestStall) {
+    pause();
+    sim.schedule(
+        Duration.ofNanos(sim.random().nextLong(longestStall.toNanos())),
+        () -> {
+          process.putTimersFirst();
+          resume();
+          sim.schedule(Duration.ofMillis(1), () -> starve(longestStall));
+        });
+  }
+
   /** Caps the host's link each way; 0 removes the cap. */
   public SimHost linkRate(long bitsPerSecond) {
     return linkRate(bitsPerSecond, bitsPerSecond);

@@ -118,6 +118,12 @@ final class SimProcess implements Loop, Network {
     wake();
   }
 
+  void putTimersFirst() {
+    List<Runnable> others = held.stream().filter(task -> !(task instanceof Task)).toList();
+    held.removeIf(task -> !(task instanceof Task));
+    held.addAll(others);
+  }
+
   private void wake() {
     sim.at(
         sim.nanos(),

@@ -110,6 +110,11 @@ final class FakeOrigins implements Directory {
     running().forEach((_, feed) -> feed.append(batch));
   }
 
+  /** The origin goes on serving what it has, and learns of nothing more. */
+  void cutOff(String name) {
+    feeds.remove(name);
+  }
+
   /** Names a snapshot at the head, which nobody holds: only its position matters to the stream. */
   void snapshotAtHead() {
     versions =

@@ -31,11 +31,11 @@ final class Reader {
   private String upstream = "";
   private boolean reading;
 
-  Reader(Simulation sim, FakeOrigins origins, Node node, StreamSettings settings) {
+  Reader(Simulation sim, Env env, FakeOrigins origins, Node node, StreamSettings settings) {
     this.sim = sim;
     this.origins = origins;
     host = sim.host(node.name());
-    env = host.env();
+    this.env = env;
     feed =
         new Follower(
             env, host.disk().folder("log"), node, origins, Tree.bulk(host, node), settings);

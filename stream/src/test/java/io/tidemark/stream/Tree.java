@@ -12,6 +12,7 @@ import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.simkit.TappedLink;
+import io.tidemark.stream.tree.Up;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,12 @@ final class Tree {
 
   /** How many connections from children the relays have taken. */
   int linksAccepted;
+
+  /** How often subscribers have asked a standby for late batches. */
+  int asks;
+
+  /** How many connections to parents the subscribers have opened. */
+  int dials;
 
   private final StreamSettings settings;
 
@@ -117,7 +124,18 @@ final class Tree {
   }
 
   Reader startReader(String name) {
-    readers.put(name, new Reader(sim, origins, node(name, Role.SUBSCRIBER), settings));
+    Node node = node(name, Role.SUBSCRIBER);
+    Env env =
+        TappedLink.around(
+            sim.host(name).env(),
+            (plane, _) -> plane == Plane.STREAM,
+            (message, link) -> {
+              Up sent = Up.fromBytes(message);
+              asks += sent instanceof Up.Ask ? 1 : 0;
+              dials += sent instanceof Up.Hello ? 1 : 0;
+              link.send(message);
+            });
+    readers.put(name, new Reader(sim, env, origins, node, settings));
     return readers.get(name);
   }
 

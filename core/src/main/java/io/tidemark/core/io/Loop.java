@@ -3,7 +3,10 @@ package io.tidemark.core.io;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** One thread that runs tasks in order. Both methods are safe on any thread. */
+/**
+ * One thread that runs tasks in order. Unless they say otherwise, its methods are safe on any
+ * thread.
+ */
 public interface Loop extends Executor {
   /** A task that has been scheduled. */
   interface Timer {
@@ -12,4 +15,12 @@ public interface Loop extends Executor {
   }
 
   Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Called on the loop, runs the task once the input that is now waiting has been read. A thread
+   * that stood still may meet its timers first, and would take a peer for late that is not.
+   */
+  default Timer afterInput(Runnable task) {
+    return schedule(Duration.ZERO, task);
+  }
 }

@@ -22,7 +22,7 @@ final class Hedge {
   private final Supplier<List<Parent>> standbys;
   private final Supplier<@Nullable Parent> primary;
   private final long mostNanos;
-  private final Runnable onLate = this::onLate;
+  private final Runnable onDue = this::onDue;
   private long usualGapNanos;
   private long lastSentNanos;
   private int waits;
@@ -73,7 +73,12 @@ final class Hedge {
   }
 
   private void arm() {
-    timer = env.loop().schedule(Duration.ofNanos(waitNanos()), onLate);
+    timer = env.loop().schedule(Duration.ofNanos(waitNanos()), onDue);
+  }
+
+  /** If it was this node that stood still, the batches are waiting, and cancel the timer. */
+  private void onDue() {
+    timer = env.loop().afterInput(this::onLate);
   }
 
   private void onLate() {

@@ -18,17 +18,23 @@ final class Lead {
   private long tickNanos = Live.NEVER;
   private long sinceNanos;
 
-  /**
-   * Notes a frame from the standby. Returns for how long it has shown something that has not come.
-   */
-  long onFrame(Parent standby, @Nullable Parent primary, Live live, long now) {
-    // What a standby was asked for says nothing good of the primary.
-    long delivered = primary == null ? live.head() : Math.min(live.head(), primary.head());
-    if (delivered >= head && live.newestTickNanos() >= tickNanos - TICK_SLACK_NANOS) {
+  /** Notes a frame from the standby. */
+  void onFrame(Parent standby, @Nullable Parent primary, Live live, long now) {
+    if (isMatched(primary, live)) {
       head = standby.head();
       tickNanos = standby.tickNanos();
       sinceNanos = now;
     }
-    return now - sinceNanos;
+  }
+
+  /** For how long, by that time, the standby had shown something that has still not come. */
+  long nanos(@Nullable Parent primary, Live live, long byNanos) {
+    return isMatched(primary, live) ? 0 : byNanos - sinceNanos;
+  }
+
+  private boolean isMatched(@Nullable Parent primary, Live live) {
+    // What a standby was asked for says nothing good of the primary.
+    long delivered = primary == null ? live.head() : Math.min(live.head(), primary.head());
+    return delivered >= head && live.newestTickNanos() >= tickNanos - TICK_SLACK_NANOS;
   }
 }

@@ -114,8 +114,10 @@ final class Lineage {
   /** Asks the directory at the start, on meeting another log, and now and then while cut off. */
   void review(boolean rooted) {
     long now = env.clock().nanos();
-    if (!doubting && (rooted || isFresh(live.newestTickNanos()))) {
-      lookups = 0;
+    boolean fresh = isFresh(live.newestTickNanos());
+    if (!doubting && (rooted || fresh)) {
+      // Origins that come and go without a tick are struggling, so the gaps stay long.
+      lookups = fresh ? 0 : lookups;
       problem = null;
     } else if (!lookingUp && now >= nextLookupNanos) {
       lookingUp = true;

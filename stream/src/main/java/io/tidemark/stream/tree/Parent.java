@@ -44,6 +44,9 @@ final class Parent implements Link.Receiver {
   /** How often it was the primary and a standby took over. */
   int timesOvertaken;
 
+  /** When it was last the primary or a wanted standby, or on trial. */
+  long neededNanos;
+
   private final Env env;
   private final Owner owner;
   private final Link link;
@@ -76,6 +79,7 @@ final class Parent implements Link.Receiver {
     this.link = env.network().connect(node.address(), Plane.STREAM, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
+    neededNanos = openedNanos;
     // The ping goes first, so that every frame comes after a pong and its tick can be converted.
     ping(openedNanos);
     send(new Up.Hello(self));

@@ -23,12 +23,17 @@ import org.slf4j.LoggerFactory;
  * <p>Two things go on. Failover is at once and opens no connection: a standby takes over when the
  * primary closes, or when it has been ahead for a moment. Behind that, a periodic review connects
  * to the parents that the node should have, and moves it back to them at a random time.
+ *
+ * <p>What troubles one child often troubles all, and a handshake costs a parent as much as hundreds
+ * of frames. So a connection is kept while it may be of use, and a child that has its fill of them
+ * waits for their answers.
  */
 final class Parents implements Parent.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
   private static final int MOST_CONNECTIONS = 6;
+  private static final int MOST_ASKED = 2;
   private static final long LAGGING_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long DEAD_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final Duration LAGGARD_WAIT = Duration.ofSeconds(20);
   private static final long UNANSWERED_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long PROVEN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -43,10 +48,12 @@ final class Parents implements Parent.Owner {
   private final Return homing;
   private final Hedge hedge;
   private final Watch watch;
+  private final long deadNanos;
   private final Map<Node, Parent> connected = new LinkedHashMap<>();
   private final Map<Node, Lead> leads = new HashMap<>();
 
   private Candidates candidates = Candidates.NONE;
+  private int majority;
   private @Nullable Parent primary;
   private @Nullable Node wantedPrimary;
   private List<Node> wantedStandbys = List.of();
@@ -73,11 +80,13 @@ final class Parents implements Parent.Owner {
     this.hedge = new Hedge(env, live, this::primary, this::askable, settings.patience());
     this.watch = new Watch(live);
     this.scouting = new Scouting(env, self.role());
+    this.deadNanos = Duration.ofSeconds(self.role() == Role.RELAY ? 2 : 5).toNanos();
   }
 
   /** Takes the candidates from this catalog from now on. */
   void tree(Catalog catalog) {
     candidates = Candidates.of(self, catalog);
+    majority = catalog.nodes(Role.ORIGIN).size() / 2 + 1;
     shunned.keepOnly(catalog.nodes());
   }
 
@@ -90,15 +99,26 @@ final class Parents implements Parent.Owner {
     return upstream;
   }
 
-  /** Whether some parent is being heard, and is itself hearing from an origin. */
+  /**
+   * Whether this node would hear of anything that the origins save. One origin with no recent tick
+   * may be cut off from the others, but nothing is saved without a member of every majority.
+   */
   boolean isRooted() {
     long now = env.clock().nanos();
+    boolean heard = false;
+    int origins = 0;
     for (Parent parent : connected.values()) {
+      boolean isOrigin = parent.node.role() == Role.ORIGIN;
       if (parent.isRooted() && !parent.isSilent(now)) {
-        return true;
+        if (!isOrigin || now - live.newestTickNanos() < LAGGING_NANOS) {
+          return true;
+        }
+        heard = true;
       }
+      // One that is silent counts until it is dropped, as origins under strain often are.
+      origins += isOrigin && parent.isRooted() ? 1 : 0;
     }
-    return false;
+    return heard && origins >= majority;
   }
 
   /** The parents that answer, the primary first. */
@@ -163,18 +183,12 @@ final class Parents implements Parent.Owner {
     } else if (parent.node.equals(wantedPrimary)
         && (current == null || homing.isDue(parent, live.head(), now))) {
       promote(parent, "it is the first choice");
-    } else if (leads
-            .computeIfAbsent(parent.node, _ -> new Lead())
-            .onFrame(parent, current, live, now)
-        >= patience.nanos(current, now)) {
-      patience.onSwitch(now);
-      promote(parent, "it is ahead");
-      if (current != null) {
-        current.timesOvertaken++;
-        if (current.isMidFrame()) {
-          // The rest would share the link with the new primary's copy.
-          drop(current, "it was overtaken in a large frame", Duration.ZERO);
-        }
+    } else {
+      Lead lead = leads.computeIfAbsent(parent.node, _ -> new Lead());
+      lead.onFrame(parent, current, live, now);
+      if (isOvertaken(parent, now)) {
+        // What the primary owes may be waiting to be read, if this node stood still.
+        env.loop().afterInput(() -> followIfAhead(parent, now));
       }
     }
   }
@@ -195,17 +209,40 @@ final class Parents implements Parent.Owner {
     replan(now);
   }
 
+  private boolean isOvertaken(Parent standby, long byNanos) {
+    Lead lead = leads.get(standby.node);
+    return lead != null
+        && lead.nanos(primary, live, byNanos) >= patience.nanos(primary, env.clock().nanos());
+  }
+
+  private void followIfAhead(Parent standby, long byNanos) {
+    if (standby.isClosed() || !isOvertaken(standby, byNanos)) {
+      return;
+    }
+    Parent former = primary;
+    patience.onSwitch(env.clock().nanos());
+    promote(standby, "it is ahead");
+    if (former != null) {
+      former.timesOvertaken++;
+      if (former.isMidFrame()) {
+        // The rest would share the link with the new primary's copy.
+        drop(former, "it was overtaken in a large frame", Duration.ZERO);
+      }
+    }
+  }
+
   /** The parents to ask for late batches, the furthest first. */
   private List<Parent> askable() {
     long now = env.clock().nanos();
     return connected.values().stream()
         .filter(parent -> !isPrimary(parent) && isSound(parent, now))
         .sorted(Comparator.comparingLong(Parent::head).reversed())
+        .limit(MOST_ASKED)
         .toList();
   }
 
   private void inspect(Parent parent, boolean pollsDue, long now) {
-    if (parent.quietNanos(now) > (parent.hasAnswered() ? DEAD_NANOS : UNANSWERED_NANOS)) {
+    if (parent.quietNanos(now) > (parent.hasAnswered() ? deadNanos : UNANSWERED_NANOS)) {
       drop(parent, "it went silent", Duration.ZERO);
       return;
     }
@@ -227,31 +264,29 @@ final class Parents implements Parent.Owner {
     boolean rooted = isRooted();
     // A relay has children to think of, and is one of few, so it always retries soon.
     boolean inNeed = self.role() == Role.RELAY ? !rooted || connected.size() < 2 : primary == null;
+    boolean hasRoom = connected.size() < MOST_CONNECTIONS || expendable(now, false) != null;
     Predicate<Node> willDo =
         node -> {
           Parent parent = connected.get(node);
           return parent == null
-              ? !shunned.has(node, now, inNeed)
+              ? hasRoom && !shunned.has(node, now, inNeed)
               : !parent.isSilent(now) && (!parent.hasAnswered() || isSound(parent, now));
         };
     Node first = candidates.primary(willDo);
 
     wantedPrimary = first;
     wantedStandbys = first == null ? List.of() : candidates.standbys(first, willDo);
-    dial(first);
-    wantedStandbys.forEach(this::dial);
+    dial(first, false);
+    wantedStandbys.forEach(node -> dial(node, false));
     scout(now, rooted, inNeed);
     planReturn(connected.get(first), now);
-    if (isSound(connected.get(first), now)
-        && wantedStandbys.stream().allMatch(node -> isSound(connected.get(node), now))) {
-      closeSpares(now);
-    }
+    closeSpares(now);
   }
 
   private void scout(long now, boolean rooted, boolean inNeed) {
     if (primary == null
         || !scouting.isCalledFor(
-            now - Math.max(live.newestTickNanos(), intake.headNanos()), rooted)) {
+            Math.max(live.newestTickNanos(), intake.headNanos()), rooted, now)) {
       scout = null;
       return;
     }
@@ -262,7 +297,7 @@ final class Parents implements Parent.Owner {
             now);
     if (next != null) {
       scout = next;
-      dial(next);
+      dial(next, true);
     }
   }
 
@@ -283,35 +318,50 @@ final class Parents implements Parent.Owner {
   }
 
   /**
-   * A silent parent stays until it counts as dead: closed sooner, it would be dialled again at
-   * once.
+   * Trouble tends to come back, so a spare stays until it has not been needed for a while. A last
+   * resort has few places, and is let go at once.
    */
   private void closeSpares(long now) {
     for (Parent parent : List.copyOf(connected.values())) {
-      if (isSpare(parent) && isSound(parent, now)) {
+      if (!isSpare(parent)) {
+        parent.neededNanos = now;
+      } else if (isSound(parent, now)
+          && (now - parent.neededNanos > Scouting.CALM_NANOS
+              || (isSound(primary, now) && !candidates.usual().contains(parent.node)))) {
         close(parent);
       }
     }
   }
 
-  private void dial(@Nullable Node node) {
+  private void dial(@Nullable Node node, boolean isScout) {
     if (node == null || connected.containsKey(node)) {
       return;
     }
     if (connected.size() == MOST_CONNECTIONS) {
       long now = env.clock().nanos();
-      Parent spare =
-          connected.values().stream()
-              .filter(this::isSpare)
-              .max(Comparator.comparing(parent -> !isSound(parent, now)))
-              .orElseThrow();
-      if (isSound(spare, now)) {
+      Parent spare = expendable(now, isScout);
+      if (spare == null) {
+        return;
+      } else if (isSound(spare, now)) {
         close(spare);
       } else {
-        drop(spare, "it is silent or behind", Duration.ZERO);
+        drop(spare, "it is silent or behind", isLagging(spare) ? LAGGARD_WAIT : Duration.ZERO);
       }
     }
     connected.put(node, new Parent(env, self, node, this));
+  }
+
+  /**
+   * The spare to give up for a new connection. One that is level is as good as any, and one that is
+   * silent may be only slow, so those make way for nothing but a scout, whose dials are paced.
+   */
+  private @Nullable Parent expendable(long now, boolean forScout) {
+    return connected.values().stream()
+        .filter(this::isSpare)
+        .filter(parent ->
+            isLagging(parent) || (forScout && (parent.hasAnswered() || parent.isSilent(now))))
+        .max(Comparator.comparing(parent -> !isSound(parent, now)))
+        .orElse(null);
   }
 
   private void promoteAny(long now, String reason) {

@@ -3,6 +3,7 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,35 +11,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks further parents to try while none of the connected ones delivers: two others, then one
- * higher, and so on, ever more slowly. It waits longer while a parent still hears from an origin,
- * as then it is most likely the origins that have paused, and no parent will do better.
+ * higher, and so on, ever more slowly. A stall that soon follows another goes on at the pace
+ * reached. While a parent is rooted it is the origins that have paused, and no other will do
+ * better, so a subscriber looks only now and then, in case that parent is mistaken.
  */
 final class Scouting {
+  /** Trouble is over once it has stayed away for this long. */
+  static final long CALM_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long RELAY_ROOTED_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final Duration ROOTED_GAP = Duration.ofSeconds(40);
   private static final Duration FIRST_GAP = Duration.ofMillis(400);
   private static final int MOST_DOUBLINGS = 5;
   private static final int ROUND = 3;
 
   private final Env env;
+  private final Role role;
   private final long rootedWaitNanos;
   private int tries;
+  private long triedNanos = Live.NEVER;
   private long nextNanos;
 
   Scouting(Env env, Role role) {
     this.env = env;
+    this.role = role;
     // Relays are few, so their looking around costs little.
-    this.rootedWaitNanos = Duration.ofMillis(role == Role.RELAY ? 500 : 3000).toNanos();
+    this.rootedWaitNanos =
+        role == Role.RELAY ? RELAY_ROOTED_WAIT_NANOS : env.jitter(ROOTED_GAP).toNanos();
   }
 
-  /**
-   * Whether a node that has had no new batch or tick for this long should look for other parents.
-   */
-  boolean isCalledFor(long staleNanos, boolean rooted) {
-    boolean stalled = staleNanos > (rooted ? rootedWaitNanos : Parent.SILENT_NANOS);
-    if (!stalled) {
+  /** Whether a node that last had a new batch or tick then should try another parent now. */
+  boolean isCalledFor(long newsNanos, boolean rooted, long now) {
+    boolean stalled = now - newsNanos > (rooted ? rootedWaitNanos : Parent.SILENT_NANOS);
+    if (!stalled && (role == Role.RELAY || now - triedNanos > CALM_NANOS)) {
       tries = 0;
       nextNanos = 0;
     }
-    return stalled;
+    return stalled && (!rooted || role == Role.RELAY || now - triedNanos > rootedWaitNanos);
   }
 
   /** The next to try, of those that are free; null if there is none or it is too soon. */
@@ -55,6 +64,7 @@ final class Scouting {
             ? higher.get(round % higher.size())
             : others.isEmpty() ? null : others.get((tries - round) % others.size());
     tries++;
+    triedNanos = now;
     nextNanos =
         now + env.jitter(FIRST_GAP.multipliedBy(1L << Math.min(round, MOST_DOUBLINGS))).toNanos();
     return next;

@@ -156,9 +156,13 @@ public final class Uplink {
   private void reviewIfNearlyDue() {
     if (nextReview != null && env.clock().nanos() - reviewedNanos >= EARLY_REVIEW_NANOS) {
       nextReview.cancel();
-      nextReview = null;
-      env.loop().execute(this::review);
+      reviewAfterInput();
     }
+  }
+
+  private void reviewAfterInput() {
+    nextReview = null;
+    env.loop().afterInput(this::review);
   }
 
   private void review() {
@@ -166,7 +170,7 @@ public final class Uplink {
       return;
     }
     reviewedNanos = env.clock().nanos();
-    nextReview = env.loop().schedule(REVIEW_EVERY, this::review);
+    nextReview = env.loop().schedule(REVIEW_EVERY, this::reviewAfterInput);
     parents.review();
     lineage.review(parents.isRooted());
     Parent primary = parents.primary();

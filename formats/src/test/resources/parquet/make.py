@@ -49,6 +49,21 @@ for codec in ("snappy", "gzip", "zstd", "lz4"):
         row_group_size=40,
         write_page_checksum=True,
     )
+LONG = [None if n % 7 == 0 else [(str(name), None if name == 2 else n) for name in range(n % 5)] for n in range(1300)]
+TEXT = [tags and [(name, None if value is None else str(value)) for name, value in tags] for tags in LONG]
+write(
+    "batches",
+    {
+        "text": pa.array(TEXT, pa.map_(pa.string(), pa.string())),
+        "key": [f"u{n}" for n in range(1300)],
+        "small": pa.array(LONG, pa.map_(pa.string(), pa.int32())),
+        "real": pa.array(LONG, pa.map_(pa.string(), pa.float64())),
+    },
+    compression="zstd",
+    data_page_size=500,
+    write_batch_size=100,
+)
+write("null-key-map", {"key": ["u1", None], "tags": pa.array(TEXT[:2], pa.map_(pa.string(), pa.string()))})
 WIDE = [[(str(name), str(n)) for name in range(10)] for n in range(100)]
 write(
     "pages",

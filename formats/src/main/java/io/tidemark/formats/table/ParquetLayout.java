@@ -2,10 +2,14 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
+import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
 import dev.hardwood.row.PqMap;
 import dev.hardwood.row.PqStruct;
 import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.RowBuilder;
@@ -32,34 +36,86 @@ final class ParquetLayout {
     }
   }
 
+  private final SchemaNode keyColumn;
+  private final @Nullable SchemaNode tagsColumn;
+
+  /** The column of tags, if it can be read without the row reader. */
+  private final SchemaNode.@Nullable GroupNode plainMap;
+
   private final Field key;
   private final BiConsumer<StructAccessor, RowBuilder> tags;
 
   ParquetLayout(List<SchemaNode> columns, TableOptions options) {
     List<String> names = columns.stream().map(SchemaNode::name).toList();
-    key =
-        Field.of(
-            columns.get(
-                TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key")));
+    keyColumn =
+        columns.get(TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key"));
+    key = Field.of(keyColumn);
     if (key.values() == ParquetValues.FLOATING) {
       throw new FormatException(
           "the keys are floating-point numbers, which lose digits: write them as integers or text");
     }
     String nested = options.tagsColumn();
-    tags =
+    tagsColumn =
         nested == null
+            ? null
+            : columns.get(TableOptions.indexOf(nested, names, "check --tags-column"));
+    tags =
+        tagsColumn == null
             ? flat(columns.stream().filter(column -> !column.name().equals(key.name())).toList())
-            : nested(columns.get(TableOptions.indexOf(nested, names, "check --tags-column")));
+            : nested(tagsColumn);
+    plainMap =
+        tagsColumn instanceof SchemaNode.GroupNode map && ParquetMapColumns.suits(keyColumn, map)
+            ? map
+            : null;
   }
 
-  /** Reads a row's tags into the builder, and returns its key. */
-  byte[] read(StructAccessor row, RowBuilder into) {
-    byte[] bytes = key.read(row);
+  /** The heap that the reader may take for each value, beyond the value's own bytes. */
+  int decodedBytesAValue() {
+    return plainMap == null ? 100 : 32;
+  }
+
+  /** Starts to read these row groups of a file that has this layout. */
+  ParquetRows open(ParquetFileReader file, RowGroupPredicate groups) {
+    // The dot makes a name a path from the root. Hardwood 1.0.1 takes a bare one for the first leaf
+    // of that name at any depth, and every map has a leaf named "key".
+    var wanted =
+        tagsColumn == null
+            ? ColumnProjection.all()
+            : ColumnProjection.columns(key.name() + ".", tagsColumn.name() + ".");
+    if (plainMap != null) {
+      var columns = file.buildColumnReaders(wanted).filter(groups);
+      return new ParquetMapColumns(
+          columns.batchSize(ParquetMapColumns.BATCH_ROWS).build(), keyColumn, plainMap);
+    }
+    RowReader reader = file.buildRowReader().projection(wanted).filter(groups).build();
+    return new ParquetRows() {
+      @Override
+      public byte @Nullable [] next(RowBuilder into) {
+        if (!reader.hasNext()) {
+          return null;
+        }
+        reader.next();
+        byte[] bytes = checkKey(key.read(reader));
+        tags.accept(reader, into.clear());
+        return bytes;
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  static byte[] checkKey(byte @Nullable [] bytes) {
     if (bytes == null || bytes.length == 0) {
       throw new FormatException("the key is null or empty");
     }
-    tags.accept(row, into.clear());
     return bytes;
+  }
+
+  static FormatException nameless() {
+    return new FormatException("a tag has a value but no name");
   }
 
   private static BiConsumer<StructAccessor, RowBuilder> flat(List<SchemaNode> columns) {
@@ -135,7 +191,7 @@ final class ParquetLayout {
       if (pair != null && value != null) {
         byte[] name = names.read(pair);
         if (name == null) {
-          throw new FormatException("a tag has a value but no name");
+          throw nameless();
         }
         into.put(name, value);
       }

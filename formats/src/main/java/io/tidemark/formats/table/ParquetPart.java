@@ -6,8 +6,6 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
-import dev.hardwood.reader.RowReader;
-import dev.hardwood.schema.ColumnProjection;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +25,6 @@ final class ParquetPart implements Part {
   private static final int HEAP_MEGABYTES = (int) (Runtime.getRuntime().maxMemory() >> 21);
 
   private static final Semaphore HEAP = new Semaphore(HEAP_MEGABYTES, true);
-  private static final int DECODED_BYTES_A_VALUE = 100;
 
   /**
    * Some row groups, picked by where they lie in the file. A limit on rows would be simpler, but
@@ -40,7 +37,6 @@ final class ParquetPart implements Part {
   private final LongConsumer progress;
   private final long bytes;
   private final ParquetLayout layout;
-  private final ColumnProjection projection;
   private final Deque<RowGroup> groups = new ArrayDeque<>();
   private final long rows;
   private long nextRow;
@@ -53,9 +49,6 @@ final class ParquetPart implements Part {
     this.context = context;
     this.bytes = bytes;
     this.progress = progress;
-    String tags = options.tagsColumn();
-    projection =
-        tags == null ? ColumnProjection.all() : ColumnProjection.columns(options.keyColumn(), tags);
     try (ParquetFileReader file = open()) {
       layout = new ParquetLayout(file.getFileSchema().getRootNode().children(), options);
       file.getFileMetaData().rowGroups().stream()
@@ -89,7 +82,7 @@ final class ParquetPart implements Part {
       nextRow += group.numRows();
       for (ColumnChunk column : group.columns()) {
         decoded +=
-            column.metaData().numValues() * DECODED_BYTES_A_VALUE
+            column.metaData().numValues() * layout.decodedBytesAValue()
                 + 3 * column.metaData().totalUncompressedSize();
       }
     }
@@ -111,15 +104,8 @@ final class ParquetPart implements Part {
     long done = run.firstRow();
     HEAP.acquireUninterruptibly(run.megabytes());
     try (ParquetFileReader file = open();
-        RowReader reader =
-            decoding(
-                () -> file.buildRowReader().projection(projection).filter(run.groups()).build())) {
-      for (; decoding(reader::hasNext); done++) {
-        byte[] key =
-            decoding(() -> {
-              reader.next();
-              return layout.read(reader, out.tags());
-            });
+        ParquetRows reader = decoding(() -> layout.open(file, run.groups()))) {
+      for (byte[] key; (key = decoding(() -> reader.next(out.tags()))) != null; done++) {
         out.row(done + 1, key);
       }
       if (done != run.endRow()) {
@@ -134,7 +120,7 @@ final class ParquetPart implements Part {
   }
 
   /** Tells the decoder's failures, which are the file's fault, from the sink's. */
-  private static <T> T decoding(Supplier<T> step) {
+  private static <T extends @Nullable Object> T decoding(Supplier<T> step) {
     try {
       return step.get();
     } catch (IllegalArgumentException e) {

@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -222,6 +223,29 @@ class TableReaderTest {
     assertThat(rows)
         .hasSize(100)
         .allSatisfy((key, tags) -> assertThat(tags.values()).hasSize(10).containsOnly(key));
+  }
+
+  /** Maps of text or integers are read by column, and others by row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "small", "real"})
+  void nullsInMapsAreNoTagsInAnyBatch(String column) throws IOException {
+    var rows = read(PARQUET.resolve("batches.parquet"), new TableOptions("key", column));
+    assertThat(rows).hasSize(1300).hasSizeGreaterThan(2 * ParquetMapColumns.BATCH_ROWS);
+    for (int n = 0; n < rows.size(); n++) {
+      var tags = new HashMap<String, String>();
+      for (int name = 0; n % 7 != 0 && name < n % 5; name++) {
+        tags.put("" + name, "" + n);
+      }
+      tags.remove("2");
+      assertThat(rows.get("u" + n)).as("row %d", n).isEqualTo(tags);
+    }
+  }
+
+  @Test
+  void aNullKeyBesideAMapIsRefused() {
+    var options = new TableOptions("key", "tags");
+    assertThatThrownBy(() -> read(PARQUET.resolve("null-key-map.parquet"), options))
+        .hasMessageContaining("row 2: the key is null");
   }
 
   @Test

@@ -50,7 +50,7 @@ for codec in ("snappy", "gzip", "zstd", "lz4"):
         write_page_checksum=True,
     )
 LONG = [None if n % 7 == 0 else [(str(name), None if name == 2 else n) for name in range(n % 5)] for n in range(1300)]
-TEXT = [tags and [(name, None if value is None else str(value)) for name, value in tags] for tags in LONG]
+TEXT = [None if tags is None else [(name, None if n is None else str(n)) for name, n in tags] for tags in LONG]
 write(
     "batches",
     {

@@ -1,0 +1,86 @@
+"""Plays scenarios against real processes and checks their records. Needs root. Exits 1 if a promise was broken."""
+
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import checker
+from .history import History
+from .record import load
+from .scenarios import SCENARIOS, Run
+
+HOME = Path(__file__).resolve().parent.parent
+
+
+def absolute(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def check(folder: Path) -> tuple[bool, Counter[str]]:
+    history = History(load(folder / "record.jsonl"))
+    failures, counts = list(checker.failures(history)), checker.counts(history)
+    if not failures and history.events["run"][0]["scenario"] == "calm":
+        failures = list(checker.missed_plants(history.events))
+    print("\n  ".join([f"{'FAILED' if failures else 'passed'} {folder} {dict(counts)}", *failures]), flush=True)
+    return not failures, counts
+
+
+def play(options: argparse.Namespace, name: str, seed: int, first: Path) -> tuple[bool, Counter[str]]:
+    folder = options.out / f"{name}-{seed}"
+    folder.mkdir(parents=True)
+    namespaces = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+    inside = ["--inside", name, str(seed), str(folder), str(options.checkout), str(first)]
+    subprocess.run([*namespaces, sys.executable, "-m", "audit", *inside], cwd=HOME)
+    passed, counts = check(folder)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return passed, counts
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"{', '.join(SCENARIOS)} (default: all)")
+    parser.add_argument("--checkout", type=absolute, default=HOME, help="the checkout to test (default: this one)")
+    parser.add_argument("--old", type=absolute, action="append", default=[], help="a checkout to upgrade from")
+    parser.add_argument(
+        "--seed", type=int, default=random.randrange(10**6), help="of the first run; the rest count on"
+    )
+    parser.add_argument("--repeat", type=int, default=1, help="runs of each scenario")
+    parser.add_argument("--parallel", type=int, default=1, help="runs at once, each with about 6 cores and 6 GB")
+    parser.add_argument("--out", type=absolute, default=HOME / "out/audit", help="for each run's record and logs")
+    parser.add_argument("--keep", action="store_true", help="keep those of passing runs too")
+    parser.add_argument("--check", type=absolute, metavar="FOLDER", help="only check a kept run again")
+    parser.add_argument("--inside", nargs=5, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.inside:
+        name, seed, *paths = options.inside
+        run = Run(name, int(seed), *map(Path, paths))
+        run.guarded(run.play)
+        with run.record.lock:
+            os._exit(0)  # The namespaces end with this process, and every node with them.
+    if options.check:
+        return 0 if check(options.check)[0] else 1
+    for name in options.scenarios:
+        if name not in SCENARIOS or (SCENARIOS[name].upgrade and not options.old):
+            parser.error(f"{name} is not a scenario, or needs --old")
+    for checkout in [options.checkout, *options.old]:
+        subprocess.run([checkout / "bin/tidemark", "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds it.
+    names = (options.scenarios or list(SCENARIOS)) * options.repeat
+    runs = [
+        (name, first) for name in names for first in (options.old if SCENARIOS[name].upgrade else [options.checkout])
+    ]
+    with ThreadPoolExecutor(options.parallel) as pool:
+        jobs = [pool.submit(play, options, name, seed, first) for seed, (name, first) in enumerate(runs, options.seed)]
+    passes, counts = zip(*(job.result() for job in jobs))
+    print(f"{sum(passes)} of {len(runs)} runs passed: {dict(sum(counts, Counter[str]()))}")
+    return 0 if all(passes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

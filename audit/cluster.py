@@ -1,0 +1,122 @@
+"""Starts and stops the processes. Each has a network namespace, clocks and a disk (a tmpfs) of its own.
+
+The run is itself inside fresh network, mount and process namespaces, where it routes between the nodes. So runs share
+no port, and leave no process or mount behind.
+"""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .record import Record, now
+from .wire import HTTP_PORT, REDIS_PORT, request
+
+ROLES = {"origin": 3, "relay": 2, "sidecar": 3, "embedded": 1, "writer": 1}
+DISK_SIZE = "2g"
+
+
+def sh(script: str) -> str:
+    return subprocess.run(["bash", "-ec", script], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@dataclass(eq=False)
+class Node:
+    name: str
+    role: str
+    zone: str
+    host: str
+    dir: Path
+    checkout: Path
+    process: "subprocess.Popen[str] | None" = None
+    life: int = 0  # Rises as a process is started and as it is stopped, so that it tells who answered.
+
+
+class Cluster:
+    def __init__(self, folder: Path, checkout: Path, tested: Path, rows: int, flags: dict[str, str]) -> None:
+        """The nodes begin on `checkout`, which is older than `tested` if they are to be upgraded."""
+        self.folder, self.tested, self.rows, self.flags = folder, tested, rows, flags
+        self.record = Record(folder / "record.jsonl")
+        self.nodes: list[Node] = []
+        sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
+        for role, count in ROLES.items():
+            for number in range(1, count + 1):
+                name, net = f"{role}-{number}", f"10.0.{len(self.nodes)}"
+                node = Node(name, role, f"z{number % 2}", f"{net}.2", Path("/run/disks", name), checkout)
+                self.nodes.append(node)
+                sh(
+                    f"""mount --mkdir -t tmpfs -o size={DISK_SIZE} tmpfs {node.dir}
+                    ip netns add {name}; ip link add name {name} up type veth peer name eth0 netns {name}
+                    ip addr add {net}.1/24 dev {name}; ip -n {name} addr add {node.host}/24 dev eth0
+                    ip -n {name} link set lo up; ip -n {name} link set eth0 up
+                    ip -n {name} route add default via {net}.1"""
+                )
+        self.origins, self.subscribers = self.of("origin"), self.of("sidecar", "embedded")
+        self.servers = self.of("origin", "relay", "sidecar", "embedded")
+        self.urls = ",".join(f"http://{node.host}:{HTTP_PORT}" for node in self.origins)
+        # Compiled against the first release of the run, the application must work on the next as it is.
+        self.jdk = sh(f"source '{checkout}/bin/common.sh'; find_jdk; echo $JAVA_HOME").strip()
+        sh(f"'{self.jdk}/bin/javac' -cp '{checkout}/out/cli/lib/*' -d /run/app '{Path(__file__).parent}/App.java'")
+
+    def of(self, *roles: str) -> list[Node]:
+        return [node for node in self.nodes if node.role in roles]
+
+    def leader(self) -> Node | None:
+        return next((n for n in self.origins if request(n.host, "GET /v1/status", timeout=0.3)[1].get("leader")), None)
+
+    def command(self, node: Node) -> list[str]:
+        extra = self.flags.get(node.role, "").split()
+        if node.role in ("embedded", "writer"):
+            java = [f"{self.jdk}/bin/java", "--enable-native-access=ALL-UNNAMED", "-Xmx256m", "-cp"]
+            own = [node.name, node.zone, node.host, str(node.dir), str(self.rows)] if node.role == "embedded" else extra
+            return [*java, f"/run/app:{node.checkout}/out/cli/lib/*", "App", node.role, self.urls, *own]
+        peers = ",".join(f"{origin.name}={origin.host}:7400" for origin in self.origins)
+        by_role = {
+            "origin": f"origin --peers {peers} --wave-interval 500ms",
+            "relay": f"relay --origin {self.urls}",
+            "sidecar": f"subscriber --origin {self.urls} --resp {node.host}:{REDIS_PORT}",
+        }
+        common = f"--name {node.name} --zone {node.zone} --listen {node.host}:7400 --http {node.host}:{HTTP_PORT}"
+        flags = f"{by_role[node.role]} {common} --dir {node.dir} --insecure".split()
+        return [f"{node.checkout}/bin/tidemark", *flags, *extra]
+
+    def start(self, node: Node) -> None:
+        # Each start is a reboot, to its clocks. The application stamps its events, so it keeps the monotonic one.
+        skew = random.randrange(86400)
+        clocks = [f"--boottime={skew}", f"--monotonic={0 if node.role in ('embedded', 'writer') else skew}"]
+        command = ["nsenter", f"--net=/run/netns/{node.name}", "unshare", "--time", *clocks, *self.command(node)]
+        node.life += 1
+        self.record.add("start", node=node.name, life=node.life)
+        with (self.folder / f"{node.name}.log").open("a") as log:
+            print(f"--- started at {now():.3f} from {node.checkout}", file=log, flush=True)
+            # Linux shares the cores by session. In one, every node's loading would yield to every other's stream.
+            pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
+            node.process = subprocess.Popen(command, text=True, bufsize=1, start_new_session=True, **pipes)
+        threading.Thread(target=self.follow, args=(node, node.process, node.life), daemon=True).start()
+
+    def follow(self, node: Node, process: "subprocess.Popen[str]", life: int) -> None:
+        """Records the application's events, and any exit that was not asked for."""
+        for line in process.stdout or []:
+            if line.startswith('{"kind"') and line.endswith("\n"):
+                self.record.add(**json.loads(line), node=node.name, life=life)
+        code = process.wait()
+        if node.life == life:
+            self.record.add("exit", node=node.name, code=code)
+
+    def send(self, node: Node, number: signal.Signals) -> None:
+        if node.process and node.process.poll() is None:
+            os.kill(node.process.pid, number)
+
+    def stop(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
+        for node in nodes:
+            node.life += 1
+            self.record.add("stop", node=node.name, signal=number.name)
+            self.send(node, number)
+        for node in nodes:
+            assert node.process
+            node.process.wait(60)

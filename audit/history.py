@@ -1,0 +1,69 @@
+"""What must have happened, worked out from a record: the log, when each position was saved, and each version's build."""
+
+import itertools
+import math
+from bisect import bisect_left
+
+from .model import Change
+from .record import Event, Events
+
+
+class History:
+    def __init__(self, events: Events) -> None:
+        self.events = events
+        self.writes = {write["id"]: write for write in events["write"]}
+        self.acks = [answer for answer in events["answer"] if answer["status"] == 200]
+        # The log is made of what the writers sent. The origins' copy only places the writes that had no answer.
+        self.firsts: dict[str, set[int]] = {}
+        marks = [mark for log in events["log"] for mark in log["marks"]]
+        for write_id, first in [(ack["id"], ack["first"]) for ack in self.acks] + marks:
+            self.firsts.setdefault(write_id, set()).add(first)
+        self.log: list[Change] = []
+        self.ends = {0}
+        self.broken: str | None = None
+        for first, write_id in sorted((min(firsts), write_id) for write_id, firsts in self.firsts.items()):
+            if first != len(self.log) + 1:
+                self.broken = f"write {write_id} is at {first}, but the writes before it end at {len(self.log)}"
+                break
+            self.log += self.writes[write_id]["changes"]
+            self.ends.add(len(self.log))
+
+        # saved_by[p] is the first time at which any client knew that position p, or a later one, was saved.
+        sightings = [(ack["last"], ack["t1"]) for ack in self.acks]
+        sightings += [(event["position"] or 0, event["t1"]) for event in events["read"] + events["cut"]]
+        seen = [math.inf] * (max((position for position, _ in sightings), default=0) + 2)
+        for position, time in sightings:
+            seen[position] = min(seen[position], time)
+        for position in reversed(range(len(seen) - 1)):
+            seen[position] = min(seen[position : position + 2])
+        self.saved_by = seen
+
+        self.versions = {v["version"]: v for listing in events["versions"] for v in listing["versions"]}
+        self.builds = {build["id"]: build for build in events["build"]}
+        for publish in events["publish"]:
+            if publish["code"] == 0:
+                self.versions.setdefault(publish["answer"]["version"], {"id": publish["id"], "rollback_of": None})
+
+    def head_at(self, time: float) -> int:
+        """The highest position that some client knew to be saved before this time."""
+        return max(0, bisect_left(self.saved_by, time) - 1)
+
+    def age(self, position: int, time: float) -> float:
+        """The state at this position was, at this time, at least so many seconds out of date."""
+        return max(0, time - self.saved_by[min(position + 1, len(self.saved_by) - 1)])
+
+    def build_of(self, version: int | None) -> str | None:
+        entry = self.versions.get(version, {})
+        if entry.get("rollback_of"):
+            return self.build_of(entry["rollback_of"])
+        return entry["id"] if entry.get("id") in self.builds else None
+
+    def by_process(self, *kinds: str) -> dict[tuple[str, int], list[Event]]:
+        processes: dict[tuple[str, int], list[Event]] = {(s["node"], s["life"]): [] for s in self.events["start"]}
+        for event in itertools.chain(*(self.events[kind] for kind in kinds)):
+            processes.get((event["node"], event["life"]), []).append(event)
+        return processes
+
+
+def brief(event: Event) -> str:
+    return str({name: value for name, value in event.items() if name not in ("rows", "changes", "marks", "keys")})

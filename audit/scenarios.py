@@ -1,0 +1,210 @@
+"""One run: starts a cluster, keeps it under load through rounds of faults or an upgrade, and lets it settle."""
+
+import signal
+import threading
+import time
+import traceback
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Callable
+
+from .cluster import Cluster, Node
+from .faults import CUTS, DISK, LOSE_A_DISK, NETWORK, OF_MANY, PROCESS, Fault, Faults
+from .model import TOTAL
+from .pipeline import PATIENCE_S, Pipeline
+from .readers import Reader
+from .record import now
+from .wire import request
+from .writers import SOURCES, Writer
+
+RECOVERY_S = 60
+ALL = PROCESS + DISK + NETWORK
+
+
+@dataclass(frozen=True)
+class Scenario:
+    faults: list[str]
+    victims: tuple[str, ...] = ("leader", "leader", "origin", "origin", "relay", "sidecar", "sidecar", "embedded")
+    step: Callable[[Pipeline], None] = Pipeline.step
+    seconds: int = 75
+    outages: tuple[float, ...] = (0, 0.5, 2, 4, 7)
+    rows: int = 10_000
+    flags: dict[str, str] = field(default_factory=dict)
+    upgrade: signal.Signals | None = None
+
+
+SCENARIOS = {
+    "calm": Scenario([], step=Pipeline.gentle_step, seconds=30),
+    "mixed": Scenario(ALL),
+    "origins": Scenario(PROCESS + NETWORK, ("leader", "leader", "origin")),
+    "disks": Scenario(DISK + ["kill", "kill_all", "isolate"]),
+    "relays": Scenario([kind for kind in ALL if kind != "split"], ("relay",), Pipeline.gentle_step),
+    "vetoes": Scenario(PROCESS + NETWORK, step=Pipeline.step_with_vetoes),
+    # With the log gone, nothing could tell whether a write that timed out was saved. So the Writer never gives up.
+    "short-log": Scenario(ALL, outages=(2, 6, 12, 20), flags={"origin": "--log-retention 3s", "writer": "600"}),
+    "slow-bulk": Scenario(ALL, rows=40_000, flags={"sidecar": "--bulk-budget 2MB"}),
+    "upgrade": Scenario(ALL, seconds=20, upgrade=signal.SIGTERM),
+    "upgrade-killed": Scenario(ALL, seconds=30, upgrade=signal.SIGKILL),
+}
+
+
+class Run:
+    def __init__(self, name: str, seed: int, folder: Path, tested: Path, first: Path) -> None:
+        self.scenario, self.seed = SCENARIOS[name], seed
+        self.cluster = Cluster(folder, first, tested, self.scenario.rows, {"writer": "4"} | self.scenario.flags)
+        self.record = self.cluster.record
+        self.faults, self.pipeline = Faults(self.cluster, seed), Pipeline(self.cluster, seed)
+        self.stop_pipeline, self.stop_writers, self.stop_readers = (threading.Event() for _ in range(3))
+        self.record.add("run", scenario=name, seed=seed, subscribers=[node.name for node in self.cluster.subscribers])
+
+    def guarded(self, job: Callable[..., None], *args: object) -> None:
+        try:
+            job(*args)
+        except Exception:
+            self.record.add("stalled", error=traceback.format_exc())
+
+    def spawn(self, job: Callable[..., None], *args: object) -> threading.Thread:
+        thread = threading.Thread(target=self.guarded, args=(job, *args), daemon=True)
+        thread.start()
+        return thread
+
+    def wait(self, missing: Callable[[], object], seconds: int = RECOVERY_S) -> None:
+        deadline = now() + seconds
+        while what := missing():
+            if now() > deadline:
+                statuses = [request(node.host, "GET /v1/status")[1] for node in self.cluster.servers]
+                raise TimeoutError(f"after {seconds} s, still waiting for {what}. Statuses: {statuses}")
+            time.sleep(0.1)
+
+    def unready(self, *roles: str) -> list[str]:
+        return [node.name for node in self.cluster.of(*roles) if request(node.host, "GET /readyz")[0] != 200]
+
+    def level(self) -> None:
+        """Waits until every server is ready, and every subscriber is counted and has the live version and the head."""
+        t0 = now()
+        self.wait(lambda: self.unready("origin", "relay"))
+        head = self.pipeline.ask("POST /v1/read", {"keys": [TOTAL]})
+
+        def lagging() -> list[str]:
+            live = [e["name"] for e in self.pipeline.ask("GET /v1/fleet")["subscribers"] if e["state"] == "live"]
+            reads = [self.record.last_read.get(name) for name in live]
+            recent = [read for read in reads if read and read["t0"] > t0]
+            level = [r["node"] for r in recent if r["position"] >= head["position"] and r["version"] >= head["version"]]
+            return [node.name for node in self.cluster.subscribers if node.name not in level]
+
+        self.wait(lagging)
+        self.record.add("level", t0=t0)
+
+    def round(self) -> None:
+        """Up to three faults overlap. No node has two but for cuts, and at most one disk is lost."""
+        rng, cluster, t0 = self.faults.rng, self.cluster, now()
+        struck: list[tuple[str, str]] = []
+        lasting: list[Fault] = []
+        taken: set[Node] = set()
+        for _ in range(rng.choice([1, 1, 2, 2, 3]) if self.scenario.faults else 0):
+            kind, role = rng.choice(self.scenario.faults), rng.choice(self.scenario.victims)
+            node = rng.choice(cluster.of(role) or cluster.origins)
+            node = (role == "leader" and cluster.leader()) or node
+            if kind == ("damage" if node.role == "origin" else "amnesia"):
+                kind = "wipe"
+            needs = set() if kind in CUTS else set(cluster.of(node.role)) if kind in OF_MANY else {node}
+            if needs & taken or (kind in LOSE_A_DISK and any(earlier in LOSE_A_DISK for earlier, _ in struck)):
+                continue
+            if rng.random() < 0.5 and self.pipeline.publishing.wait(2):
+                self.faults.pause(0.2, 0.8)
+            self.record.add("fault", fault=kind, node=node.name, publishing=self.pipeline.publishing.is_set())
+            taken |= needs
+            struck.append((kind, node.name))
+            lasting.append(getattr(self.faults, kind)(node))
+            next(lasting[-1])
+            self.faults.pause(0, 1)
+        time.sleep(rng.choice(self.scenario.outages))
+        for fault in rng.sample(lasting, len(lasting)):
+            next(fault, None)
+            self.faults.pause(0, 0.5)
+        self.record.add("round", t0=t0, faults=struck)
+        self.level()
+
+    def replace(self, nodes: list[Node], number: signal.Signals) -> None:
+        self.record.add("fault", fault="upgrade", node=nodes[0].name, publishing=self.pipeline.publishing.is_set())
+        with self.faults.down(*nodes, number=number):
+            for node in nodes:
+                node.checkout = self.cluster.tested
+        self.level()
+
+    def upgrade(self, number: signal.Signals) -> None:
+        """After SIGTERM node by node, in the documented order; after SIGKILL all at once. The Writer stays old."""
+        time.sleep(20)
+        for node in self.cluster.of("origin", "relay") if number == signal.SIGTERM else []:
+            self.replace([node], number)
+            time.sleep(3)
+        with self.pipeline.turn:
+            # A subscriber may load a snapshot if no deltas lead from its checkpoint. Give it a recent one, and a delta.
+            self.pipeline.refresh(1, ["--wait"])
+            time.sleep(12)
+            self.pipeline.gentle_step()
+            t0 = now()
+            for nodes in (
+                [[n] for n in self.cluster.subscribers] if number == signal.SIGTERM else [self.cluster.servers]
+            ):
+                self.replace(nodes, number)
+            time.sleep(1)
+            self.record.add("no_snapshots", t0=t0)
+
+    def keep_publishing(self) -> None:
+        while not self.stop_pipeline.wait(0.5):
+            with self.pipeline.turn:
+                self.scenario.step(self.pipeline)
+
+    def finish(self, stop: threading.Event, threads: list[threading.Thread]) -> None:
+        stop.set()
+        self.wait(lambda: any(thread.is_alive() for thread in threads) and "the clients to finish", PATIENCE_S)
+
+    def play(self) -> None:
+        try:
+            self.stages()
+        except TimeoutError:  # Only the log can place the writes that had no answer, so that the rest can be checked.
+            for origin in self.cluster.origins:
+                Reader(self.cluster, origin).recent_log(10**9)
+            raise
+
+    def stages(self) -> None:
+        cluster = self.cluster
+        for node in cluster.nodes:
+            cluster.start(node)
+        readers = [self.spawn(Reader(cluster, n).poll, self.stop_readers) for n in cluster.of("origin", "sidecar")]
+        self.wait(lambda: self.unready("origin"))
+        self.pipeline.first()
+        jobs = {"java": Writer.java} | dict.fromkeys(["http-1", "http-2"], Writer.named)
+        jobs |= dict.fromkeys(SOURCES, Writer.source)
+        writers = [self.spawn(job, Writer(cluster, name, self.seed, self.stop_writers)) for name, job in jobs.items()]
+        self.level()
+        publisher = self.spawn(self.keep_publishing)
+        for node in cluster.servers:
+            self.faults.copy_disk(node)
+        if self.scenario.upgrade:
+            self.upgrade(self.scenario.upgrade)
+        t0 = now()
+        while now() < t0 + self.scenario.seconds:
+            self.round()
+        if self.scenario.victims == ("relay",):
+            self.record.add("no_snapshots", t0=t0)
+        self.finish(self.stop_pipeline, [publisher])
+        if self.scenario.step == Pipeline.step_with_vetoes:
+            self.pipeline.gentle_step()
+        self.finish(self.stop_writers, writers)
+        self.settle()
+        self.finish(self.stop_readers, readers)
+
+    def settle(self) -> None:
+        """With nothing left to change, reads the whole table from every node and the whole log from every origin."""
+        self.wait(lambda: [v for v in self.pipeline.versions() if v["state"] in ("queued", "rolling")], 150)
+        self.level()
+        cut = self.pipeline.cut()
+        for reader in [Reader(self.cluster, node) for node in self.cluster.origins]:
+            self.wait(lambda: reader.export(cut["position"]) is None and f"an export from {reader.node.name}")
+            self.wait(lambda: not reader.recent_log(cut["position"]) and f"the log of {reader.node.name}")
+        for node in self.cluster.of("sidecar"):
+            Reader(self.cluster, node).dump()
+        self.wait(lambda: [n.name for n in self.cluster.subscribers if self.record.last_dump[n.name] < cut["t0"]])
+        self.record.add("end", version=cut["version"], position=cut["position"])

@@ -1,0 +1,35 @@
+# A third independent check
+
+The scripts of [the first](independent-check.md) and [second](second-check.md) checks were kept outside the repository, and
+were lost. This one was written anew from the specification and the manual, without reading the product's or the rig's
+source, and is in [`audit/`](../../audit/README.md). Its README lists the promises, with those that it does not cover.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Where the model's log comes from | What the writers sent, at the positions that they were given | An origin's log would be the product's own word. It only places the writes that timed out, each of which names itself in its first change |
+| The truth for staleness | The first time that any client knew of a later position | It needs no clock of a node's. A request that waited at a frozen node counts from the thaw, which tests the first read after a pause |
+| Nodes | `bin/tidemark` in a namespace and on a tmpfs each | `local up` can make no cuts and no full disks. The price is that `fsync` is not tested |
+| Upgrades and snapshot loads | None is allowed, after a rewrite, 12 s and one delta | With any history, the manual allows a load, and the check could then never fail |
+
+## Does it find anything?
+
+- Every run of `calm` plants 26 faults in its own record, at least one for each of the 14 checks, and fails if one is missed.
+- Once, `amnesia` was changed to empty the disks of both origins that held some writes, which the guarantees exclude. The real
+  loss failed `saved_once`, `right_answers`, `in_order`, `honest_staleness` and `recovers`.
+
+## Runs while it was written
+
+27 runs from 870733f to fb3e52c, four of them upgrades. No write was lost, doubled or reordered, no row was wrong, and no staleness
+was understated. Eight failed, for these reasons.
+
+| Runs | Failed | Cause | Now |
+|---|---|---|---|
+| 3 | `honest_readiness` | For its first 100 ms or so, a sidecar's 503 says `unavailable`. The manual says `not_ready` | The specification asks only for 503. Either code is allowed before the first answer, and neither after it |
+| 1, and one of those above when it was checked again | Two plants were missed | The plants were at fault. A stamp off by one lost a change that the next write overwrote, and the run had drawn no `--wait` | The plant loses a whole write, and `calm` always waits |
+| 2 (seeds 19731, 142705) | `recovers`: the last read of the log | The recorder asked for the log from `log_after` in `/v1/status`, and got `log_gone`. That field stayed at 0 while the one in `/v1/fleet` rose to 36,000. A timeout was the first, wrong, guess | It asks from the field in `/v1/fleet`, which the manual defines |
+| 2 (seeds 19727, 19728) | `recovers`: a publish did not end. In one, `saved_once` could not place the writes that had timed out, as the log was never read | Two clusters shared six cores, with none idle. A publish of 3 MB spent over 30 s, which was its `--timeout`, auditing the seam or copying, and restarted origins took up to 45 s to be level. Alone on those cores, they take about 2 to 6 s and 10 s | The load is about half as many requests, each node has a session of its own for the scheduler, and a run has six cores. The command has 60 s, and the clients 120 s to finish. The 60 s for recovery is unchanged. A stalled run reads the log |
+
+The last row loosens the test. No promise bounds a publish on a machine with no processor to spare, but low-priority work
+there was over five times slower, and the audit no longer looks at that case.

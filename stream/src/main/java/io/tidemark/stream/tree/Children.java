@@ -45,7 +45,10 @@ public final class Children {
   private volatile int following;
   private boolean draining;
 
-  /** {@code rooted} tells whether this node is, or hears from, an origin that is in service. */
+  /**
+   * {@code rooted} tells whether this node is an origin in service, or would hear of what they
+   * save.
+   */
   public Children(
       Env env,
       Node self,

@@ -31,7 +31,7 @@ sealed interface Down {
   /**
    * Where the parent stands, and for a child that follows it, the next batches.
    *
-   * @param rooted whether the parent is hearing from an origin that is in service
+   * @param rooted whether the parent would hear of anything that the origins save
    * @param draining whether the parent is about to stop
    * @param tick the parent's newest, on its own clock
    */

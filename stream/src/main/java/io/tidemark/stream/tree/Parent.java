@@ -31,6 +31,8 @@ final class Parent implements Link.Receiver {
   /** In this time a primary that lives sends at least two frames, and a standby meets a poll. */
   static final long SILENT_NANOS = Duration.ofMillis(400).toNanos();
 
+  static final long LAGGING_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long PING_EVERY_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long NOT_OWING = Long.MAX_VALUE;
   private static final long NOT_ASKED = -1;
@@ -144,6 +146,14 @@ final class Parent implements Link.Receiver {
   /** A new connection gets longer, for its handshakes. */
   boolean isSilent(long now) {
     return quietNanos(now) > (hasAnswered() ? SILENT_NANOS : 2 * SILENT_NANOS);
+  }
+
+  boolean isLagging() {
+    return lagNanos > LAGGING_NANOS;
+  }
+
+  boolean isSound(long now) {
+    return hasAnswered() && !isSilent(now) && !draining && !isLagging();
   }
 
   /** Forgives its silence, when it was this node that stood still. */

@@ -22,7 +22,8 @@ final class Scouting {
   private static final long RELAY_ROOTED_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration ROOTED_GAP = Duration.ofSeconds(40);
   private static final Duration FIRST_GAP = Duration.ofMillis(400);
-  private static final int MOST_DOUBLINGS = 5;
+  private static final int MOST_RELAY_DOUBLINGS = 5;
+  private static final int MOST_SUBSCRIBER_DOUBLINGS = 7;
   private static final int ROUND = 3;
 
   private final Env env;
@@ -65,8 +66,8 @@ final class Scouting {
             : others.isEmpty() ? null : others.get((tries - round) % others.size());
     tries++;
     triedNanos = now;
-    nextNanos =
-        now + env.jitter(FIRST_GAP.multipliedBy(1L << Math.min(round, MOST_DOUBLINGS))).toNanos();
+    int most = role == Role.RELAY ? MOST_RELAY_DOUBLINGS : MOST_SUBSCRIBER_DOUBLINGS;
+    nextNanos = now + env.jitter(FIRST_GAP.multipliedBy(1L << Math.min(round, most))).toNanos();
     return next;
   }
 }

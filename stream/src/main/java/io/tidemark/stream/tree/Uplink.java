@@ -38,6 +38,7 @@ public final class Uplink {
   private final CatalogFile catalogFile;
   private final Lineage lineage;
   private final Parents parents;
+  private final Roster roster;
   private final Reporter reporter;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
@@ -70,6 +71,7 @@ public final class Uplink {
             new Intake(env.clock(), live, log, lineage),
             this::onNewPrimary,
             settings);
+    roster = parents.roster();
   }
 
   /** Reads the disk, then finds parents. */
@@ -92,12 +94,12 @@ public final class Uplink {
 
   /** Safe on any thread. */
   public @Nullable String upstream() {
-    return parents.upstream();
+    return roster.upstream();
   }
 
-  /** Whether a parent is being heard that is itself hearing from an origin. */
+  /** Whether this node would hear of anything that the origins save. */
   public boolean isRooted() {
-    return parents.isRooted();
+    return roster.isRooted();
   }
 
   /** What is wrong with the disk or the directory; null if nothing is. Safe on any thread. */
@@ -139,7 +141,7 @@ public final class Uplink {
   public CompletableFuture<Void> close() {
     if (!closed) {
       closed = true;
-      parents.disconnect();
+      roster.disconnect();
       lineage.close();
       history.forget();
       CompletableFuture.allOf(log.close(), catalogFile.close())
@@ -172,8 +174,8 @@ public final class Uplink {
     reviewedNanos = env.clock().nanos();
     nextReview = env.loop().schedule(REVIEW_EVERY, this::reviewAfterInput);
     parents.review();
-    lineage.review(parents.isRooted());
-    Parent primary = parents.primary();
+    lineage.review(roster.isRooted());
+    Parent primary = roster.primary();
     Duration delay = primary == null ? null : primary.delay.take();
     if (delay != null) {
       bulk.streamDelay(delay);
@@ -190,7 +192,7 @@ public final class Uplink {
   }
 
   private void sendReports() {
-    Parent primary = parents.primary();
+    Parent primary = roster.primary();
     if (primary == null) {
       return;
     }
@@ -211,14 +213,14 @@ public final class Uplink {
     @Override
     public void onTree(Catalog catalog) {
       if (!closed) {
-        parents.tree(catalog);
+        roster.tree(catalog);
         env.loop().execute(parents::review);
       }
     }
 
     @Override
     public void onReplaced() {
-      parents.disconnect();
+      roster.disconnect();
       onReplaced.run();
     }
   }

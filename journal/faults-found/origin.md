@@ -86,3 +86,7 @@ lasts until we reopen the failed log, up to about a second. No fault run has sho
 
 One gap is left, from reading alone. While a truncation is queued, the synced index still counts the entries that are about to go. Their
 replacements, if sent twice within that time, are acknowledged early.
+
+With both changes, 40 more rounds on loopback (`--seed 51`) and 30 with full disks and partitions (`--seed 61`) kept every promise. Writes are
+no slower. In four alternating runs of `bin/rig writes --rows 200000`, with three origins and the writer on four cores of a saturated machine, the
+old code saved 82,000 to 96,000 changes/s and the new 106,000 to 131,000. That is not a gain to rely on: earlier runs of the old code spread from 63,000 to 219,000.

@@ -4,6 +4,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
@@ -14,6 +15,7 @@ import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -47,7 +49,7 @@ final class Staging {
 
   // Rows, changes and edits that each keep the loop for about a millisecond.
   private static final int FILL_SLICE = 1000;
-  private static final int REPLAY_SLICE = 250;
+  private static final int REPLAY_SLICE = 500;
   private static final int MERGE_SLICE = 200;
 
   private final Parts parts;
@@ -219,17 +221,24 @@ final class Staging {
     return loaded;
   }
 
+  /** Replays the batches at hand as one step, so that a hot row is written once for them all. */
   private boolean replay(Stage staged) {
-    for (int changes = 0; changes < REPLAY_SLICE && staged.position() < table.position(); ) {
-      Batch batch = reader.next(staged.position());
+    var changes = new ArrayList<Change>();
+    long through = staged.position();
+    while (changes.size() < REPLAY_SLICE && through < table.position()) {
+      Batch batch = reader.next(through);
       if (batch == null) {
-        return false;
+        break;
       }
       Decoder.require(batch.chainBefore() == chain, "the log does not continue its snapshot");
-      staged.replay(batch.changes(), batch.through());
+      changes.addAll(batch.changes());
       chain = batch.chain();
-      changes += batch.count();
+      through = batch.through();
     }
+    if (changes.isEmpty()) {
+      return false;
+    }
+    staged.replay(changes, through);
     return true;
   }
 

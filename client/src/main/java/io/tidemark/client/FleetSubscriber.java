@@ -12,6 +12,7 @@ import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.SystemClock;
 import io.tidemark.net.Transport;
+import io.tidemark.net.Urgency;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Replica;
@@ -76,6 +77,7 @@ final class FleetSubscriber extends TableSubscriber {
           new Transport(
               options.listen(),
               options.credentials(),
+              Urgency.RESTING,
               failure -> log.error("internal error", failure));
       opened.push(transport);
       String address =

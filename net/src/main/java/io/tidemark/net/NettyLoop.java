@@ -29,11 +29,11 @@ final class NettyLoop implements Loop, AutoCloseable {
   private volatile boolean closed;
 
   NettyLoop(String name, Urgency urgency, Consumer<Throwable> onFailure) {
-    this.group = Sockets.loops(name, 1);
+    this.group = Sockets.loops(name, 1, urgency::around);
     this.thread = group.next();
     this.onFailure = onFailure;
     // This starts the thread now, before a less urgent one could.
-    thread.execute(urgency::adopt);
+    thread.execute(() -> {});
   }
 
   EventLoop thread() {
@@ -86,6 +86,7 @@ final class NettyLoop implements Loop, AutoCloseable {
     try {
       if (!closed) {
         task.run();
+        Rests.betweenTasks();
       }
     } catch (RuntimeException | Error e) {
       onFailure.accept(e);

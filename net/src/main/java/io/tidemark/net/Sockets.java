@@ -19,9 +19,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** How every socket of the project is made: epoll, daemon threads, small pools, keepalive. */
 public final class Sockets {
@@ -35,8 +37,14 @@ public final class Sockets {
 
   /** Event loops whose threads start when first used. */
   public static EventLoopGroup loops(String name, int threads) {
-    return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory("tidemark-" + name, true), EpollIoHandler.newFactory());
+    return loops(name, threads, UnaryOperator.identity());
+  }
+
+  /** The same, with the whole life of each thread wrapped. */
+  static EventLoopGroup loops(String name, int threads, UnaryOperator<Runnable> around) {
+    var plain = new DefaultThreadFactory("tidemark-" + name, true);
+    ThreadFactory wrapped = life -> plain.newThread(around.apply(life));
+    return new MultiThreadIoEventLoopGroup(threads, wrapped, EpollIoHandler.newFactory());
   }
 
   /** Stops the loops and closes their sockets. Waits briefly, unless called from one of them. */

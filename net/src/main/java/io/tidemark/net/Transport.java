@@ -26,6 +26,7 @@ public final class Transport implements AutoCloseable {
   private static final int IDLE_WORKER_SECONDS = 5;
 
   private final @Nullable Credentials credentials;
+  private final Urgency bulk;
   private final Consumer<Throwable> onFailure;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ForkJoinPool> pools = new CopyOnWriteArrayList<>();
@@ -35,22 +36,34 @@ public final class Transport implements AutoCloseable {
   private final @Nullable Channel listener;
   private final String address;
 
+  /** For a server. */
+  public Transport(
+      @Nullable Address listen, @Nullable Credentials credentials, Consumer<Throwable> onFailure)
+      throws IOException {
+    this(listen, credentials, Urgency.BULK, onFailure);
+  }
+
   /**
    * Starts to listen. The caller has judged the address with {@link Address#requireSafeToListen}.
    *
    * @param listen null for a node that only calls others
    * @param credentials null for plain connections
+   * @param bulk how the bulk loop and all workers give way
    * @param onFailure is given whatever a task or a receiver throws, which is a broken invariant.
    *     The loops run on: a server exits here, and a library stops applying and reports
    */
   public Transport(
-      @Nullable Address listen, @Nullable Credentials credentials, Consumer<Throwable> onFailure)
+      @Nullable Address listen,
+      @Nullable Credentials credentials,
+      Urgency bulk,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.credentials = credentials;
+    this.bulk = bulk;
     this.onFailure = onFailure;
     this.acceptor = new Acceptor(credentials);
     this.streamEnv = newEnv("stream");
-    this.bulkEnv = newEnv("bulk", Urgency.BULK);
+    this.bulkEnv = newEnv("bulk", bulk);
     if (listen == null) {
       this.listener = null;
       this.address = "";
@@ -103,8 +116,7 @@ public final class Transport implements AutoCloseable {
     int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
     // Unlike the default seed, this differs between processes that start in the same instant.
     var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
-    return new Env(
-        SystemClock.INSTANCE, loop, workers(name, threads, Urgency.BULK), network, random);
+    return new Env(SystemClock.INSTANCE, loop, workers(name, threads, bulk), network, random);
   }
 
   /** The address that is listened on, with its real port; empty if none. */
@@ -121,8 +133,9 @@ public final class Transport implements AutoCloseable {
               var thread =
                   new ForkJoinWorkerThread(owner) {
                     @Override
-                    protected void onStart() {
-                      urgency.adopt();
+                    @SuppressWarnings("DoNotCall") // This is the thread itself.
+                    public void run() {
+                      urgency.around(super::run).run();
                     }
                   };
               thread.setName("tidemark-" + name + "-worker");
@@ -139,7 +152,10 @@ public final class Transport implements AutoCloseable {
     pools.add(pool);
     return task -> {
       try {
-        pool.execute(task);
+        pool.execute(() -> {
+          task.run();
+          Rests.betweenTasks();
+        });
       } catch (RejectedExecutionException e) {
         if (!pool.isShutdown()) {
           throw e;

@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadFactory;
 
 /**
  * What a thread asks of the kernel's scheduler, so that on a busy machine a refresh waits for the
- * stream and for the host, and not the other way round. Neither needs a privilege, and a refusal
+ * stream and for the host, and not the other way round. None needs a privilege, and a refusal
  * changes only timing. Java's own priorities do nothing on Linux.
  */
 public enum Urgency {
@@ -29,8 +29,13 @@ public enum Urgency {
   LIVE(Integer.MIN_VALUE, Duration.ofNanos(300_000)),
 
   /**
-   * For threads that move tables. They get a ninth of the share of others that want the same core.
-   * This cannot be undone, and threads that they start inherit it.
+   * For a subscriber's threads that move tables. They take {@link Rests} while the cores are busy.
+   */
+  RESTING(Integer.MIN_VALUE, Duration.ZERO),
+
+  /**
+   * For a server's threads that move tables. They get a ninth of the share of others that want the
+   * same core. This cannot be undone, and threads that they start inherit it.
    */
   BULK(10, Duration.ZERO);
 
@@ -60,11 +65,6 @@ public enum Urgency {
   Urgency(int leastNice, Duration turn) {
     this.leastNice = leastNice;
     this.turn = turn;
-  }
-
-  /** Applies to the calling thread, which must be a platform thread of Tidemark's own. */
-  public void adopt() {
-    give(CALLING_THREAD);
   }
 
   /**
@@ -101,8 +101,12 @@ public enum Urgency {
   /** The task, for a new thread that is to have this urgency. */
   public Runnable around(Runnable task) {
     return () -> {
-      adopt();
-      task.run();
+      give(CALLING_THREAD);
+      if (this == RESTING) {
+        Rests.during(task);
+      } else {
+        task.run();
+      }
     };
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class UrgencyTest {
   @Test
-  void onlyTheThreadsThatMoveTablesYield() throws IOException {
+  void atAServerOnlyTheThreadsThatMoveTablesYield() throws IOException {
     int host = nice();
     int yielding = Math.max(host, 10);
     try (var transport = new Transport(null, null, Throwable::printStackTrace)) {
@@ -26,6 +26,36 @@ class UrgencyTest {
       assertThat(niceOf(transport.bulkEnv().loop())).isEqualTo(yielding);
       assertThat(nice()).isEqualTo(host);
     }
+  }
+
+  @Test
+  void atASubscriberOnlyTheThreadsThatMoveTablesRest() throws IOException {
+    try (var transport = new Transport(null, null, Urgency.RESTING, Throwable::printStackTrace)) {
+      // The stream's first task comes from a worker, which must not pass its ways on.
+      var stream =
+          CompletableFuture.supplyAsync(
+              () -> rests(transport.streamEnv().loop()), transport.bulkEnv().workers());
+
+      assertThat(stream.join()).isFalse();
+      assertThat(rests(transport.streamEnv().workers())).isTrue();
+      assertThat(rests(transport.bulkEnv().loop())).isTrue();
+      assertThat(rests(Runnable::run)).isFalse();
+    }
+  }
+
+  @Test
+  void noThreadOfASubscriberIsNicerThanItsHost() throws IOException {
+    int host = nice();
+    try (var transport = new Transport(null, null, Urgency.RESTING, Throwable::printStackTrace)) {
+      assertThat(niceOf(transport.streamEnv().loop())).isEqualTo(host);
+      assertThat(niceOf(transport.streamEnv().workers())).isEqualTo(host);
+      assertThat(niceOf(transport.bulkEnv().loop())).isEqualTo(host);
+      assertThat(niceOf(transport.bulkEnv().workers())).isEqualTo(host);
+    }
+  }
+
+  private static boolean rests(Executor threads) {
+    return CompletableFuture.supplyAsync(Rests.OWN::isBound, threads).join();
   }
 
   private static int niceOf(Executor threads) {

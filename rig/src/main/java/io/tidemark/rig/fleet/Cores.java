@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param usual null for the rig's own cores
  * @param struck for those that are recovering; null to leave them with the rest
  * @param fair whether each has a session of its own. The kernel's autogroups then share the cores
- *     by process, and niceness counts only within one, as if each had a slow machine to itself
+ *     by process, as if each had a slow machine to itself
  */
 public record Cores(@Nullable String usual, @Nullable String struck, boolean fair) {
   public static final Cores SHARED = new Cores(null, null, false);

@@ -31,7 +31,7 @@ fleet's own downloads do the same, which no real fleet does, so the rig now has 
 |---|---|
 | Java's thread priorities | They do nothing on Linux without `-XX:ThreadPriorityPolicy=1`, which a library cannot set. As root that flag also raises the JVM's own threads, so figures would not carry over |
 | Real-time or negative priorities for the stream | Need a privilege, and would let a library starve its host |
-| **Nice 10 for bulk work** | Chosen. It needs no privilege, and also puts the host's bidding before our loading |
+| **Nice 10 for bulk work** | Chosen, and [later replaced in subscribers](#resting-in-place-of-niceness). It needs no privilege, and also puts the host's bidding before our loading |
 | **A short turn for live threads** (`sched_runtime`) | Chosen. It needs no privilege and changes no share. Kernels before 6.12 ignore it |
 
 We did not measure the last two apart.
@@ -78,5 +78,45 @@ for a thread to stop. Worst second, in ms, each run on an 8-core machine of its 
 | Nice 10, and a young generation of 16 MB for 4 | 494 | 911 | 761, 579 |
 
 Less niceness ends the wait, but the collection itself then competes with everybody's loading, and takes as long. Short turns looked like
-a gain of 1.7 times in one first run, and five pairs did not bear that out. We changed nothing. A process with an eleventh of a core pays
+a gain of 1.7 times in one first run, and five pairs did not bear that out. We changed nothing then. A process with an eleventh of a core pays
 eleven times for each pause; with 0.7 of a core, the longest pauses that we looked at were 83 ms.
+
+## Resting in place of niceness
+
+A profile of 64 subscribers on five cores showed the stream's own work as flat as ever, and a collection every 0.3 to 0.7 s in each. In a download, the
+longest pauses were 100 to 240 ms, of which the collection took 3. A nice thread is put off wherever it happens to be, and must get
+a core again to reach a safepoint. In a bid server, the host's own threads would wait with it, so this is no fault of crowds alone.
+
+The trials above had changed the share and kept the place of the wait. The way out is to keep the share and move the wait: run at the host's
+priority, and sleep between tasks, where a thread holds up nobody. The kernel counts each thread's time without a core, so the sleep can follow it.
+
+Each run had an 8-core machine to itself, with the servers on three cores and 58 subscribers on five. Five machines took the variants in different
+orders. Worst second in ms, with a relay killed and another frozen:
+
+| A subscriber's bulk threads | 10% refresh | Rewrite | Pauses over 50 ms |
+|---|---|---|---|
+| Nice 10 | 361, 167, 184, 131, 156 | 406, 284, 279, 257, 216 | 325, 106, 88, 54, 49 |
+| Nice 10, with a young generation of 150 MB | 198, 220, 127, 105, 193 | 297, 235, 179, 178, 135 | 7, 19, 1, 3, 5 |
+| Rest 2 times the wait | 627, 274, 291, 180, 197 | 765, 574, 791, 446, 611 | |
+| 8 times | 270, 145, 182, 264, 112 | 364, 165, 285, 659, 152 | |
+| 12 times | 106, 105, 183, 128, 121 | 151, 146, 168, 157, 167 | 22, 29, 25, 34, 3 |
+| 30 times | 156, 97, 140, 123, 114 | 112, 111, 130, 98, 112 | 1, 1, 4, 9, 0 |
+
+A short rest is worse than niceness, as the cores stay full and the collector itself then waits. A long one keeps them just short of full.
+
+**Thirty times every wait looked like the answer, and was wrong.** It made large loads two to three times as slow. Threads that move a large table
+wait behind each other for a whole turn even while cores are free, and each such wait bought 90 ms of sleep. The two cases differ in
+proportion: in the crowd a thread runs 0.2 ms and waits 3, and in a large load it runs about as long as it waits. So running now excuses as much waiting.
+Six subscribers with 200,000 rows on four cores of a busy machine, in seconds from acceptance:
+
+| | First load | Rewrite |
+|---|---|---|
+| Nice 10, one run | 8.8 | 6.7 |
+| 30 times every wait | 25.3, 24.6 | 19.3, 17.8 |
+| **30 times the wait beyond the running** | 12.4, 12.6 | 9.4, 7.4 |
+
+So loads that fill their cores still take 10 to 40% longer. We took that price for the freshness and for the host. Servers stay nice: with
+rests there too, a first load of 250,000 rows took 15 to 22 s against 6 to 15, whatever was excused. They have no host to protect, and one bulk loop feeds all their children.
+
+Letting replay rest as well, up to 100 ms a slice, showed nothing in five pairs (82 to 596 ms against 93 to 139), and was dropped. It now applies a slice
+as one step, so that a hot row is written once; we did not measure that apart.

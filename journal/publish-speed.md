@@ -99,8 +99,23 @@ The load decides more than the code does, so the CPU seconds above are the bette
 0.49 GB as CSV and 0.43 GB as Parquet. On four cores with nothing else of mine on them, JSON Lines took 7.9 and 7.3 s.
 A first publish of 13.1 GB took 50 s, and 39 s in a quieter minute, against 65 s earlier. A refresh of that size was not run.
 
+## Parquet
+
+By the row, CSV is as quick as JSON Lines: its MB/s are lower as its files are smaller. Parquet took twice as long. Hardwood's row reader sizes its batches as if a
+row held one tag, so they outlived collections. Maps of text or integers are now read by column, 512 rows at a time. A million rows, 0.43 GB, with a heap of 8 GB,
+alternately on four cores of a busy machine, shared with one origin:
+
+| | `publish`, s | The command's peak, GB | Reading alone, s |
+|---|---|---|---|
+| By row | 16.5, 17.2, 16.0 | 7.8 to 8.4 | 5.8, 7.3 |
+| By column | 14.9, 15.9, 13.6 | 3.0 | 4.4, 4.9 |
+| The same table as JSON Lines | 11.6, 11.1, 10.9 | 0.5 | 2.1 |
+
+We had hoped for half the time, and got a tenth off it, with no saving in processor time. The largest cost left is Hardwood's copying of each value out of
+its page. Fewer pages in flight saved memory and no time. Other Parquet layouts still use the row reader.
+
 ## What is left
 
 On 1 Gbit/s links the target cannot be met. Any partition may get the last row, so the copy cannot start before the upload ends, and
 each takes at least 3.7 s of the 6.5 s allowed. Two things would help, and neither is built. Copying chunks while they are built would hide the build, but the
-bulk plane moves only finished manifests. Sending hashes first, and then only the rows that the origin lacks, would shrink the upload of a 10% refresh.
+bulk plane moves only finished manifests, each to a file of its own. Sending parts as manifests would make every origin write the table twice. Sending hashes first, and then only the rows that the origin lacks, would shrink the upload of a 10% refresh.

@@ -82,7 +82,7 @@ first row's run too, so part of that gap may be noise.
 
 Staging everywhere during the download would leave only the switches. It was not built: staging is when a subscriber's
 memory peaks, and a build that does not fit would then hit every host before any canary had shown it. For the same
-reason nobody stages ahead until the canaries have passed. The host's review stays in its own wave, so a veto halts the
+reason nobody stages ahead until the canaries serve the version. The host's review stays in its own wave, so a veto halts the
 rollout as it did.
 
 ## Ten gigabytes, every row changed
@@ -105,7 +105,92 @@ each wave in turn would add about 130 s.
 We then ran it, with three subscribers on machines of their own: `publish` 126 s, the canary 195 s, its interval 30, and one staging of 170 to 185 s.
 That is 540 s, and three subscribers have only one pair of waves. A fleet has a second, so about 750 s: the target is missed. Staging cost 8 s of
 processor a GB there, of which first touches of memory are about 3. Letting everybody stage once the canaries have passed would give about 625 s.
-That still misses, and would bring the whole fleet's peak of memory at one moment, so we left it.
+That still misses, and would bring the whole fleet's peak of memory at one moment. [The waves now overlap](#waves-that-overlap) instead.
 
 The origins sent 445 MB for such a rewrite of a 445 MB snapshot. They used to send a delta of nearly that size too,
 since relays fetch everything on offer; one over two thirds of the snapshot is no longer kept.
+
+## Waves that overlap
+
+### Staging is work, not waiting
+
+17 s a GB at half a core looked like a fault in the pacing, so we counted what `Pacer` charged. One run with 2.2 GB, every row changed,
+for a subscriber that had finished its download:
+
+| Of the first 9.0 s (it took 10) | Seconds |
+|---|---|
+| Workers running | 3.4 |
+| The stream's thread running | 0.8 |
+| The rest that half a core asks for those | 4.2 |
+| Rest for having waited for a core | 0.5 |
+| Budget left unused | 0.1 |
+
+That is 2.1 s of processor a GB, a quarter of the 10 GB run's. The canary beside it took 3.7. By `perf`, the largest part of both was the kernel
+clearing pages at their first touch, which depends on the host. With the machine busier, staging 1.1 GB took about 9 to 15 s. So there was no wait
+to remove, and no figure that holds on every host. The design has to stop paying for staging twice.
+
+### Options
+
+Times are from the 10 GB run's parts; all but the first and last are by arithmetic.
+
+| Option | Seconds | Verdict |
+|---|---|---|
+| One wave ahead | 751 | The miss |
+| All stage once the canaries have passed | About 600 | Every host reaches its peak of memory at one moment |
+| Later waves trail the canaries' staging | About 440 | When a canary dies at its peak, all others are nearly there |
+| Waves start by the clock, switched or not | About 600 | All are released before the first serves, and `rollout pause` then stops nothing |
+| Each subscriber delays its staging by its own timer | About 600 | It knows neither the interval nor of a pause, and nobody can call it back |
+| **The leader widens who stages, and can narrow it again** | 573 | Chosen: `EarlyStaging`, with [these rules](../docs/rollouts.md#staging-ahead) |
+
+Switching follows the same rules as before. The first wave now stages during the canaries' interval, which also parts its switch from the
+second's: they used to come together whenever staging outlasted an interval.
+
+The price is that for about two minutes of such a refresh, every host stages at once, each within its budget. They reach any given point of it in four
+groups, at least 15 s apart, and silence shows in 5. A call-back is not a halt: silent nodes still stop nothing, so a build that spares the canaries and kills
+the rest still goes through the fleet, as it did. A new leader does not know that harm was seen, and may widen again. Hosts that differ much in speed blur the groups.
+
+### The formats stayed
+
+Subscribers must learn one more number. A catalog of format 2 would be refused by released relays and subscribers, which are upgraded after the origins. Parents
+would have to keep an encoding for each child's release, and so would `/v1/catalog` and the Raft snapshot. So the number travels in the share, which is a double
+with five values: the percent is taken off as billionths. It is taken off, not added, as a released subscriber stages ahead once the share is above 0.
+
+More steps in `Wave` would make released and new origins disagree about the step. The new command touches only this number. A released origin
+refuses it and stays in step, and cannot call anybody back if it leads; but by the order of upgrade no subscriber heeds the number yet.
+
+### Real processes
+
+Three pairs each, alternately, with everything on four cores of a busy machine. Every answer was right.
+
+| | Canary, s | From accepted until all serve it, s | Worst freshness meanwhile, 100%, ms |
+|---|---|---|---|
+| Slow staging, one wave ahead | 36, 31, 31 | 127, 120, 113 | 97, 106, 74 |
+| Slow staging, overlapping | 26, 27, 29 | 77, 75, 88 | 62, 62, 123 |
+| 1.1 GB at half a core, one wave ahead | 23, 27, 26 | 51, 57, 59 | 128, 96, 116 |
+| 1.1 GB at half a core, overlapping | 24, 23, 26 | 50, 50, 50 | 178, 75, 81 |
+
+In the first two rows a twentieth of a core makes a small table take three intervals to stage, and version 4 puts the six names in the canaries and all four waves. Other
+work on those cores slowed the first two older runs more than the newer, as their canaries show; from the canary's switch, the times are 91, 89 and 82 s against 51, 48 and 59.
+In the last two rows staging is only two or three times the least gap of 5 s, so there is little to overlap.
+
+```sh
+bin/rig fleet --network reference --tls --full-jvms --origins 1 --relays 1 --subscribers 6 --rows 200000 --rate 500 \
+  --wave-interval 10s --subscriber-flag=--staging-cores=0.05 --patience 10m --script \
+  build,publish,build:0.1,publish:one-wave,build:0.1,publish:one-wave,rewrite:100,publish,steady:3s
+bin/rig fleet --network reference --tls --full-jvms --origins 1 --relays 1 --subscribers 4 --rows 1000000 \
+  --wave-interval 3s --patience 10m --script build,publish,rewrite:100,publish,steady:3s
+```
+
+### A simulated fleet
+
+`bin/test -pl server -am -Dtest=RefreshTimeBenchmark` runs the leader's real decisions, with default waves, for 5,000 pretend subscribers in steps of a second. It
+writes to `server/target/surefire-reports`. Its parts are those of the one 10 GB run above, which was not repeated. Seconds from the start of `publish` until all serve it:
+
+| Parts | One wave ahead | Overlapping |
+|---|---|---|
+| **As measured**: `publish` 126, the canaries' download 195, staging 170 to 185 | 751 | **573** |
+| `-Ddownload=210`: 1.18 times the wire bound, as 20 subscribers took with 1 GB | 766 | 588 |
+| `-Dstaging.fastest=100 -Dstaging.slowest=220`: uneven hosts | 833 | 627 |
+| `-Dstaging.fastest=45 -Dstaging.slowest=55`: the quickest staging seen, scaled up | 491 | 452 |
+
+The total is about `publish`, the download, the slowest host's staging and two intervals. The target holds with 27 s to spare, and is missed if that host is much slower.

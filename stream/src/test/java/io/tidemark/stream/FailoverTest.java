@@ -70,6 +70,21 @@ class FailoverTest {
   }
 
   @Test
+  void aChildLeftWithNoStandbyDialsARelayThatItHadGivenUpOn() {
+    var tree = new Tree(3, 12);
+    tree.origins.changesPerStep = 1;
+    tree.sim.host("relay-0").kill();
+    tree.sim.runFor(seconds(14));
+    tree.startRelay("relay-0");
+    tree.sim.runFor(seconds(2));
+    tree.sim.host("relay-1").kill();
+    tree.sim.host("relay-2").pause();
+    tree.sim.runFor(seconds(2));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(250));
+  }
+
+  @Test
   void whenPrimaryAndStandbyBothFreezeAChildFindsAThird() {
     var tree = new Tree(3, 20);
     tree.sim.host("relay-0").pause();

@@ -141,8 +141,9 @@ final class Roster {
   /** Connects to the parents that the node should have, and lets go of those that it need not. */
   void replan(long now) {
     boolean rooted = isRooted();
-    // A relay has children to think of, and is one of few, so it always retries soon.
-    boolean inNeed = self.role() == Role.RELAY ? !rooted || connected.size() < 2 : primary == null;
+    // Without a standby a node retries soon. So does a relay that is cut off, being one of few.
+    boolean inNeed =
+        connected.size() < 2 || (self.role() == Role.RELAY ? !rooted : primary == null);
     boolean hasRoom = connected.size() < MOST_CONNECTIONS || expendable(now, false) != null;
     Predicate<Node> willDo =
         node -> {

@@ -84,9 +84,10 @@ lasts until we reopen the failed log, up to about a second. No fault run has sho
 | Fail the request, or answer that the logs differ | A disk that is only slow would cost a new stream, or a round of steps back through the log |
 | Hold an answer that is ahead of the synced index, and fail it after a second | Chosen. The usual path costs one comparison |
 
-One gap is left, from reading alone. While a truncation is queued, the synced index still counts the entries that are about to go. Their
-replacements, if sent twice within that time, are acknowledged early.
+The synced index alone was not enough. While a truncation is queued it still counts the entries that are about to go, so their
+replacements were acknowledged early if sent twice. An answer now also waits for the last request that changed the log. Any new entry
+takes that place, so a write that never ends holds up nothing for good. `WholeAppendsTest.replacements…` fails without that.
 
-With both changes, 40 more rounds on loopback (`--seed 51`) and 30 with full disks and partitions (`--seed 61`) kept every promise. Writes are
+Before that last step, 40 more rounds on loopback (`--seed 51`) and 30 with full disks and partitions (`--seed 61`) kept every promise. Writes are
 no slower. In four alternating runs of `bin/rig writes --rows 200000`, with three origins and the writer on four cores of a saturated machine, the
 old code saved 82,000 to 96,000 changes/s and the new 106,000 to 131,000. That is not a gain to rely on: earlier runs of the old code spread from 63,000 to 219,000.

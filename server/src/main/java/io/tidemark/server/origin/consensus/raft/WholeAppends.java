@@ -5,14 +5,18 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
@@ -30,6 +34,9 @@ final class WholeAppends implements InvocationHandler {
   private static final int LOOKS_FOR_A_SYNC = 200;
 
   private final RaftServer server;
+
+  /** The answer to the last request that changed the log. Guarded by Ratis's monitor. */
+  private Future<?> lastWrite = CompletableFuture.completedFuture(null);
 
   private WholeAppends(RaftServer server) {
     this.server = server;
@@ -71,9 +78,17 @@ final class WholeAppends implements InvocationHandler {
       if (!member.isFollower() && request.getLeaderTerm() >= member.getCurrentTerm()) {
         throw new IOException("this member has just stood for election");
       }
-      return server
-          .appendEntriesAsync(request)
-          .thenCompose(reply -> onceSynced(reply, division.getRaftLog(), LOOKS_FOR_A_SYNC));
+      RaftLog log = division.getRaftLog();
+      TermIndex end = log.getLastEntryTermIndex();
+      var answer = server.appendEntriesAsync(request);
+      if (!Objects.equals(end, log.getLastEntryTermIndex())) {
+        lastWrite = answer;
+      }
+      Future<?> write = lastWrite;
+      // Until that write is done, the synced index may count entries that it is about to replace.
+      LongPredicate isSynced =
+          index -> write.state() == Future.State.SUCCESS && index <= log.getFlushIndex();
+      return answer.thenCompose(reply -> onceSynced(reply, isSynced, LOOKS_FOR_A_SYNC));
     }
   }
 
@@ -82,8 +97,8 @@ final class WholeAppends implements InvocationHandler {
    * could not be written. It offers no notice of a sync, so that rare case polls.
    */
   private static CompletableFuture<AppendEntriesReplyProto> onceSynced(
-      AppendEntriesReplyProto reply, RaftLog log, int looksLeft) {
-    if (reply.getResult() != AppendResult.SUCCESS || reply.getMatchIndex() <= log.getFlushIndex()) {
+      AppendEntriesReplyProto reply, LongPredicate isSynced, int looksLeft) {
+    if (reply.getResult() != AppendResult.SUCCESS || isSynced.test(reply.getMatchIndex())) {
       return CompletableFuture.completedFuture(reply);
     }
     if (looksLeft == 0) {
@@ -91,6 +106,6 @@ final class WholeAppends implements InvocationHandler {
           new IOException("entry " + reply.getMatchIndex() + " has not reached the disk"));
     }
     return CompletableFuture.completedFuture(reply)
-        .thenComposeAsync(_ -> onceSynced(reply, log, looksLeft - 1), NEXT_LOOK);
+        .thenComposeAsync(_ -> onceSynced(reply, isSynced, looksLeft - 1), NEXT_LOOK);
   }
 }

@@ -127,9 +127,7 @@ class WholeAppendsTest {
 
   @Test
   void entriesThatAreSentAgainDuringTheirSyncAreAcknowledgedAfterIt() throws Exception {
-    Object worker =
-        field(division.getRaftLog().getClass(), "fileLogWorker").get(division.getRaftLog());
-    var synced = (RaftLogIndex) field(worker.getClass(), "flushIndex").get(worker);
+    var synced = (RaftLogIndex) ofTheLogWorker("flushIndex");
     synced.setUnconditionally(2, _ -> {});
     var again = send(Appends.of("b", 5, 3, 4).build());
     assertThat(again)
@@ -137,6 +135,32 @@ class WholeAppendsTest {
         .withThrowableOfType(TimeoutException.class);
     synced.setUnconditionally(4, _ -> {});
     assertThat(again.get().getMatchIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void replacementsThatAreSentAgainAreNotAcknowledgedForTheSyncOfWhatTheyReplace()
+      throws Exception {
+    var request =
+        Appends.of("c", 6, 5, 5).setPreviousLog(TermIndex.valueOf(5, 4).toProto()).build();
+    Future<AppendEntriesReplyProto> again;
+    // The log's worker needs this monitor after each sync, so the truncation stays in its queue.
+    synchronized (ofTheLogWorker("writeTasks")) {
+      var _ = send(Appends.of("b", 5, 5, 5).build());
+      await().until(() -> division.getRaftLog().getFlushIndex() == 5);
+      var _ = send(request);
+      await().until(() -> member.standing().last().equals(new EntryId(6, 5)));
+      again = send(request);
+      assertThat(again)
+          .failsWithin(Duration.ofMillis(200))
+          .withThrowableOfType(TimeoutException.class);
+    }
+    assertThat(again.get().getMatchIndex()).isEqualTo(5);
+  }
+
+  private Object ofTheLogWorker(String name) throws ReflectiveOperationException {
+    var log = division.getRaftLog();
+    Object worker = field(log.getClass(), "fileLogWorker").get(log);
+    return field(worker.getClass(), name).get(worker);
   }
 
   private static Field field(Class<?> owner, String name) throws NoSuchFieldException {

@@ -84,7 +84,7 @@ eleven times for each pause; with 0.7 of a core, the longest pauses that we look
 ## Resting in place of niceness
 
 A profile of 64 subscribers on five cores showed the stream's own work as flat as ever, and a collection every 0.3 to 0.7 s in each. In a download, the
-longest pauses were 100 to 240 ms, of which the collection took 3. A nice thread is put off wherever it happens to be, and must get
+longest pauses were 100 to 260 ms, and most of each passed before the collection could start. A nice thread is put off wherever it happens to be, and must get
 a core again to reach a safepoint. In a bid server, the host's own threads would wait with it, so this is no fault of crowds alone.
 
 The trials above had changed the share and kept the place of the wait. The way out is to keep the share and move the wait: run at the host's
@@ -104,9 +104,9 @@ orders. Worst second in ms, with a relay killed and another frozen:
 
 A short rest is worse than niceness, as the cores stay full and the collector itself then waits. A long one keeps them just short of full.
 
-**Thirty times every wait looked like the answer, and was wrong.** It made large loads two to three times as slow. Threads that move a large table
-wait behind each other for a whole turn even while cores are free, and each such wait bought 90 ms of sleep. The two cases differ in
-proportion: in the crowd a thread runs 0.2 ms and waits 3, and in a large load it runs about as long as it waits. So running now excuses as much waiting.
+**Thirty times every wait looked like the answer, and was wrong.** It made large loads two to three times as slow. Our reading, which we did not trace, is that threads
+which move a large table wait behind each other for whole turns, and run about as long as they wait, while in the crowd a thread waits many times
+as long as it runs. So running now excuses as much waiting.
 Six subscribers with 200,000 rows on four cores of a busy machine, in seconds from acceptance:
 
 | | First load | Rewrite |

@@ -108,7 +108,9 @@ public final class ShortageMeter {
   private boolean urgent(String thread) {
     try {
       ProcStat stat = ProcStat.read(process.resolve("task").resolve(thread));
-      return stat.nice() < BULK_NICE && !stat.name().contains("Compiler");
+      return stat.nice() < BULK_NICE
+          && !stat.name().startsWith("tidemark-bulk")
+          && !stat.name().contains("Compiler");
     } catch (IOException _) {
       return false;
     }

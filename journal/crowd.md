@@ -77,12 +77,12 @@ Free memory never fell under 32 GB, so about 30,000 rows would fit. We did not t
 1. **The servers' five cores, before any table.** They were 100% busy with 13 cold JVMs and a thousand arrivals. There were 18
    elections in five minutes. While ticks stopped, subscribers dropped their parents, up to 12,700 times a minute, and each new
    connection cost a handshake on the same cores. The elections ended within 20 s of the move to eight cores,
-   and the redials two minutes later. Nothing paces those redials across a fleet.
+   and the redials two minutes later. [That loop has since been broken](feedback-loops.md).
 2. **The subscribers' cores, from then on.** They were 100% busy in every phase. In the worst seconds the slowest subscriber's threads
    waited 680 to 970 ms of each second for a core, while changes were saved within 125 ms. Each process got 2.4% of a core, of which the
    stream's thread took 1.9 at 200 changes a second.
 
 On such slow nodes the swarm did not form: relays sent 6,033 MB of the snapshot and peers 49, while the machine opened 2,200
-connections a second. The likely cause is the 2 s that a neighbour has to join, but we did not confirm it. Collections took 14% of the
+connections a second. The cause was [the 2 s that a neighbour had to join](feedback-loops.md#the-swarm-that-never-formed). Collections took 14% of the
 cores as the load ended, so 28 MB is too tight a heap. One origin logged Ratis's `Already running a method` during an election, which led us to
 [a race that could lose a write](faults-found/origin.md#a-vote-in-the-middle-of-an-append).

@@ -57,7 +57,7 @@ raised priority. Times are to 99% of the children, in ms; costs are one relay's.
 
 **With two standbys the target of 250 ms is still missed** in the worst moment of each healthy run, although the relay now has
 a third of its core to spare. Its own children need 1,330 Mbit/s and the budget is 134, so the rest of the bytes suggest that
-children still change parents when their own JVM stalls. That was not traced. Without standbys one core carries 2,000, the most
+children still change parents when their own JVM stalls. That was [traced later](feedback-loops.md#asking-because-of-ones-own-sleep), on a small fleet. Without standbys one core carries 2,000, the most
 that was tried. Children on separate machines would settle it.
 
 `bin/rig sim-tree`, seed 1, a relay killed and another frozen, 99% / 100% in ms:

@@ -2,6 +2,7 @@ package io.tidemark.cli.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.Outcome;
@@ -9,6 +10,7 @@ import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
+import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +128,36 @@ class ClusterTest {
       cluster.awaitCheck(0);
       assertThat(Outcome.at(cluster.origins.get(leader).node().http(), "get", "user-7").out())
           .contains("{\"night\":\"monday\",\"seen\":\"1\"}");
+    }
+  }
+
+  @Test
+  void aViewThatKeepsAReplacedRowExpiresAfterTheLifetimeThatItsHostChose() throws Exception {
+    try (var cluster = new Cluster(dir, 1, Duration.ofHours(1));
+        var writer = Writer.connect(cluster.urls());
+        Subscriber subscriber =
+            Subscriber.builder()
+                .origins(cluster.urls())
+                .directory(dir.resolve("subscriber"))
+                .viewLifetime(Duration.ofMillis(50))
+                .start()) {
+      cluster.awaitCheck(1);
+      succeeds(cluster.publish("monday"));
+      subscriber.awaitReady(Cluster.PATIENCE);
+      try (View view = subscriber.view()) {
+        writer.write(Change.setTags("user-0", Map.of("night", "late"))).join();
+        await()
+            .atMost(Cluster.PATIENCE)
+            .ignoreException(ViewExpiredException.class)
+            .until(() -> tag(subscriber, "user-0", "night").equals("late"));
+
+        // Well short of the default lifetime, which is 10 s.
+        await()
+            .atMost(Duration.ofSeconds(7))
+            .untilAsserted(() ->
+                assertThatThrownBy(() -> view.get("user-0"))
+                    .isInstanceOf(ViewExpiredException.class));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.rig.roles.Waits;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,17 +49,23 @@ final class ValkeyParent {
 
   private void ping(Place choice) {
     while (true) {
+      boolean answers = false;
       try (Jedis server = ValkeyServers.connect(choice.address(), timeout)) {
         while (true) {
           List<Object> role = server.roleBinary();
+          answers = true;
           answered(
               choice,
               role.size() > 3 && new String((byte[]) role.get(3), UTF_8).equals("connected"));
           Waits.sleep(PING_INTERVAL);
         }
-      } catch (JedisException _) {
-        silent(choice);
-        Waits.sleep(PING_INTERVAL);
+      } catch (JedisException e) {
+        // Sentinel closes the connections of a server that it moves, so a closed one is tried
+        // again.
+        if (!answers || e.getCause() instanceof SocketTimeoutException) {
+          silent(choice);
+          Waits.sleep(PING_INTERVAL);
+        }
       }
     }
   }

@@ -56,6 +56,21 @@ The prices:
 One real failover took 618 ms where seven others, old and new, took 47 to 79. Its subscriber was still shunning the one relay that was left, which had been
 killed twice just before. The old code does the same in the simulator, at 580 ms. A child with no standby now retries as soon as one with no primary.
 
+### The first price hid a stall
+
+A review took the newcomer's case further. A dial that gets no answer outlasts the wait that follows it, so a node with no primary went round its first
+ten or so candidates for as long as they were frozen. The old code did too, less often. Now the candidate that failed longest ago goes next.
+Seconds until ten simulated newcomers have a parent, one seed:
+
+| Frozen relays | 870733f | With six dials at once | Taking turns |
+|---|---|---|---|
+| 6 of 6 | 2 | 10 | 10 |
+| 8 of 8 | 8 to 51 | 42 to 93 | 11 |
+| 10 of 10 | Nine had none after 120 | None had one | 12 |
+| 18 of 20 | One had none | Three had none | Up to 22 |
+
+A subscriber that has a primary when the fault strikes was never affected. This was not run on real processes.
+
 ## The swarm that never formed
 
 The suspect was guilty. With 30 subscribers on one core, 2,177 dials to peers ended at the 2 s limit, and three in a finished exchange. It needed no

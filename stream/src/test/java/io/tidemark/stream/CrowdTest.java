@@ -58,6 +58,15 @@ class CrowdTest {
   }
 
   @Test
+  void aNewcomerGetsPastAnyNumberOfFrozenRelays() {
+    tree.readers.values().forEach(child -> child.host.kill());
+    tree.hosts("relay").forEach(SimHost::pause);
+    Reader newcomer = tree.startReader("sub-" + CHILDREN);
+    tree.await(() -> newcomer.feed.upstream() != null, seconds(15));
+    assertThat(newcomer.feed.upstream()).startsWith("origin");
+  }
+
+  @Test
   void aChildThatStoodStillReadsWhatWaitsBeforeItAsks() {
     tree.sim.runFor(seconds(2));
     int asks = tree.asks;

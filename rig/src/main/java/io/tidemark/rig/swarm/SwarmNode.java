@@ -11,6 +11,7 @@ import io.tidemark.core.Role;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
+import io.tidemark.net.Urgency;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +57,8 @@ public final class SwarmNode {
     }
     Node self = nodes.get(Integer.parseInt(args[3]));
     List<Node> tree = nodes.stream().filter(node -> node.role() != Role.SUBSCRIBER).toList();
-    try (var transport = new Transport(Address.parse(self.address()), null, SwarmNode::die)) {
+    Urgency bulk = self.role() == Role.SUBSCRIBER ? Urgency.RESTING : Urgency.BULK;
+    try (var transport = new Transport(Address.parse(self.address()), null, bulk, SwarmNode::die)) {
       Mover mover =
           Mover.make(
               System.getProperty(MOVER), transport.bulkEnv(), new FileDisk(Path.of(args[0])), self);

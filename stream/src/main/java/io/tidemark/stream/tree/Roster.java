@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,11 +146,13 @@ final class Roster {
     boolean inNeed =
         connected.size() < 2 || (self.role() == Role.RELAY ? !rooted : primary == null);
     boolean hasRoom = connected.size() < MOST_CONNECTIONS || expendable(now, false) != null;
+    Predicate<Node> free = node -> !connected.containsKey(node) && !shunned.has(node, now, inNeed);
+    long turnNanos = turnNanos(free, now);
     Predicate<Node> willDo =
         node -> {
           Parent parent = connected.get(node);
           return parent == null
-              ? hasRoom && !shunned.has(node, now, inNeed)
+              ? hasRoom && free.test(node) && shunned.failedNanos(node) <= turnNanos
               : !parent.isSilent(now) && (!parent.hasAnswered() || parent.isSound(now));
         };
     Node first = candidates.primary(willDo);
@@ -157,7 +160,7 @@ final class Roster {
     wantedStandbys = first == null ? List.of() : candidates.standbys(first, willDo);
     dial(first, false);
     wantedStandbys.forEach(node -> dial(node, false));
-    scout(now, rooted, inNeed);
+    scout(now, rooted, free);
     closeSpares(now);
   }
 
@@ -173,18 +176,29 @@ final class Roster {
     close(parent);
   }
 
-  private void scout(long now, boolean rooted, boolean inNeed) {
+  /**
+   * Candidates that failed after this time wait for their turn. A dial that gets no answer outlasts
+   * the wait after it, so a node with no primary would otherwise go round its first few for ever.
+   */
+  private long turnNanos(Predicate<Node> free, long now) {
+    if (primary != null || connected.values().stream().noneMatch(parent -> parent.isSilent(now))) {
+      return Long.MAX_VALUE;
+    }
+    return Stream.concat(candidates.usual().stream(), candidates.lastResort().stream())
+        .filter(free)
+        .mapToLong(shunned::failedNanos)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void scout(long now, boolean rooted, Predicate<Node> free) {
     if (primary == null
         || !scouting.isCalledFor(
             Math.max(live.newestTickNanos(), intake.headNanos()), rooted, now)) {
       scout = null;
       return;
     }
-    Node next =
-        scouting.next(
-            candidates,
-            node -> !connected.containsKey(node) && !shunned.has(node, now, inNeed),
-            now);
+    Node next = scouting.next(candidates, free, now);
     if (next != null) {
       scout = next;
       dial(next, true);

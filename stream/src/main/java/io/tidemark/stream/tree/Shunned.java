@@ -17,7 +17,7 @@ final class Shunned {
   /**
    * The waits are from the failure: the usual one, and that of a node with no parent that delivers.
    */
-  private record Failure(int count, long untilNanos, long inNeedUntilNanos) {}
+  private record Failure(int count, long atNanos, long untilNanos, long inNeedUntilNanos) {}
 
   private final Env env;
   private final Map<Node, Failure> failures = new HashMap<>();
@@ -34,6 +34,7 @@ final class Shunned {
         node,
         new Failure(
             count + 1,
+            env.clock().nanos(),
             until(Math.min(count, MOST_DOUBLINGS), atLeast),
             until(Math.min(count, MOST_DOUBLINGS_IN_NEED), atLeast)));
     return count + 1;
@@ -42,6 +43,12 @@ final class Shunned {
   boolean has(Node node, long now, boolean inNeed) {
     Failure failure = failures.get(node);
     return failure != null && now < (inNeed ? failure.inNeedUntilNanos() : failure.untilNanos());
+  }
+
+  /** When it last failed; before all time if it has not. */
+  long failedNanos(Node node) {
+    Failure failure = failures.get(node);
+    return failure == null ? Long.MIN_VALUE : failure.atNanos();
   }
 
   void forgive(Node node) {

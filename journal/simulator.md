@@ -28,3 +28,7 @@ The first 1,300 seeds found no fault in the product, which was a surprise and a 
 Three of those seeds failed on the simulator's own check. A subscriber loaded log 2, for which `adopt` had
 been run, just after log 3 had been created; the check asked log 3 whether `adopt` had been run. It now asks
 the log that was loaded. The seeds, the workload and the limits are as they were.
+
+Seed 32289 failed to converge: a relay heard nothing for the 90 s after every fault was healed. The simulator had not healed it. It fixed each
+arrival's time as the bytes reached the door, and what had come in under a cap of 29 kbit/s kept the link busy until 124.7 s, of a run that was healed at 31.6.
+Arrivals now go in one at a time, at the rate of the moment. The seed, the faults and the limits are as they were, and it passes.

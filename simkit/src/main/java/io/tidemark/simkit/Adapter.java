@@ -5,12 +5,14 @@ import java.util.Deque;
 
 /** A host's link. Connections take turns going out, and share one queue coming in. */
 final class Adapter {
+  private record Arrival(int bytes, Runnable onIn) {}
+
   private final Simulation sim;
   private final Deque<SimLink> turns = new ArrayDeque<>();
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private long upBitsPerSecond;
   private long downBitsPerSecond;
   private long upFreeAtNanos;
-  private long downFreeAtNanos;
   private boolean busy;
   private long sentBytes;
   private long receivedBytes;
@@ -50,11 +52,30 @@ final class Adapter {
     return upFreeAtNanos;
   }
 
-  /** Returns when the last of these bytes, which are at the door now, is in. */
-  long receive(int bytes) {
+  /** Runs the task once these bytes, which are at the door now, are in. */
+  void receive(int bytes, Runnable onIn) {
     receivedBytes += bytes;
-    downFreeAtNanos = Math.max(downFreeAtNanos, sim.nanos()) + nanosFor(bytes, downBitsPerSecond);
-    return downFreeAtNanos;
+    if (downBitsPerSecond == 0 && arrivals.isEmpty()) {
+      onIn.run();
+      return;
+    }
+    arrivals.add(new Arrival(bytes, onIn));
+    if (arrivals.size() == 1) {
+      letIn();
+    }
+  }
+
+  /** One at a time, so that a new rate applies to those that already wait. */
+  private void letIn() {
+    sim.at(
+        sim.nanos() + nanosFor(arrivals.element().bytes(), downBitsPerSecond),
+        () -> {
+          Arrival first = arrivals.remove();
+          if (!arrivals.isEmpty()) {
+            letIn();
+          }
+          first.onIn().run();
+        });
   }
 
   long sentBytes() {

@@ -187,7 +187,7 @@ final class SimLink implements Link {
         lastArrivalNanos,
         () -> {
           if (to.process.isAlive()) {
-            to.process.at(to.host().adapter().receive(bytes), onRead);
+            to.host().adapter().receive(bytes, () -> to.process.at(sim.nanos(), onRead));
           } else if (to.host().isPowered() && !sim.network().isBlocked(to.host(), host())) {
             fail("connection reset");
           } else {

@@ -61,6 +61,22 @@ class SimulationTest {
   }
 
   @Test
+  void liftingAReceiversCapSpeedsUpWhatAlreadyWaits() {
+    sim.host("b").linkRate(80_000);
+    Inbox b = listen("b");
+    Link link = connect("a", "b", new Inbox());
+    for (int i = 0; i < 100; i++) {
+      link.send(new byte[1000]);
+    }
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(b.frames).isBetween(5, 10);
+
+    sim.host("b").linkRate(0);
+    sim.runFor(Duration.ofMillis(200));
+    assertThat(b.frames).isEqualTo(100);
+  }
+
+  @Test
   void aFrozenReceiverHoldsItsSenderBack() {
     Inbox b = listen("b");
     var a = new Inbox();

@@ -93,7 +93,7 @@ class Pipeline:
             file.writelines(json.dumps({"key": key, "tags": tags}) + "\n" for key, tags in rows)
             json.dump(stamp["offsets"], offsets)
         command = [f"{self.cluster.subscribers[-1].checkout}/bin/tidemark", "publish", file.name, "--json", *flags]
-        command += [f"--origin={self.cluster.urls}", f"--id={build}", f"--at={stamp['at']}", "--timeout=60s"]
+        command += [f"--origin={self.cluster.urls}", f"--id={build}", f"--at={stamp['at']}", "--timeout=30s"]
         command += [f"--at-offsets={offsets.name}"] if stamp["offsets"] else []
 
         def attempt(_: Node) -> bool | None:

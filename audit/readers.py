@@ -23,7 +23,7 @@ class Reader:
         ways = {self.read: 1, self.redis: 0.5, self.status: 0.3, self.dump: 150 / self.cluster.rows}
         if self.node.role == "origin":
             ways = {self.read: 1, self.fleet: 0.2, self.recent_log: 0.03}
-        while not done.wait(0.06 if self.node.role == "origin" else 0.02):
+        while not done.wait(0.02 if self.node.role == "origin" else 0.01):
             random.choices(list(ways), list(ways.values()))[0]()
 
     def begin(self, via: str) -> Event:

@@ -11,7 +11,7 @@ from typing import Callable
 from .cluster import Cluster, Node
 from .faults import CUTS, DISK, LOSE_A_DISK, NETWORK, OF_MANY, PROCESS, Fault, Faults
 from .model import TOTAL
-from .pipeline import PATIENCE_S, Pipeline
+from .pipeline import Pipeline
 from .readers import Reader
 from .record import now
 from .wire import request
@@ -158,7 +158,7 @@ class Run:
 
     def finish(self, stop: threading.Event, threads: list[threading.Thread]) -> None:
         stop.set()
-        self.wait(lambda: any(thread.is_alive() for thread in threads) and "the clients to finish", PATIENCE_S)
+        self.wait(lambda: any(thread.is_alive() for thread in threads) and "the clients to finish")
 
     def play(self) -> None:
         try:

@@ -21,7 +21,7 @@ class Writer:
         self.ids = (f"{name}.{number}" for number in itertools.count(1))
 
     def rest(self) -> bool:
-        return self.done.wait(self.rng.uniform(0, 0.08))
+        return self.done.wait(self.rng.uniform(0, 0.04))
 
     def change(self) -> Change:
         """Half of the changes fall on eight rows."""

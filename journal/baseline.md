@@ -55,6 +55,10 @@ Worst second for 99% of 100 subscribers, in ms, alternately with the baseline.
 |---|---|---|---|---|
 | fcdc3b8 | 80, 120, 122 | 272, 165, 197 | 339, 315, 304 | 865, 634, 780 |
 | 0eb8676 | 81, 62, 75 | 231, 253, 196 | 356, 313, 370 | 860, 866, 653 |
+| edcf1dc | 90, 64, 56 | 326, 210, 193 | 306, 291, 299 | 779, 682, 836 |
+
+Between edcf1dc and 2846990, the first load of those 100 went from 4.5 to 5.0 s to 5.2 to 6.6, and its worst second from 126 to 595 ms to 109 to 169. That
+is the trade that [resting](scheduling.md#resting-in-place-of-niceness) makes. They were not timed against each other.
 
 With 300 subscribers and all roles sharing the cores, the machine was saturated, and the refresh with faults was no better:
 1,877, 1,050 and 1,047 ms for the baseline, and 3,305, 1,102 and 941 at commit 9b71a17. The first of those met a busy

@@ -81,4 +81,4 @@ The same stall is the likely cause of elections that came 2 s after a 10 GB publ
 ## What to try next
 
 1. Find the second at the start of a rewrite's download that reached 260 and 314 ms for the whole fleet. In the worse one a relay's cores were 74% busy.
-2. Run the peers on separate machines. On one, Tidemark's 300 JVMs are short of cores, and Kafka's 300 threads are not.
+2. Run [the peers](peers.md) with a large table. They have only run with 10,000 rows.

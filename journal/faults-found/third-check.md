@@ -31,12 +31,13 @@ was understated. Eight failed, for these reasons.
 | 2 (seeds 19731, 142705) | `recovers`: the last read of the log | The recorder asked for the log from `log_after` in `/v1/status`, and got `log_gone`. That field stayed at 0 while the one in `/v1/fleet` rose to 36,000. A timeout was the first, wrong, guess | It asks from the field in `/v1/fleet`. The manual now says how the two differ |
 | 2 (seeds 19727, 19728) | `recovers`: a publish did not end. In one, `saved_once` could not place the writes that had timed out, as the log was never read | Two clusters shared six cores, with none idle. A publish of 3 MB spent over 30 s, which was its `--timeout`, auditing the seam or copying, and restarted origins took up to 45 s to be level. Alone on those cores, they take about 2 to 6 s and 10 s | The load is about half as many requests, each node has a session of its own for the scheduler, and a run has six cores. The command has 60 s, and the clients 120 s to finish. The 60 s for recovery is unchanged. A stalled run reads the log |
 
-The last row loosens the test. No promise bounds a publish on a machine with no processor to spare, but low-priority work
-there was over five times slower, and the audit no longer looks at that case.
+The last row loosened the test, so its time limits and its load were put back afterwards. A review of the two records found no wrong answer, and one publish that
+ended 6 s after the limit. The other never ended: each retry starts again from nothing, so on starved cores a publish with a short `--timeout` can fail every time. 15,993 of one run's
+reads could not be compared with the whole model. A run still has six cores to itself, so the starved case is not replayed.
 
 ## Runs of the finished audit
 
-Each was played once, with a fresh seed and six cores, and all 26 passed. A dump is a whole table, from a subscriber or an
+Each was played once, with a fresh seed and six cores, and all passed. A dump is a whole table, from a subscriber or an
 export. Faults include the steps of upgrades, and rollbacks the automatic ones.
 
 | Commit | Runs | Writes | Unknown outcomes | Reads | Of those, over 1 s old | Dumps | Publishes | Rollbacks | Vetoes | Faults | Of those, during a publish |
@@ -44,6 +45,7 @@ export. Faults include the steps of upgrades, and rollbacks the automatic ones.
 | 1ae2e58 | 8, one an upgrade; seeds from 145092 | 115,770 | 22,042 | 150,862 | 3,093 | 1,158 | 69 | 16 | 2 | 114 | 83 |
 | eec1846 | All 12, with both upgrades from 3e9abea and from 3953f21; seeds from 418392 | 183,657 | 33,049 | 228,491 | 2,424 | 1,658 | 104 | 34 | 1 | 128 | 71 |
 | eec1846 | 6 more of `short-log` and `vetoes`, as the 12 had drawn one veto and hardly a reload after a dropped log; seeds from 40962 | 82,670 | 10,100 | 107,838 | 6,019 | 813 | 61 | 23 | 6 | 66 | 39 |
+| 2846990 | All 12, with the first time limits and about the first load; seeds from 793491 | 189,057 | 24,592 | 231,682 | 3,945 | 1,537 | 98 | 14 | 2 | 136 | 84 |
 
 "Unknown outcomes" counts attempts that got no answer, 5xx or 429, and the `Writer`'s timeouts.
 

@@ -120,3 +120,24 @@ rests there too, a first load of 250,000 rows took 15 to 22 s against 6 to 15, w
 
 Letting replay rest as well, up to 100 ms a slice, showed nothing in five pairs (82 to 596 ms against 93 to 139), and was dropped. It now applies a slice
 as one step, so that a hot row is written once; we did not measure that apart.
+
+### At 300 on one machine
+
+The rule that was kept had only three crowded runs, with the servers resting too: 145, 199 and 199 ms in the 10% refresh, and 98, 141 and 281 in the rewrite. So commit ab61f78
+was timed alternately with 870733f, with 300 subscribers on 23 cores and the servers on five. That is less processor each than above, and the
+newer commit also has [the swarm's and the tree's changes](feedback-loops.md).
+
+| Worst second for 99%, ms | 870733f | ab61f78 |
+|---|---|---|
+| First load | 228, 177, 274 | 343, 182, 165 |
+| 10% refresh with relay faults | 385, 366, 615 | 245, 293, 293 |
+| Rewrite with relay faults | 455, 538, 494 | 471, 234, 575 |
+
+**The gain is far smaller than the first trials promised:** about a quarter in the small refresh, and none that three runs show in the rewrite. Excusing waits may have given much of it back. We did not
+measure the rules apart at this size, nor the pauses of a real host.
+
+```sh
+R=kill-relay+freeze-relay+wait:5s
+taskset -c 0-4 bin/rig fleet --subscriber-cpus 5-27 --work /dev/shm/f --subscribers 300 --rows 10000 --stagger 30ms --script \
+  build,publish:one-wave,warm-up:10s,steady:5s,build:10,publish+$R,heal+warm-up:6s,rewrite:100,publish+$R
+```

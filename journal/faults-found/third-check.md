@@ -52,3 +52,11 @@ export. Faults include the steps of upgrades, and rollbacks the automatic ones.
 The cluster is small: two relays, four subscribers and at most 40,000 rows. The audit cannot see a fault that needs many
 relays, and 128 faults would seldom hit a race of microseconds. Its first runs passed on commits that still had the flaws in
 followers' acknowledgements which were then found by reading Ratis.
+
+## One full disk stops writes
+
+Four more runs followed at 4eb4cc4, with the origins' readers at their first pace too, seeds from 553981. Three passed. `mixed --seed 553981` failed `goes_on`, and no other check: no write
+was saved for 7.4 s. One origin's disk had been filled. It logged that writes were refused, and took them again 2 s after it had room. Ticks and rollouts went on meanwhile.
+
+Refusing writes near a full disk is by design, but here the other two origins had room. We take it that the full one was leading, and kept the lead because its small entries still fitted. It should hand over
+to a member that has room. **That is not done**, and the check is unchanged, so the audit can fail in this way again.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Outfit(String release, @Nullable Validity certificate) {
   /** This build's. Not from the manifest, which in a host's one big jar would be the host's. */
-  public static final String RELEASE = "0.2.0";
+  public static final String RELEASE = "0.3.0";
 
   private static final int RELEASE_CHARS = 40;
 

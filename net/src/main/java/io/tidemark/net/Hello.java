@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the one that the sender belongs to
  */
 record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
   private static final int MAGIC = 0x54444D4B; // "TDMK"
 
   /** The start, which every format shares, so that any release can name the other's. */

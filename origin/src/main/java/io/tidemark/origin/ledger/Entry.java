@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logId the leader's offer of a log id; the first entry's is taken
  * @param namedWriters the leader's cap, so that members set up differently still decide alike
- * @param format the one that it was written in. Applied again, an entry of release 0.1 must make
- *     the very batch that it made then
+ * @param format the one that it was written in. Applied again, an entry of an earlier release must
+ *     make the very batch that it made then
  */
 public record Entry(
     @Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals, int format) {
   static final int OLD_FORMAT = 2;
-  private static final int FORMAT = 3;
+
+  /** That of release 0.2.0. */
+  static final int FORMAT_3 = 3;
+
+  private static final int FORMAT = 4;
 
   public Entry(@Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals) {
     this(logId, wallMillis, namedWriters, proposals, FORMAT);

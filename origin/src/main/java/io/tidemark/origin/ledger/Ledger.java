@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
 public final class Ledger {
   private static final int OLD_FORMAT = 2;
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final int MARKS = 4;
 
   /** What applying an entry produces, in the order of these methods. */

@@ -5,6 +5,7 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Chains;
 import org.jspecify.annotations.Nullable;
 
 /** Exact checks on where a stamp comes from, and on what an id was first used for. */
@@ -19,6 +20,25 @@ public final class Provenance {
           "another_log",
           "the stamp was cut from another cluster's log, and means nothing in this one (%s): build again from a new cut"
               .formatted(own));
+    }
+  }
+
+  /**
+   * Refuses a position that was taken from changes which this log has since lost. One whose changes
+   * the log has dropped passes, and is refused by whoever needs them.
+   *
+   * @param chain null if the caller has none
+   */
+  public static void checkChain(long position, @Nullable String chain, long head, BuildSite site) {
+    if (chain == null) {
+      return;
+    }
+    String own = position > head ? "" : Chains.text(position, head, site);
+    if (own != null && !own.equals(chain)) {
+      throw new RefusedException(
+          "another_history",
+          "position %d was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut"
+              .formatted(position));
     }
   }
 

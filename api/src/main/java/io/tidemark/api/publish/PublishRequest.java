@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsets for each source the last offset in the build
  * @param logId the log that a stamp file names, which shows that {@code cut} wrote it
  * @param files for messages, how places in each file begin, such as "part-3.csv line"
+ * @param chain the log's chain at {@code at}, if a stamp file gives it
  */
 public record PublishRequest(
     String id,
@@ -25,7 +26,8 @@ public record PublishRequest(
     Set<Guess> force,
     boolean dryRun,
     boolean hold,
-    boolean oneWave) {
+    boolean oneWave,
+    @Nullable String chain) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -37,6 +39,21 @@ public record PublishRequest(
     }
     files = List.copyOf(files);
     force = Set.copyOf(force);
+  }
+
+  /** With a stamp that has no chain. */
+  public PublishRequest(
+      String id,
+      long at,
+      @Nullable Map<String, Long> offsets,
+      @Nullable String logId,
+      List<String> files,
+      @Nullable Long expectRows,
+      Set<Guess> force,
+      boolean dryRun,
+      boolean hold,
+      boolean oneWave) {
+    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */

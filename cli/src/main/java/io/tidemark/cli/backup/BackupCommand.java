@@ -7,6 +7,7 @@ import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.WholeLines;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -135,15 +136,20 @@ public final class BackupCommand extends Action {
       folder.writeErasures(list);
       erased = list.size();
     }
-    Call export = Call.get("/v1/export").query("at", head.cursors().position());
-    try (Reply reply = origins.open(export.patience(PATIENCE))) {
+    Call export =
+        WholeLines.counted(Call.get("/v1/export"))
+            .query("at", head.cursors().position())
+            .query("chain", head.chain())
+            .patience(PATIENCE);
+    try (Reply reply = origins.open(export)) {
       // Asked of the origin that sends the rows, in case the addresses lead to two clusters.
       JsonNode own = Replies.tree(origins.callAt(reply.server(), Call.get("/v1/seed")));
       if (!own.path("log_id").asString().equals(head.logId().toString())) {
         throw new Failure("the origins do not all have one log: check --origin");
       }
       long version = Long.parseLong(Objects.requireNonNull(reply.header("Tidemark-Version")));
-      return describe(head, version, folder.writeRows(reply.body()), erased, reply);
+      long rows = folder.writeRows(WholeLines.of(origins, export, reply));
+      return describe(head, version, rows, erased, reply);
     }
   }
 
@@ -160,10 +166,7 @@ public final class BackupCommand extends Action {
       if (!header.hasNonNull("cursors")) {
         throw new Failure("this subscriber is of release 0.1, and knows no source's offset");
       }
-      long rows = folder.writeRows(lines);
-      if (rows != header.path("rows").asLong()) {
-        throw new EOFException(rows + " rows came, of " + header.path("rows"));
-      }
+      long rows = folder.writeRows(WholeLines.exactly(header.path("rows").asLong(), lines));
       return describe(
           Replies.as(LogCursors.class, header), header.path("version").asLong(), rows, null, reply);
     }

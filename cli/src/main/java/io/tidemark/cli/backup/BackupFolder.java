@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import static io.tidemark.cli.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,6 +10,7 @@ import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.core.MalformedException;
+import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.OwnerOnly;
 import java.io.IOException;
@@ -87,9 +89,7 @@ final class BackupFolder {
           try (var out = new ZstdOutputStream(file, 1).setChecksum(true)) {
             var buffer = new byte[BUFFER];
             for (int count; (count = lines.read(buffer)) >= 0; ) {
-              for (int i = 0; i < count; i++) {
-                rows += buffer[i] == '\n' ? 1 : 0;
-              }
+              rows += CountedLines.count(buffer, 0, count);
               out.write(buffer, 0, count);
             }
           }
@@ -135,12 +135,6 @@ final class BackupFolder {
     }
     sync(path);
     written.put(name, HexFormat.of().formatHex(digest.digest()));
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   /** Reads every byte of a backup, and refuses it by the name of a file that is not whole. */

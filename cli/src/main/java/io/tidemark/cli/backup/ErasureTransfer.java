@@ -8,6 +8,7 @@ import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +54,8 @@ public final class ErasureTransfer {
         throw new Failure("the origins do not all have one log: check their addresses");
       }
       return list;
+    } catch (MalformedException e) {
+      throw new IOException(e.getMessage(), e); // It was cut off on its way.
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
+import io.tidemark.cli.WholeLines;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -53,7 +54,7 @@ record Baseline(UUID log, long version, long position, List<Cursors.Source> sour
     long position = cut.path("position").asLong();
     try (Reply log = upstream.log(look, before, position)) {
       LoggedChange.forEach(
-          log.body(),
+          WholeLines.exactly(position - before, log.body()),
           change ->
               sources.merge(
                   change.source(),

@@ -2,6 +2,7 @@ package io.tidemark.cli.follow;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
+import io.tidemark.cli.WholeLines;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -70,7 +71,7 @@ final class Copier {
                 save(look, piece);
               });
       try (Reply log = upstream.log(look, position, through)) {
-        LoggedChange.forEach(log.body(), stretch::add);
+        LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
       upstream.forgetHeadsThrough(position);

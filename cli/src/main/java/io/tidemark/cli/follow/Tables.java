@@ -4,6 +4,7 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
+import io.tidemark.cli.WholeLines;
 import io.tidemark.cli.backup.ErasureTransfer;
 import io.tidemark.cli.backup.Seeding;
 import io.tidemark.cli.pipeline.Upload;
@@ -93,7 +94,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
         "copying version %d at position %d".formatted(state.version(), state.position()));
     Path file = Files.createTempFile("tidemark-follow-", ".jsonl");
     file.toFile().deleteOnExit();
-    Call export = Call.get("/v1/export").query("at", state.position()).patience(EXPORT_PATIENCE);
+    Call export =
+        WholeLines.counted(Call.get("/v1/export"))
+            .query("at", state.position())
+            .patience(EXPORT_PATIENCE);
     try {
       try (Reply reply = upstream.origins().open(export);
           var out = Files.newOutputStream(file)) {
@@ -102,7 +106,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
               "the followed cluster has changed its version while version %d was being copied"
                   .formatted(state.version()));
         }
-        reply.body().transferTo(out);
+        WholeLines.of(upstream.origins(), export, reply).transferTo(out);
       }
       Upstream.requireLog(state.log(), upstream.look().log());
       List<TableFile> table = TableFile.find(List.of(file), null);

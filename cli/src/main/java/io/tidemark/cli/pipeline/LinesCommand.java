@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.DurableFiles;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.WholeLines;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
@@ -18,8 +20,9 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,15 +53,18 @@ abstract class LinesCommand extends Action {
   /** The log that the stamp files name. */
   private @Nullable String logId;
 
+  /** The chains that the stamp files give, by the names of their parameters. */
+  private final Map<String, @Nullable String> chains = new TreeMap<>();
+
   /** The position to read up to: the stamp's, or the one typed with a flag. */
   final @Nullable Long end(@Nullable Long typed, String flag) throws IOException {
     if (stamp != null && typed != null) {
       throw usage("give only one of --stamp and " + flag);
     }
-    return stamp == null ? typed : Long.valueOf(position(stamp));
+    return stamp == null ? typed : Long.valueOf(position(stamp, "chain"));
   }
 
-  final long position(Path stampPath) throws IOException {
+  final long position(Path stampPath, String chainParameter) throws IOException {
     StampFile file = StampFile.read(stampPath);
     if (file.offsets() != null) {
       throw new Failure(stampPath + " has offsets, which are no one position of the log");
@@ -66,19 +72,25 @@ abstract class LinesCommand extends Action {
       throw new Failure("the two stamps were cut from different logs");
     }
     logId = file.logId();
+    chains.put(chainParameter, file.chain());
     return file.position();
   }
 
   /** Copies the answer to the output, and returns the exit code. */
-  final int print(Call call) throws IOException {
+  final int print(Call plain) throws IOException {
+    Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
+    for (var chain : chains.entrySet()) {
+      call = call.query(chain.getKey(), chain.getValue());
+    }
     try (Origins origins = cluster.connect()) {
       origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.
-      try (Reply reply = origins.open(call.query("log_id", logId).patience(PATIENCE))) {
+      try (Reply reply = origins.open(call)) {
         String version = reply.header("Tidemark-Version");
         if (version != null) {
           progress("exporting version " + version);
         }
-        return output == null ? show(reply.body()) : save(reply.body(), output);
+        InputStream lines = WholeLines.of(origins, call, reply);
+        return output == null ? show(lines) : save(lines, output);
       } catch (IOException e) {
         throw new Failure(
             "the output is incomplete (" + Failures.describe(e) + "): run the command again", e);
@@ -106,7 +118,7 @@ abstract class LinesCommand extends Action {
       try (OutputStream to = Files.newOutputStream(Files.createFile(partial, OwnerOnly.FILE))) {
         bytes = lines.transferTo(to);
       }
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.rename(partial, file);
       return result(
           Json.object("file", file.toString(), "bytes", bytes),
           "Wrote " + Text.printable(file.toString()) + ".");

@@ -41,7 +41,10 @@ public final class LogCommand extends LinesCommand {
     if ((typedAfter == null) == (afterStamp == null)) {
       throw usage("give one of --after A and --after-stamp PATH");
     }
-    long after = afterStamp != null ? position(afterStamp) : Objects.requireNonNull(typedAfter);
+    long after =
+        afterStamp != null
+            ? position(afterStamp, "after_chain")
+            : Objects.requireNonNull(typedAfter);
     Long through = end(typedThrough, "--through");
     if (after < 0 || (through != null && through < after)) {
       throw usage("--after must be 0 or more, and --through no less than that");

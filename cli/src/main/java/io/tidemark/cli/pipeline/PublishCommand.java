@@ -191,7 +191,7 @@ public final class PublishCommand extends Action {
       throw usage(
           "the build has no stamp: copy into its folder the _stamp.json that `tidemark cut --stamp` wrote, or give --stamp PATH, --at P (0 for a first table that reflects no change) or --at-offsets FILE");
     } else if (file == null) {
-      return new StampFile(null, null, at == null ? 0 : at, typed);
+      return new StampFile(null, null, at == null ? 0 : at, null, typed);
     } else if ((beside != null && !beside.equals(file))
         || (at != null && at != file.position())
         || (typed != null && !typed.equals(file.offsets()))) {
@@ -218,7 +218,8 @@ public final class PublishCommand extends Action {
         Set.copyOf(force),
         dryRun,
         hold,
-        oneWave);
+        oneWave,
+        stamp.chain());
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

@@ -2,6 +2,7 @@ package io.tidemark.cli.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.cli.DurableFiles;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +28,20 @@ import tools.jackson.core.JsonToken;
  *
  * @param logId the log that the position is in
  * @param cut the name of the cut at that position
+ * @param chain the log's chain at that position
  * @param offsets for each source, the last offset in the build
  */
 public record StampFile(
     @Nullable String logId,
     @Nullable String cut,
     long position,
+    @Nullable String chain,
     @Nullable Map<String, Long> offsets) {
   /** In a folder of parts, a name that starts so is no part. */
   static final String NAME = "_stamp.json";
 
-  private static final int FORMAT = 1;
+  private static final int OLDEST_FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int MAX_BYTES = 8 << 20;
   private static final String OFFSETS_SHAPE =
       "offsets must be one JSON object, such as {\"tags-0\": 930, \"tags-1\": 877}";
@@ -75,11 +78,12 @@ public record StampFile(
   /** Writes it into a folder, which is made if need be. */
   void writeInto(Path folder) throws IOException {
     Path partial = Files.createDirectories(folder).resolve("." + NAME + "." + UUID.randomUUID());
-    Files.write(
-        partial,
-        Json.bytes(
-            Json.object("format", FORMAT, "log_id", logId, "cut", cut, "position", position)));
-    Files.move(partial, folder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    var fields = Json.object("format", FORMAT, "log_id", logId, "cut", cut, "position", position);
+    if (chain != null) {
+      fields.put("chain", chain);
+    }
+    Files.write(partial, Json.bytes(fields));
+    DurableFiles.rename(partial, folder.resolve(NAME));
   }
 
   private static <T> T parse(Path file, Function<JsonParser, T> reader) throws IOException {
@@ -96,6 +100,7 @@ public record StampFile(
     String logId = null;
     String cut = null;
     Long position = null;
+    String chain = null;
     Map<String, Long> offsets = null;
     var seen = new HashSet<String>();
     for (String field; (field = in.nextName()) != null; ) {
@@ -105,12 +110,14 @@ public record StampFile(
       }
       switch (field) {
         case "format" -> {
-          if (ChangeJson.readLong(in, "format") != FORMAT) {
-            throw new FormatException("this release reads only stamps of format " + FORMAT);
+          long format = ChangeJson.readLong(in, "format");
+          if (format < OLDEST_FORMAT || format > FORMAT) {
+            throw new FormatException("this release reads only stamps up to format " + FORMAT);
           }
         }
         case "log_id" -> logId = text(in, field);
         case "cut" -> cut = text(in, field);
+        case "chain" -> chain = text(in, field);
         case "position" -> position = ChangeJson.readLong(in, "position");
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
@@ -120,7 +127,7 @@ public record StampFile(
     if (position == null ? offsets == null : position < 0) {
       throw new FormatException(SHAPE);
     }
-    return new StampFile(logId, cut, position == null ? 0 : position, offsets);
+    return new StampFile(logId, cut, position == null ? 0 : position, chain, offsets);
   }
 
   private static String text(JsonParser in, String field) {

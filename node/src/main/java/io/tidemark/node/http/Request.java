@@ -1,6 +1,7 @@
 package io.tidemark.node.http;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
@@ -29,6 +30,11 @@ public final class Request {
 
   public String method() {
     return head.method().name();
+  }
+
+  /** Whether the caller speaks HTTP/1.0, in which a stream that is cut off looks finished. */
+  public boolean isHttp10() {
+    return head.protocolVersion().equals(HttpVersion.HTTP_1_0);
   }
 
   HttpRequest head() {

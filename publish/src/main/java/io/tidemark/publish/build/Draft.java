@@ -1,6 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.NewVersion;
@@ -67,7 +66,10 @@ public final class Draft implements AutoCloseable {
     var erased = ErasedRows.at(position, site, job);
     long first = scans.isEmpty() && erased.any() ? site.catalog().logAfter() : plan.seam().first();
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
-    long chain = chainAt(position);
+    long chain =
+        Chains.at(position, site, job)
+            .orElseThrow(
+                () -> new IllegalStateException("this origin's log lacks position " + position));
     build = new Build(inputs, erased, plan.store() ? site.chunks() : null);
     RollForward sorted = plan.sorted();
     vanguard = new Vanguard(site.versions());
@@ -94,25 +96,6 @@ public final class Draft implements AutoCloseable {
     } catch (IOException | RuntimeException | Error e) {
       close();
       throw e;
-    }
-  }
-
-  private long chainAt(long end) {
-    if (end == 0) {
-      return Batch.FIRST_CHAIN;
-    } else if (end > Math.max(site.log().after(), site.catalog().logAfter())) {
-      return site.log().range(end - 1, end).next().chain();
-    }
-    // An idle log is dropped whole only when the snapshots stand at its head.
-    Transfer snapshot =
-        site.versions().history().inService().stream()
-            .map(Published::snapshot)
-            .filter(transfer -> transfer != null && transfer.position() == end)
-            .findAny()
-            .orElseThrow(
-                () -> new IllegalStateException("this origin's log lacks position " + end));
-    try (var stored = new StoredSnapshot(site.chunks(), snapshot.manifest(), job)) {
-      return Objects.requireNonNull(stored.manifest().table()).chain();
     }
   }
 

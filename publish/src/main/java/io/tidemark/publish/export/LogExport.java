@@ -15,6 +15,7 @@ import io.tidemark.publish.build.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +25,8 @@ import tools.jackson.core.JsonGenerator;
  * The changes in a range of the log.
  *
  * @param places whether each gets its position, and any source and offset
- * @param writes whether to mark the end of each write, one whose offsets are not new, and one whose
- *     source had gone back
+ * @param writes whether to mark the end of each write with its chain, one whose offsets are not
+ *     new, and one whose source had gone back
  */
 public record LogExport(long after, long through, boolean places, boolean writes) {
   /** Writes the changes as JSON Lines. */
@@ -51,6 +52,7 @@ public record LogExport(long after, long through, boolean places, boolean writes
     var ends = new HashSet<Long>();
     var repeated = new HashSet<Long>();
     var rewound = new HashSet<Long>();
+    String chain = HexFormat.of().toHexDigits(batch.chain());
     long position = batch.after();
     for (Write write : writes ? batch.writes() : List.<Write>of()) {
       if (write.gap() < 0) {
@@ -76,6 +78,7 @@ public record LogExport(long after, long through, boolean places, boolean writes
           }
           if (ends.contains(logged.position())) {
             json.writeBooleanProperty("ends_write", true);
+            json.writeStringProperty("chain", chain);
           }
           json.writeEndObject().writeRaw('\n');
         });

@@ -161,12 +161,12 @@ public final class OriginNode implements RunningNode {
     var status =
         new OriginStatus(origin.member(), consensus, origin.feed(), origin.bulk(), origin.tables());
 
-    var seeds = new SeedRoutes(consensus, versions, options.awaitRestore());
+    var seeds = new SeedRoutes(consensus, publisher.site(), options.awaitRestore());
     seeds.register(http);
     new WriteRoutes(consensus, seeds::awaited).addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);
-    new CutRoutes(versions).register(http);
+    new CutRoutes(publisher.site()).register(http);
     new ExportRoutes(publisher.site()).register(http);
     new ErasureRoutes(publisher.site(), consensus::seed).register(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);

@@ -7,7 +7,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Hold;
-import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.build.BuildSite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes, lists and releases cuts. A cut is a hold on the head and on the live version's snapshot.
  */
-public record CutRoutes(Versions versions) {
+public record CutRoutes(BuildSite site) {
   private static final Duration LIFETIME = Duration.ofDays(2);
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(30);
 
@@ -42,23 +42,25 @@ public record CutRoutes(Versions versions) {
     } else if (millis == 0 || millis > LONGEST_LIFETIME.toMillis()) {
       throw ApiException.badRequest("a cut lasts from 1ms to " + LONGEST_LIFETIME.toDays() + "d");
     }
-    return Response.json(
-        describe(
-            ControlAnswers.await(
-                versions.hold(
-                    name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ofMillis(millis)))));
+    Hold cut =
+        ControlAnswers.await(
+            site.versions()
+                .hold(name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ofMillis(millis)));
+    var fields = describe(cut);
+    fields.put("chain", ExportRoutes.chainAt(cut.position(), site));
+    return Response.json(fields);
   }
 
   /** Records that the cuts at a position were read, which a later publish's stamp is checked by. */
   void markRead(long position) {
-    List<Hold> holds = versions.holds();
+    List<Hold> holds = site.versions().holds();
     for (Hold cut : holds) {
       if (cut.kind() == Hold.Kind.CUT
           && cut.position() == position
           && holds.stream().noneMatch(hold -> hold.marksAsRead(cut))) {
         ControlAnswers.await(
-            versions.hold(
-                cut.readMark(), Hold.Kind.READ, position, Hold.NO_VERSION, LONGEST_LIFETIME));
+            site.versions()
+                .hold(cut.readMark(), Hold.Kind.READ, position, Hold.NO_VERSION, LONGEST_LIFETIME));
       }
     }
   }
@@ -74,13 +76,13 @@ public record CutRoutes(Versions versions) {
       throw new ApiException(
           404, "no_such_cut", "no cut has that name or position: see `tidemark cut list`");
     }
-    matching.forEach(cut -> ControlAnswers.await(versions.release(cut.name())));
+    matching.forEach(cut -> ControlAnswers.await(site.versions().release(cut.name())));
     return list(matching);
   }
 
   private List<Hold> cuts() {
-    ControlAnswers.await(versions.sync());
-    return versions.holds().stream()
+    ControlAnswers.await(site.versions().sync());
+    return site.versions().holds().stream()
         .filter(hold -> hold.kind() == Hold.Kind.CUT)
         .sorted(Comparator.comparingLong(Hold::takenMillis))
         .toList();
@@ -94,8 +96,8 @@ public record CutRoutes(Versions versions) {
     return Json.object(
         "position", cut.position(),
         "name", cut.name(),
-        "log_id", Objects.requireNonNull(versions.catalog()).logId().toString(),
-        "read", versions.holds().stream().anyMatch(hold -> hold.marksAsRead(cut)),
+        "log_id", Objects.requireNonNull(site.versions().catalog()).logId().toString(),
+        "read", site.versions().holds().stream().anyMatch(hold -> hold.marksAsRead(cut)),
         "version", cut.version() == Hold.NO_VERSION ? null : cut.version(),
         "taken", Instant.ofEpochMilli(cut.takenMillis()).toString(),
         "expires", Instant.ofEpochMilli(cut.expiresMillis()).toString());

@@ -1,5 +1,7 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.formats.CountedLines;
+import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
@@ -8,12 +10,14 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Chains;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.export.LogExport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a pipeline the rows at a cut, and the changes in a range. */
 public final class ExportRoutes {
@@ -33,15 +37,17 @@ public final class ExportRoutes {
   public void register(HttpServer http) {
     http.get("/v1/export", Permission.PUBLISH, this::rows);
     http.get("/v1/log", Permission.PUBLISH, this::changes);
+    http.get("/v1/chain", Permission.PUBLISH, this::chain);
   }
 
   private Response rows(Request request) {
     long position = request.queryLong("at");
     try {
-      Export export =
-          Export.at(position, ControlAnswers.await(site.versions().sync()), site.versions());
-      read(request, position);
-      return stream((out, job) -> export.writeTo(out, site, job))
+      long head = ControlAnswers.await(site.versions().sync());
+      read(request, position, head);
+      Export export = Export.at(position, head, site.versions());
+      new CutRoutes(site).markRead(position);
+      return stream(request, (out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));
     } catch (RefusedException e) {
       throw Errors.explain(e);
@@ -55,20 +61,71 @@ public final class ExportRoutes {
     if (through < after) {
       throw ApiException.badRequest("the range ends before it starts");
     }
-    read(request, through);
+    read(request, through, head);
+    checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
+    new CutRoutes(site).markRead(through);
     var export =
         new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
-    return stream((out, job) -> export.writeTo(out, head, site, job));
+    return stream(request, (out, job) -> export.writeTo(out, head, site, job));
   }
 
-  /** Notes a read up to a position, which must be in this log if it came from a stamp file. */
-  private void read(Request request, long position) {
+  private Response chain(Request request) {
+    long position = request.queryLong("at");
+    long head = ControlAnswers.await(site.versions().sync());
+    return Response.json(
+        Json.object(
+            "log_id",
+            site.catalog().logId().toString(),
+            "head",
+            head,
+            "chain",
+            position < 0 || position > head ? null : chainAt(position, head, site)));
+  }
+
+  /** The chain at a position that was the head just now; null if it is no longer known. */
+  static @Nullable String chainAt(long head, BuildSite site) {
+    return chainAt(head, head, site);
+  }
+
+  private static @Nullable String chainAt(long position, long head, BuildSite site) {
     try {
-      Provenance.checkLog(request.query("log_id"), site);
-    } catch (RefusedException e) {
+      return Chains.text(position, head, site);
+    } catch (RuntimeException e) {
       throw Errors.explain(e);
     }
-    new CutRoutes(site.versions()).markRead(position);
+  }
+
+  /** Admits a read up to a position, which must be in this history if it came from a stamp file. */
+  private void read(Request request, long position, long head) {
+    if (request.isHttp10() && !request.queryFlag(CountedLines.FLAG)) {
+      throw ApiException.badRequest(
+          "over HTTP/1.0 an answer that is cut off would pass for whole: have the proxy speak HTTP/1.1 (in nginx, proxy_http_version 1.1), or add count=true and check the last line");
+    }
+    checked(() -> {
+      Provenance.checkLog(request.query("log_id"), site);
+      Provenance.checkChain(position, request.query("chain"), head, site);
+    });
+  }
+
+  private static void checked(Runnable check) {
+    try {
+      check.run();
+    } catch (RuntimeException e) {
+      throw Errors.explain(e);
+    }
+  }
+
+  private Response stream(Request request, Writing writing) {
+    if (!request.queryFlag(CountedLines.FLAG)) {
+      return stream(writing);
+    }
+    Writing counting =
+        (out, job) -> {
+          var lines = new CountedLines.Sender(out);
+          writing.run(lines, job);
+          lines.finish();
+        };
+    return stream(counting).withHeader(CountedLines.HEADER, "true");
   }
 
   private Response stream(Writing writing) {

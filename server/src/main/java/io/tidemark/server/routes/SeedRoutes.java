@@ -12,10 +12,10 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
-import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
+import io.tidemark.publish.build.BuildSite;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param awaitsSeed whether a cluster that is empty takes no writes until it is seeded
  */
-public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed) {
+public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
 
   /** Room for all that sources may have set aside, in Base64. */
@@ -54,7 +54,7 @@ public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed
     if (seed != null) {
       return seed.finished() ? null : "`tidemark restore` to finish (run it again if it stopped)";
     }
-    return awaitsSeed && member.head() == 0 && versions.history().all().isEmpty()
+    return awaitsSeed && member.head() == 0 && site.versions().history().all().isEmpty()
         ? "`tidemark restore`, as it was started with --await-restore"
         : null;
   }
@@ -64,7 +64,9 @@ public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed
     if (awaited() != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
     }
-    return Response.json(new LogCursors(logId, member.cursors(Integer.MAX_VALUE)));
+    Cursors cursors = member.cursors(Integer.MAX_VALUE);
+    String chain = ExportRoutes.chainAt(cursors.position(), site);
+    return Response.json(new LogCursors(logId, cursors, chain));
   }
 
   private Response sow(Request request) throws IOException {
@@ -76,7 +78,7 @@ public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed
     }
     check(part.cursors());
     sync();
-    if (member.seed() == null && !versions.history().all().isEmpty()) {
+    if (member.seed() == null && !site.versions().history().all().isEmpty()) {
       throw new ApiException(409, "not_empty", Seed.notEmpty("a table has been published"));
     }
     return commit(new Proposal.Sow(id, part.logId(), part.cursors()));
@@ -116,7 +118,7 @@ public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed
     Seed seed = member.seed();
     if (seed == null || !seed.id().equals(id)) {
       throw new ApiException(404, "no_such_seed", "no seed with that id was started here");
-    } else if (!seed.finished() && !tableLater && versions.history().withId(id).isEmpty()) {
+    } else if (!seed.finished() && !tableLater && site.versions().history().withId(id).isEmpty()) {
       throw new ApiException(409, "no_version", "first publish the seed's table, with its id");
     }
     return commit(new Proposal.FinishSeed(id));
@@ -138,8 +140,8 @@ public record SeedRoutes(Consensus member, Versions versions, boolean awaitsSeed
 
   /** Applies all that was saved before now, and returns the log's id. */
   private UUID sync() {
-    ControlAnswers.await(versions.sync());
-    Catalog catalog = Objects.requireNonNull(versions.catalog());
+    ControlAnswers.await(site.versions().sync());
+    Catalog catalog = Objects.requireNonNull(site.versions().catalog());
     return catalog.logId();
   }
 }

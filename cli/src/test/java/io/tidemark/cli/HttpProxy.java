@@ -1,0 +1,116 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+
+/** A reverse proxy that ends every answer properly, whatever a test has done to it. */
+final class HttpProxy implements AutoCloseable {
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<String, Queue<Runnable>> before = new ConcurrentHashMap<>();
+  private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
+  private volatile String target;
+  private volatile boolean old;
+
+  HttpProxy(String target) throws IOException {
+    this.target = target;
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::pass);
+    server.start();
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void leadTo(String url) {
+    target = url;
+  }
+
+  /** Hides what release 0.2.0 lacks: counts and chains. */
+  HttpProxy asRelease2() {
+    old = true;
+    return this;
+  }
+
+  /** Runs this before the next request for the path is passed on. */
+  void before(String path, Runnable action) {
+    before.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(action);
+  }
+
+  /** Changes the next answer for the path. */
+  void edit(String path, UnaryOperator<byte[]> edit) {
+    edits.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(edit);
+  }
+
+  /** Ends the next answer for the path after its first line. */
+  void cut(String path) {
+    edit(path, body -> Arrays.copyOf(body, new String(body, ISO_8859_1).indexOf('\n') + 1));
+  }
+
+  private static <T> T next(Map<String, Queue<T>> all, String path, T otherwise) {
+    T next = all.getOrDefault(path, new ConcurrentLinkedQueue<>()).poll();
+    return next == null ? otherwise : next;
+  }
+
+  private void pass(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath();
+      next(before, path, () -> {}).run();
+      String asked = exchange.getRequestURI().toString();
+      if (old) {
+        asked = asked.replace("count=true", "x=y").replace("/v1/chain", "/v1/unknown");
+      }
+      var content =
+          HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
+      var answer =
+          client.send(
+              HttpRequest.newBuilder(URI.create(target + asked))
+                  .method(exchange.getRequestMethod(), content)
+                  .build(),
+              HttpResponse.BodyHandlers.ofByteArray());
+      byte[] body = answer.body();
+      if (old && !path.equals("/v1/erasures")) {
+        body =
+            new String(body, ISO_8859_1).replaceAll(",\"chain\":\"\\w+\"", "").getBytes(ISO_8859_1);
+      }
+      body = next(edits, path, UnaryOperator.identity()).apply(body);
+      answer
+          .headers()
+          .map()
+          .forEach((name, values) -> {
+            if (name.startsWith("tidemark") || name.equals("content-type")) {
+              exchange.getResponseHeaders().put(name, values);
+            }
+          });
+      exchange.sendResponseHeaders(answer.statusCode(), 0);
+      exchange.getResponseBody().write(body);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    client.shutdownNow();
+  }
+}

@@ -6,7 +6,7 @@ from operator import itemgetter
 from typing import Iterator
 
 from .history import History, brief
-from .model import Table, apply, lacks, log_hash, row_hash
+from .model import Table, apply, corrected, lacks, log_hash, row_hash
 from .record import Event
 from .writers import NAMED, SOURCES
 
@@ -72,9 +72,28 @@ def whole_states(history: History) -> Iterator[str]:
         yield from _replay(history, history.builds[build], sorted(reads, key=itemgetter("position")))
 
 
+def _past_seam(history: History, build: Event) -> tuple[Table, int]:
+    """A build's table at the end of the log that its job read, and that position.
+
+    A row that the job only copied must be the live one, so the model for it looks at neither build nor stamp."""
+    table: Table = dict(build["table"])
+    read = build["stamp"].get("read", {"after": 0, "through": 0})
+    by_key: dict[str, list[tuple[Event, bool]]] = defaultdict(list)
+    for position, change in enumerate(history.log[read["after"] : read["through"]], read["after"] + 1):
+        by_key[change["key"]].append((change, not lacks(build["stamp"], position, change)))
+    for key, changes in by_key.items():
+        built = table.pop(key, None)
+        row = read["copied"][key] if key in read["copied"] else corrected(built, changes)
+        if row is not None:
+            table[key] = row
+        for change, _ in changes if key in read["copied"] else ():
+            apply(table, change)
+    return table, read["through"]
+
+
 def _replay(history: History, build: Event, reads: list[Event]) -> Iterator[str]:
     """Rolls one build forward through the log, and compares each read as its position is reached."""
-    table: Table = dict(build["table"])
+    table, settled = _past_seam(history, build)
     hashes: dict[str, int] = {}
     unhashed, position = set(table), 0
     erased: set[str] = set()  # Their rows hold only what was logged since, whatever the build has or its stamp says.
@@ -82,7 +101,7 @@ def _replay(history: History, build: Event, reads: list[Event]) -> Iterator[str]
         for position, change in enumerate(history.log[position : read["position"]], position + 1):
             if change["op"] == "erase":
                 erased.add(change["key"])
-            if change["key"] in erased or lacks(build["stamp"], position, change):
+            if change["key"] in erased or (position > settled and lacks(build["stamp"], position, change)):
                 apply(table, change)
                 unhashed.add(change["key"])
         for key, tags in read.get("rows", {}).items():

@@ -38,6 +38,36 @@ def lacks(stamp: dict[str, Any], position: int, change: Change) -> bool:
     return bool(position > stamp["at"])
 
 
+def corrected(built: Tags | None, changes: list[tuple[Change, bool]]) -> Tags | None:
+    """A row that a job altered, after changes that are each marked as held by its build or not.
+
+    The row is what the log alone makes of it. Only the tags that no lacking change has decided are the build's."""
+    key = changes[0][0]["key"]
+    logged: Table = {}
+    own: Table = {key: built or {}}
+    replaced, deleted, exists = False, False, built is not None
+    from_log: dict[str, bool] = {}
+    counting: list[Change] = []
+    for change, held in changes:
+        apply(logged, change)
+        if change["op"] != "remove_tags":
+            deleted = not held and change["op"] in ("delete", "erase")
+            exists = built is not None or not held
+        if change["op"] in ("put", "delete", "erase"):
+            replaced, from_log, counting = not held, {}, []
+        elif change["op"] != "increment":
+            names = change.get("tags", change.get("names", ()))
+            from_log |= dict.fromkeys(names, not held)
+            counting = [earlier for earlier in counting if earlier["name"] not in names]
+        elif not held:
+            counting.append(change)
+    for change in counting:
+        apply(own, change)
+    row = {name: value for name, value in own[key].items() if not from_log.get(name, replaced)}
+    row |= {name: value for name, value in logged.get(key, {}).items() if from_log.get(name, replaced)}
+    return row if (row or exists) and not deleted else None
+
+
 def text_hash(text: str) -> int:
     return int.from_bytes(hashlib.md5(text.encode()).digest()[:5])
 

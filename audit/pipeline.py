@@ -68,6 +68,9 @@ class Pipeline:
         rng, start = self.rng, self.cut()["position"]
         table = self.insist(lambda origin: Reader(self.cluster, origin).export(start))
         stamp: dict[str, Any] = {"at": start, "offsets": None}
+        exported, altered = dict(table), set(self.cluster.erased)
+        touched: set[str] = set()
+        end = start
         time.sleep(rng.uniform(0, 1.5))
         if rng.random() < 0.5:
             end = self.cut()["position"]
@@ -76,15 +79,18 @@ class Pipeline:
             if all(offsets.values()):
                 reached = {name: rng.choice(seen) - 1 for name, seen in offsets.items()}
                 stamp = {"at": rng.choice([start, end]), "offsets": reached}
+            touched = {change["key"] for change in log}
             for change in log:
                 if not lacks(stamp, change["position"], change):
                     apply(table, change)
         for number in rng.sample(range(self.cluster.rows), int(self.cluster.rows * churn)):
             table[f"u{number}"] = table.get(f"u{number}", {}) | self.row()
+            altered.add(f"u{number}")
             if rng.random() < 0.02:
                 del table[f"u{number}"]
         table |= {key: table.get(key, {}) | self.row() for key in self.cluster.erased[:]}
-        self.publish(quality, table, stamp, flags)
+        copied = {key: exported.get(key) for key in touched - altered - {BUILD}}
+        self.publish(quality, table, stamp | {"read": {"after": start, "through": end, "copied": copied}}, flags)
         for cut in self.ask("GET /v1/cuts")["cuts"]:  # Those whose answers were lost would hold the log too.
             self.ask(f"DELETE /v1/cuts/{cut['name']}", final=(200, 404, 409))
 

@@ -11,14 +11,15 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
 /** A log in memory, with each change also in a plain list for models to replay. */
 final class MemoryLog implements Log {
   final List<Logged> changes = new ArrayList<>();
   final Map<String, Long> sources = new HashMap<>();
-  private final TreeMap<Long, Batch> batches = new TreeMap<>();
+  private final NavigableMap<Long, Batch> batches = new ConcurrentSkipListMap<>();
   private final Map<String, Long> lastChanges = new HashMap<>();
   private final LogHead end = new LogHead();
   long after;

@@ -3,6 +3,7 @@ package io.tidemark.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -26,10 +27,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +43,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random nights on a few hot rows with counters, where any change lost or doubled shows. */
 class SeamPropertyTest {
-  private static final int KEYS = 30;
+  private static final int KEYS = 12;
+  private static final long CORRECTION = 1_000_000_000;
   private static final List<String> SOURCES = List.of("", "fast", "slow", "rare");
 
   @TempDir Path scratch;
@@ -53,12 +59,13 @@ class SeamPropertyTest {
   private final List<Long> positions = new ArrayList<>();
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 12)).map(n -> n + Long.getLong("seed", 0));
+    return LongStream.range(0, Long.getLong("seeds", 24)).map(n -> n + Long.getLong("seed", 0));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void everyVersionIsItsBuildAndExactlyTheChangesThatTheBuildLacked(long seed) throws IOException {
+  void aJobThatCopiesReproducesTheLiveTableAndOneThatCorrectsChangesOnlyThat(long seed)
+      throws IOException {
     random = new SplittableRandom(seed);
     try (var own = new TestOrigin(scratch)) {
       origin = own;
@@ -86,30 +93,92 @@ class SeamPropertyTest {
     }
   }
 
+  /**
+   * The job copies what it has read, each source to a point of its own since the last version. It
+   * corrects some of what it has, and the live table must differ from before in just that.
+   */
   private void publish() throws IOException {
-    Model build = models.isEmpty() ? Model.empty() : state(models.size(), log.size());
-    build.rows().keySet().removeIf(_ -> random.nextInt(8) == 0);
-    for (int left = 15; left > 0; left--) {
-      Map<String, String> row = build.row(key());
-      row.remove(name());
-      row.putAll(Map.of("t" + left % 6, value(), "ballast", "x".repeat(200)));
-    }
-    long at = random.nextLong(log.size() + 1);
+    long start = models.isEmpty() ? 0 : positions.getLast();
+    Model before = models.isEmpty() ? ballast() : models.getLast();
+    boolean byOffsets = random.nextInt(4) > 0;
+    long at = random.nextLong(start, log.size() + 1);
     var offsets = new HashMap<String, Long>();
-    origin.log.sources.forEach(
-        (source, stands) -> offsets.put(source, random.nextLong(-1, stands + 1)));
-    boolean byOffsets = random.nextBoolean();
+    var reached = new HashMap<>(Map.of("", at));
+    for (String source : origin.log.sources.keySet()) {
+      reached.put(source, byOffsets ? random.nextLong(start, log.size() + 1) : at);
+      offsets.put(source, Stamp.NOTHING);
+    }
+    Predicate<Logged> read =
+        change -> change.position() <= reached.getOrDefault(change.source(), at);
+    log.stream()
+        .filter(read.and(change -> !change.source().isEmpty()))
+        .forEach(change -> offsets.put(change.source(), change.offset()));
+    Model build = before.after(log.subList((int) start, log.size()), read);
+    boolean corrects = random.nextBoolean();
+    Model corrected = corrects ? correct(build) : build;
     PublishResult result =
         origin.publish(
-            build, TestOrigin.request(new Stamp(at, byOffsets ? offsets : null), true, false));
-    expect(
-        build.after(
-            log,
-            change ->
-                (byOffsets && !change.source().isEmpty())
-                    ? change.offset() > offsets.getOrDefault(change.source(), -1L)
-                    : change.position() > at));
+            corrected,
+            TestOrigin.request(
+                new Stamp(at, byOffsets ? offsets : null),
+                corrects ? EnumSet.allOf(Guess.class) : Set.of(Guess.SIZE)));
+    List<Logged> since = log.subList((int) start, log.size());
+    Model expected = before.after(since, _ -> true);
+    if (corrects) {
+      addCorrections(expected, build, since, read);
+    }
+    expect(expected);
     assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
+  }
+
+  /** Rows that no change names, which make a delta pay. */
+  private static Model ballast() {
+    Model rows = Model.empty();
+    IntStream.range(0, 60).forEach(i -> rows.row("b" + i).put("ballast", "x".repeat(200) + i));
+    return rows;
+  }
+
+  /** Raises every counter by more than the log can, which marks a value as the job's. */
+  private static Model correct(Model build) {
+    Model corrected = build.copy();
+    corrected
+        .rows()
+        .forEach((key, row) -> {
+          if (key.startsWith("u")) {
+            row.replaceAll((_, value) -> raised(value));
+          }
+        });
+    return corrected;
+  }
+
+  private static String raised(String value) {
+    return Long.toString(Long.parseLong(value) + CORRECTION);
+  }
+
+  /** A correction lasts unless the last change to overwrite its tag is one that the job lacked. */
+  private static void addCorrections(
+      Model live, Model build, List<Logged> since, Predicate<Logged> read) {
+    build
+        .rows()
+        .forEach((key, row) -> {
+          for (String name : key.startsWith("u") ? row.keySet() : Set.<String>of()) {
+            boolean lasts =
+                since.reversed().stream()
+                    .filter(logged -> overwrites(logged.change(), key, name))
+                    .findFirst()
+                    .map(read::test)
+                    .orElse(true);
+            if (lasts && live.rows().containsKey(key)) {
+              live.row(key).computeIfPresent(name, (_, value) -> raised(value));
+            }
+          }
+        });
+  }
+
+  private static boolean overwrites(Change change, String key, String name) {
+    return new String(change.key(), UTF_8).equals(key)
+        && (change.op().replaces()
+            || (change.op() != Change.Op.INCREMENT && change.tags().toMap().containsKey(name)));
   }
 
   private void rollBack() throws IOException {
@@ -184,13 +253,19 @@ class SeamPropertyTest {
   }
 
   private Change change() {
-    return switch (random.nextInt(40)) {
-      case 0 -> Change.put(key(), Map.of(name(), value()));
+    return switch (random.nextInt(16)) {
+      case 0 -> Change.put(key(), tags());
       case 1 -> Change.delete(key());
-      case 2, 3, 4 -> Change.removeTags(key(), name());
-      case 5, 6, 7, 8, 9 -> Change.setTags(key(), Map.of(name(), value()));
+      case 2, 3, 4 -> Change.removeTags(key(), name(), name());
+      case 5, 6, 7 -> Change.setTags(key(), tags());
       default -> Change.increment(key(), name(), random.nextInt(1, 1000));
     };
+  }
+
+  private Map<String, String> tags() {
+    var tags = new HashMap<String, String>();
+    IntStream.range(0, random.nextInt(3)).forEach(_ -> tags.put(name(), value()));
+    return tags;
   }
 
   private String key() {
@@ -198,7 +273,7 @@ class SeamPropertyTest {
   }
 
   private String name() {
-    return "t" + random.nextInt(6);
+    return "t" + random.nextInt(3);
   }
 
   private String value() {

@@ -92,6 +92,14 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   static PublishRequest request(Stamp stamp, boolean force, boolean dryRun) {
+    return request(stamp, force ? EnumSet.allOf(Guess.class) : Set.of(), dryRun);
+  }
+
+  static PublishRequest request(Stamp stamp, Set<Guess> force) {
+    return request(stamp, force, false);
+  }
+
+  private static PublishRequest request(Stamp stamp, Set<Guess> force, boolean dryRun) {
     return new PublishRequest(
         "",
         stamp.at(),
@@ -99,7 +107,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         null,
         List.of("t.jsonl line"),
         null,
-        force ? EnumSet.allOf(Guess.class) : Set.of(),
+        force,
         dryRun,
         false,
         false);

@@ -19,7 +19,7 @@ class PipelinesPageTest {
       """
       set -eu
       tidemark() { "$JAVA" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED io.tidemark.cli.Main "$@"; }
-      rebuild-tags() { mkdir "$3"; sed 's/"auto"/"cars"/' "$1" > "$3/part-0.jsonl"; touch "$3/_SUCCESS"; }
+      rebuild-tags() { mkdir -p "$2"; sed 's/"auto"/"cars"/' "$1" > "$2/part-0.jsonl"; touch "$2/_SUCCESS"; }
       build-from-warehouse() {
         mkdir "$1"
         printf 'key,boat,seen\\nuser-17,1799000000,1003\\nuser-18,1799000000,\\n' > "$1/part-0.csv"

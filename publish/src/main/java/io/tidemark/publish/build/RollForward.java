@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Brings tables to one position, each through exactly the changes that it lacks. The stretch of log
- * is sorted into partitions on disk first, so its length does not count against memory.
+ * Brings tables to one position, each by the changes that it lacks, in their place in the log's
+ * order ({@link Crossing}). The stretch of log is sorted into partitions on disk first, so its
+ * length does not count against memory.
  */
 public final class RollForward implements Closeable {
   private final BuildSite site;
@@ -102,12 +103,10 @@ public final class RollForward implements Closeable {
             changes.add(new Logged(position, source, offset, Change.decode(in)));
           }
           for (int i = 0; i < tables.size(); i++) {
-            Stamp stamp = stamps.get(i);
-            tables
-                .get(i)
-                .apply(
-                    changes.stream().filter(stamp::lacks).map(Logged::change).toList(),
-                    i == 0 ? misfits::see : (_, _) -> {});
+            Rows table = tables.get(i);
+            table.apply(
+                Crossing.needed(changes, stamps.get(i), table),
+                i == 0 ? misfits::see : (_, _) -> {});
           }
         });
     return misfits;

@@ -1,5 +1,7 @@
 package io.tidemark.bulk;
 
+import java.io.IOException;
+import java.util.UUID;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
@@ -32,6 +34,11 @@ public final class Bulk implements Chunks, AutoCloseable {
     this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
     onLoop(swarms::start);
+  }
+
+  /** The logs of which this folder holds tables. Blocks. */
+  public static Set<UUID> logsIn(Disk disk) throws IOException {
+    return new ChunkStore(disk).logs();
   }
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */

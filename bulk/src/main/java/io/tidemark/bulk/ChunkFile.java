@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code NAME.chunks} holds chunks in the order they came. After each block comes its {@link
  *       Checksum}.
  *   <li>{@code NAME.index} holds a format byte, then a hash and an offset for each chunk.
+ *   <li>{@code NAME.durable}, if it is there, holds how long the chunks' file was when it last had
+ *       every chunk and was synced. What lies beyond may be readable and yet not on disk.
  * </ul>
  *
  * <p>Every read is checked, so writes need no order: a torn one costs only its own chunk.
@@ -35,8 +37,10 @@ final class ChunkFile {
   static final String CHUNKS = ".chunks";
   static final String INDEX = ".index";
   static final String MANIFEST = ".manifest";
-  static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
+  static final String DURABLE = ".durable";
+ static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
   private static final int ENTRY_BYTES = 40;
+  private static final int MARK_BYTES = 2 * Long.BYTES;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
 
   /** One sync of a whole table would hold up every other on the disk, such as the Raft log's. */
@@ -56,6 +60,7 @@ final class ChunkFile {
   private long chunksEnd;
   private long syncedEnd;
   private long indexEnd;
+  private long durableEnd;
   private boolean hasManifest;
   private boolean handedOver;
   private boolean closed;
@@ -154,7 +159,8 @@ final class ChunkFile {
         return false;
       }
       handedOver = true;
-      for (String suffix : suffixes) {
+      disk.delete(heir.name + DURABLE);
+ for (String suffix : suffixes) {
         disk.rename(name + suffix, heir.name + suffix);
       }
       return true;
@@ -180,6 +186,69 @@ final class ChunkFile {
         throw e;
       }
     }
+  }
+
+  /**
+   * Checks chunks that an earlier user of the files left, and forgets the damaged ones. Those that
+   * are not known to be durable are written again, as their sync may have failed.
+   */
+  void readBack(List<Manifest.Chunk> chunks) throws IOException {
+    synchronized (syncing) {
+      boolean rewritten = false;
+      for (Manifest.Chunk chunk : chunks) {
+        Handles files;
+        long offset;
+        boolean durable;
+        synchronized (this) {
+          files = open();
+          offset = offsetOf(chunk);
+          durable = offset < durableEnd;
+        }
+        if (!durable) {
+          long stored = chunk.bytes() + (long) Blocks.count(chunk.bytes()) * Long.BYTES;
+          files.chunks.rewrite(offset, Math.min(stored, files.chunks.size() - offset));
+          rewritten = true;
+        }
+        read(chunk);
+      }
+      if (rewritten) {
+        flush();
+      }
+    }
+  }
+
+  /** Notes that each of the manifest's chunks has been written or read back, and then synced. */
+  void markDurable() throws IOException {
+    synchronized (syncing) {
+      long end;
+      synchronized (this) {
+        if (syncedEnd == durableEnd) {
+          return;
+        }
+        end = syncedEnd;
+      }
+      // It needs no sync: to lose it costs only time.
+      try (Disk.File file = disk.open(name + DURABLE)) {
+        file.write(0, new Encoder().i64(end).i64(~end).toBytes(), 0, MARK_BYTES);
+      }
+      synchronized (this) {
+        durableEnd = end;
+      }
+    }
+  }
+
+  private long readDurableEnd(long size) throws IOException {
+    if (!disk.exists(name + DURABLE)) {
+      return 0;
+    }
+    try (Disk.File file = disk.open(name + DURABLE)) {
+      var in = new Decoder(file.size() == MARK_BYTES ? file.read(0, MARK_BYTES) : new byte[MARK_BYTES]);
+      long end = in.i64();
+      if (in.i64() == ~end && end <= size) { return end;
+      }
+    }
+    disk.delete(name + DURABLE);
+    return 0;
   }
 
   /** A whole chunk; null if it is missing or damaged. */
@@ -229,11 +298,18 @@ final class ChunkFile {
       putManifest(manifest);
       Handles files;
       long end;
+      long doubtedIndex;
       synchronized (this) {
         files = open();
         end = chunksEnd;
+        doubtedIndex = end == durableEnd ? 0 : indexEnd;
       }
       try (Disk.File file = disk.open(name + MANIFEST)) {
+        if (doubtedIndex > 0) {
+          // An earlier sync of these may have failed.
+          files.index.rewrite(0, doubtedIndex);
+          file.write(0, manifest, 0, manifest.length);
+        }
         files.chunks.sync();
         files.index.sync();
         file.sync();
@@ -289,8 +365,10 @@ final class ChunkFile {
       chunksEnd = -1;
     }
     if (chunksEnd < 0) {
-      chunksEnd = handles.chunks.size();
-      syncedEnd = chunksEnd;
+      long size = handles.chunks.size();
+ durableEnd = readDurableEnd(size);
+ chunksEnd = size;
+ syncedEnd = size;
     }
     return handles;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Manifest;
+import java.util.UUID;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -186,6 +188,19 @@ final class ChunkStore {
     return unwanted.remove(name) ? unlink(name) : () -> {};
   }
 
+  /** The logs that the tables here are of. */
+  Set<UUID> logs() throws IOException {
+    var logs = new TreeSet<UUID>();
+    for (String name : names()) {
+      byte[] bytes = new ChunkFile(disk, name).manifest();
+      Manifest.Table table = bytes == null ? null : Manifest.fromBytes(bytes).table();
+      if (table != null) {
+        logs.add(table.logId());
+      }
+    }
+    return logs;
+  }
+
   /** Throws unless the disk takes writes. */
   void probe() throws IOException {
     try (Disk.File file = disk.open(PROBE)) {
@@ -220,7 +235,8 @@ final class ChunkStore {
 
   private synchronized Runnable unlink(String name) throws IOException {
     inherited.remove(name);
-    disk.delete(name + ChunkFile.MANIFEST);
+ disk.delete(name + ChunkFile.DURABLE);
+ disk.delete(name + ChunkFile.MANIFEST);
     disk.delete(name + ChunkFile.INDEX);
     return disk.unlink(name + ChunkFile.CHUNKS);
   }

@@ -148,13 +148,16 @@ final class Shelf {
     }
     run(
         files -> {
-          for (int i : slice.stream().toArray()) {
-            files.read(manifest.chunks().get(i));
+          files.readBack(slice.stream().mapToObj(manifest.chunks()::get).toList());
+          if (!slice.isEmpty() || pooled != null) {
+            return files.holds(manifest);
           }
-          if (slice.isEmpty() && pooled == null) {
-            files.sync(bytes);
+          files.sync(bytes);
+          BitSet held = files.holds(manifest);
+          if (ChunkSets.both(chunks, held).cardinality() == manifest.chunks().size()) {
+            files.markDurable();
           }
-          return files.holds(manifest);
+          return held;
         },
         held -> {
           ChunkSets.both(slice, held).stream()

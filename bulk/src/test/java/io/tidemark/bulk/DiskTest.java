@@ -126,6 +126,24 @@ class DiskTest {
   }
 
   @Test
+  void chunksWhoseSyncFailedBeforeARestartAreNotStoredUntilTheyAreWrittenAgain() {
+    disk.failSyncs(true);
+    assertThatThrownBy(() -> await(subscriber.fetch(table).stored())).hasCauseInstanceOf(IOException.class);
+    disk.failSyncs(false);
+    await(subscriber.restart().fetch(table).stored());
+    subscriber.host.powerLoss();
+    assertHoldsTheTable(subscriber.restart());
+  }
+
+  @Test
+  void whatWasStoredIsNotWrittenAgainAfterARestart() {
+    await(subscriber.fetch(table).stored());
+    disk.failSyncs(true);
+    await(subscriber.restart().fetch(table).stored());
+    assertThat(subscriber.bulk.problem()).isNull();
+  }
+
+  @Test
   void storedVouchesOnlyForChunksItHasReadBack() {
     await(subscriber.fetch(table).stored());
     disk.corrupt(_ -> true);

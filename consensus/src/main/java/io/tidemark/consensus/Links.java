@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * that name. What cannot be sent is dropped.
  */
 final class Links {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final long REDIAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Each end of a link sends an empty frame this often, which shows that the link works. */

@@ -37,6 +37,25 @@ class RaftDriverTest {
     assertThat(fleet.leader().status().logId()).isEqualTo(logId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void whatIsSavedAfterAFailedSyncAndARestartSurvivesALossOfPower(int size) {
+    var fleet = new Fleet(seed, size).settle();
+    fleet.origins.forEach(origin -> origin.host.disk().failSyncs(true));
+    fleet.sim.runFor(ofMillis(300));
+    fleet.origins.forEach(origin -> origin.host.kill());
+    fleet.origins.forEach(origin -> origin.host.disk().failSyncs(false));
+    fleet.origins.forEach(Origin::start);
+    fleet.sim.runUntil(() -> fleet.leader() != null, ofSeconds(2));
+    awaitCaughtUp(fleet, fleet.leader());
+
+    long saved = fleet.saved();
+    fleet.origins.forEach(origin -> origin.host.powerLoss());
+    fleet.origins.forEach(Origin::start);
+    fleet.sim.runUntil(() -> fleet.leader() != null, ofSeconds(2));
+    assertThat(fleet.leader().lastWrite).isGreaterThanOrEqualTo(saved);
+  }
+
   @Test
   void followersHearOfACommitAtOnce() {
     var fleet = new Fleet(seed, 3).settle();

@@ -1,5 +1,6 @@
 package io.tidemark.simkit;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,11 @@ final class Content {
   private int size;
   private int syncedSize;
   private long spoiled = -1;
+
+  /** Places whose sync failed. They read as they were written, and the disk holds {@link #beneath}. */
+  private final BitSet stranded = new BitSet();
+
+  private byte[] beneath = new byte[0];
 
   int size() {
     return size;
@@ -50,11 +56,32 @@ final class Content {
     spoiled = position;
   }
 
+  boolean isDirty() {
+    return !unsynced.isEmpty();
+  }
+
   boolean isSpoiled(long position, int length) {
     return spoiled >= position && spoiled < position + length;
   }
 
+  /** As Linux does: what is unsynced stays readable, and no later sync writes it. */
+  void failSync() {
+    beneath = Arrays.copyOf(beneath, bytes.length);
+    for (Undo undo : unsynced) {
+      for (int i = 0; i < undo.length; i++) {
+        if (!stranded.get(undo.position + i)) {
+          stranded.set(undo.position + i);
+          beneath[undo.position + i] = i < undo.old.length ? undo.old[i] : 0;
+        }
+      }
+    }
+    unsynced.clear();
+  }
+
   void sync() {
+    if (!stranded.isEmpty()) {
+      unsynced.forEach(undo -> stranded.clear(undo.position, undo.position + undo.length));
+    }
     unsynced.clear();
     syncedSize = size;
   }
@@ -63,9 +90,14 @@ final class Content {
    * Loses everything unsynced half of the time, and otherwise keeps, drops or tears each change.
    */
   void losePower(RandomGenerator random) {
-    if (unsynced.isEmpty()) {
-      return;
+    if (!unsynced.isEmpty()) {
+      loseUnsynced(random);
     }
+    stranded.stream().filter(at -> at < size).forEach(at -> bytes[at] = beneath[at]);
+    stranded.clear();
+  }
+
+  private void loseUnsynced(RandomGenerator random) {
     boolean loseAll = random.nextBoolean();
     for (Undo undo : unsynced.reversed()) {
       int kept =
@@ -83,6 +115,7 @@ final class Content {
             ? syncedSize
             : random.nextInt(Math.min(size, syncedSize), Math.max(size, syncedSize) + 1);
     Arrays.fill(bytes, size, bytes.length, (byte) 0);
-    sync();
+    unsynced.clear();
+    syncedSize = size;
   }
 }

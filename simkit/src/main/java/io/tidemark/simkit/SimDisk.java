@@ -25,6 +25,14 @@ public final class SimDisk extends SimFolder {
     volume.broken = broken;
   }
 
+  /**
+   * While set, a file's sync fails if it has anything to write. Those bytes can still be read, and
+   * are lost with the power unless they are written again.
+   */
+  public void failSyncs(boolean fail) {
+    volume.failsSyncs = fail;
+  }
+
   /** Caps reads and writes together, which delays workers' results; 0 removes the cap. */
   public void rate(long bytesPerSecond) {
     volume.bytesPerSecond = bytesPerSecond;

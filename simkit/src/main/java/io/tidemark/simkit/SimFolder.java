@@ -134,6 +134,10 @@ class SimFolder implements Disk {
     @Override
     public void sync() throws IOException {
       use(0);
+      if (volume.failsSyncs && content.isDirty()) {
+        content.failSync();
+        throw new IOException("Input/output error");
+      }
       content.sync();
     }
 

@@ -19,6 +19,7 @@ final class Volume {
   long bytesPerSecond;
   long taskDoneAtNanos;
   boolean broken;
+  boolean failsSyncs;
   private long freeAtNanos;
 
   Volume(Simulation sim) {

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Its header has a check of its own, which depends on a secret and on where the frame lies. So
  * frames can be found again behind a bad stretch, and no bytes inside an entry can pass for one.
  *
+ * @param start its position
  * @param end the position after it
  */
-record Frame(EntryId previous, List<LogEntry> entries, int end) {
+record Frame(EntryId previous, List<LogEntry> entries, int start, int end) {
   private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
   static Encoder body(EntryId previous, List<LogEntry> entries) {
@@ -48,7 +49,7 @@ record Frame(EntryId previous, List<LogEntry> entries, int end) {
             && hash == Shards.hash(segment, at + HEADER_BYTES, length)) {
           var in = new Decoder(segment, at + HEADER_BYTES, length);
           return new Frame(
-              EntryId.decode(in), in.list(LogEntry::decode), at + HEADER_BYTES + length);
+              EntryId.decode(in), in.list(LogEntry::decode), at, at + HEADER_BYTES + length);
         }
       }
     }

@@ -37,11 +37,15 @@ public final class Journal implements Closeable {
   private BallotFile.Slot slot;
   private boolean exists;
 
+  /** Whether the files were read, and may hold what a failed sync never wrote. */
+  private boolean doubted;
+
   private Journal(Disk disk, Settings settings, BallotFile.Slot slot, boolean exists) {
     this.disk = disk;
     this.segments = new JournalFiles(disk, slot.salt(), settings.sizes().segmentBytes());
     this.slot = slot;
     this.exists = exists;
+    this.doubted = exists;
   }
 
   /** Whether the folder holds a journal, and not just what an unfinished {@link #create} left. */
@@ -87,6 +91,8 @@ public final class Journal implements Closeable {
   /**
    * Reads the journal, which needs no room. If it is damaged and there are peers to copy from, its
    * files are set aside and it counts as empty.
+   *
+   * <p>What was read is durable only once a ballot has been written since.
    *
    * @param salt a random number, in case the journal is new
    * @throws DamageException if a lone member's journal is damaged
@@ -180,12 +186,24 @@ public final class Journal implements Closeable {
   /** After a failure any part of it may be on disk, and nothing earlier is harmed. */
   public void write(Write write) throws IOException {
     switch (write) {
-      case Write.OfBallot next -> save(next.ballot());
+      case Write.OfBallot next -> {
+        confirm();
+        save(next.ballot());
+      }
       case Write.OfEntries next -> segments.append(next.previous(), next.entries());
       case Write.OfSnapshot next -> {
         save(next.snapshot());
         segments.purge(next.purgeThrough());
       }
+    }
+  }
+
+  /** The newer slot goes first, as the next ballot overwrites the only other. */
+  private void confirm() throws IOException {
+    if (doubted) {
+      BallotFile.write(disk, slot);
+      segments.confirm();
+      doubted = false;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.consensus.journal;
 
+import java.util.Arrays;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.core.Encoder;
@@ -20,6 +21,9 @@ final class JournalFiles {
   private static final String SPARE = "spare";
   private static final int ZEROS_BYTES = 1 << 20;
 
+  /** Where a frame lies, and its bytes as they were read. */
+  private record Found(String segment, int position, byte[] bytes) {}
+
   private final Disk disk;
   private final long salt;
   private final int segmentBytes;
@@ -32,6 +36,9 @@ final class JournalFiles {
   private Disk.@Nullable File file;
   private long number;
   private int position;
+
+  /** The last frame that was read, until it has been written again. */
+  private @Nullable Found doubted;
 
   JournalFiles(Disk disk, long salt, int segmentBytes) {
     this.disk = disk;
@@ -62,12 +69,32 @@ final class JournalFiles {
         number = Long.parseLong(name.substring(PREFIX.length()));
         position = 0;
         starts.put(number, Long.MAX_VALUE);
-        for (Frame frame; (frame = Frame.find(bytes, salt + number, position)) != null; ) {
+        Frame last = null;
+for (Frame frame; (frame = Frame.find(bytes, salt + number, position)) != null; ) {
           starts.merge(number, frame.previous().index(), Math::min);
           chain.add(frame);
           position = frame.end();
+          last = frame;
+        }
+        if (last != null) {
+          doubted = new Found(name, last.start(), Arrays.copyOfRange(bytes, last.start(), position));
         }
       }
+    }
+  }
+
+  /**
+   * Makes what was read durable. An earlier process's last sync may have failed, and the system then
+   * keeps that frame readable without ever writing it. No frame before it can be in that state, as
+   * one that failed is replaced by the next.
+   */
+  void confirm() throws IOException {
+    if (doubted != null) {
+      try (Disk.File segment = disk.open(doubted.segment)) {
+        segment.write(doubted.position, doubted.bytes, 0, doubted.bytes.length);
+        segment.sync();
+      }
+      doubted = null;
     }
   }
 

@@ -54,10 +54,14 @@ final class Election {
     this.grantedAt = new long[self.size];
   }
 
-  void onNewTerm() {
+  void withdraw() {
     grants = 0;
     standing = false;
     owedTo = Self.NOBODY;
+  }
+
+  void onNewTerm() {
+    withdraw();
     vainTerms = Math.min(vainTerms + 1, MOST_DOUBLINGS + 1);
   }
 

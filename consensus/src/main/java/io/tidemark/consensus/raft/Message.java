@@ -20,7 +20,8 @@ public sealed interface Message {
   /** The safe start's question. {@code life} tells the asking process from all others. */
   record Ask(long life, long nonce) implements Message {}
 
-  record Answer(long nonce, @Nullable UUID logId, boolean started, long term, EntryId last)
+  /** {@code founding} says that the id is fresh, so a first entry may be made under it. */
+  record Answer(long nonce, @Nullable UUID logId, boolean founding, boolean started, long term, EntryId last)
       implements Message {}
 
   /**

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * no leader -> leader      it stood, and has a majority's synced votes, its own among them (Election)
  * follower  -> no leader   a later term, which it may begin itself
  * leader    -> no leader   a later term, or no word from a majority
+ * any       -> starting    it has no entry, and all that had any have lost them (SafeStart)
  * </pre>
  */
 public final class Raft {
@@ -58,6 +59,7 @@ public final class Raft {
   public void tick(long clock) {
     self.time.tick(clock);
     start.tick();
+    stepBackIfStarting();
     boolean pulsed = health.tick();
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
@@ -79,6 +81,14 @@ public final class Raft {
       } else if (strandedPeer() != Self.NOBODY) {
         salvage.tick(strandedPeer());
       }
+    }
+  }
+
+  /** A member that has given up its log id owes nothing to that log's leader or candidates. */
+  private void stepBackIfStarting() {
+    if (!start.isDone()) {
+      role = null;
+      election.withdraw();
     }
   }
 
@@ -124,7 +134,10 @@ public final class Raft {
         }
         start.answer(from, ask);
       }
-      case Answer answer -> start.onAnswer(from, answer);
+      case Answer answer -> {
+ start.onAnswer(from, answer);
+ stepBackIfStarting();
+ }
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);

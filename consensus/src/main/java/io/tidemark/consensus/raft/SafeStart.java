@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * one of them was in each majority that it was in. It takes their highest term and gives up its
  * vote there. Their best last entry is its <em>floor</em>: it votes for no log below that, its own
  * included.
+ *
+ * <p>A log's first entry is made only under an id that is <em>founding</em>: it was drawn among the
+ * very processes that run now, and none is known to have an entry. An empty member that holds any
+ * other id has only borrowed it, and gives it up once no peer has entries of that log.
  */
 final class SafeStart {
   private static final long ASK_EVERY = 50 * MS;
@@ -29,6 +33,7 @@ final class SafeStart {
   private final @Nullable Answer[] answers;
   private final long[] lives;
   private boolean started;
+  private boolean founding;
   private EntryId floor = EntryId.NONE;
   private long nonce;
   private long askingSince;
@@ -55,7 +60,7 @@ final class SafeStart {
 
   /** Whether a log that ends so holds all that this member may have forgotten. */
   boolean allows(EntryId last) {
-    return !last.isBelow(floor);
+    return !last.isBelow(floor) && (founding || last.index() >= 0);
   }
 
   private boolean isAsking() {
@@ -79,6 +84,11 @@ final class SafeStart {
   /** Says whether this is the first question from that process. */
   boolean isNews(int from, Ask ask) {
     boolean news = lives[from] != ask.life();
+    if (news && lives[from] != 0 && isEmpty()) {
+      // Its former process may have saved entries that this member never heard of.
+      founding = false;
+      askAfresh();
+    }
     lives[from] = ask.life();
     return news;
   }
@@ -88,7 +98,11 @@ final class SafeStart {
    * never gets it.
    */
   void answer(int to, Ask ask) {
-    self.send(to, new Answer(ask.nonce(), self.logId(), started, self.term(), self.log.last()));
+    self.send(to, ownAnswer(ask.nonce()));
+  }
+
+  private Answer ownAnswer(long to) {
+ return new Answer(to, self.logId(), founding && isEmpty(), started, self.term(), self.log.last());
   }
 
   void onAnswer(int from, Answer answer) {
@@ -99,6 +113,10 @@ final class SafeStart {
   }
 
   private void review() {
+    if (started && isEmpty() && !founding && isLogGone()) {
+      started = false;
+      floor = EntryId.NONE;
+    }
     if (!started && isEmpty()) {
       chooseLogId();
     }
@@ -128,10 +146,22 @@ final class SafeStart {
       self.note(Event.LOWERED_FLOOR);
       floor = best;
     }
-    Arrays.fill(answers, null);
-    nonce = self.random.nextLong();
+    askAfresh();
     askAt = self.time.now() + GRACE;
     askingSince = askAt;
+  }
+
+  private void askAfresh() {
+    Arrays.fill(answers, null);
+    nonce = self.random.nextLong();
+  }
+
+  /** Whether every peer has answered, and none has an entry of this member's log. */
+  private boolean isLogGone() {
+    return Arrays.stream(self.peers).allMatch(peer -> {
+      Answer answer = answers[peer];
+      return answer == null ? isWaived(peer) : answerOf(peer) == null || answer.last().index() < 0;
+    });
   }
 
   /** A peer that is known to have lost its disk vouches for nothing, unless all have answered. */
@@ -159,37 +189,38 @@ final class SafeStart {
   }
 
   /**
-   * Follows a peer that is bound to its id, or else the least id that anyone has. If nobody has
-   * one, the first name draws it.
+   * Follows a peer that has entries, or else the founding id of one that has started, or else the
+   * least that is founding. If nobody has any id, the first name draws one.
    */
   private void chooseLogId() {
     UUID own = self.logId();
     var offers = new ArrayList<Answer>();
-    if (own != null) {
-      offers.add(new Answer(nonce, own, false, self.term(), EntryId.NONE));
-    }
+    if (founding) {
+ offers.add(ownAnswer(nonce));
+ }
     boolean mayDraw = true;
     for (int peer : self.peers) {
       Answer answer = answers[peer];
-      if (answer != null && answer.logId() != null) {
-        offers.add(answer);
-      }
-      mayDraw &= isWaived(peer) || (answer != null && peer > self.rank);
+      if (answer != null && (answer.founding() || answer.last().index() >= 0)) {
+ offers.add(answer);
+ }
+      mayDraw &= isWaived(peer) || (answer != null && answer.logId() == null && peer > self.rank);
     }
-    UUID best =
-        offers.stream()
+    Answer best = offers.stream()
             .min(
                 Comparator.comparing((Answer offer) -> offer.last().index() < 0)
                     .thenComparing(offer -> !offer.started())
                     .thenComparing(offer -> Objects.requireNonNull(offer.logId())))
-            .map(Answer::logId)
             .orElse(null);
-    if (best == null && mayDraw) {
+ founding = best == null ? mayDraw : best.founding();
+ if (best == null && mayDraw) {
       self.note(Event.DREW_LOG_ID);
       join(new UUID(self.random.nextLong(), self.random.nextLong()));
-    } else if (best != null && !best.equals(own)) {
+    } else if (best == null) {
+      join(null);
+    } else if (!Objects.equals(best.logId(), own)) {
       self.note(Event.TOOK_LOG_ID);
-      join(best);
+      join(best.logId());
     }
   }
 

@@ -36,7 +36,11 @@ final class Storage {
   private final Lane entries = new Lane();
   private final Lane snapshots = new Lane();
   private Ballot ballot;
-  private Ballot savedBallot;
+  /**
+   * Null until this process has written one. That makes durable what the journal read, and nothing
+   * is acknowledged, voted or appended before it.
+   */
+  private @Nullable Ballot savedBallot;
   private Snapshot snapshot;
   private long savedSnapshot;
   private long synced;
@@ -54,7 +58,6 @@ final class Storage {
     this.sizes = sizes;
     this.out = out;
     this.ballot = stored.ballot();
-    this.savedBallot = stored.ballot();
     this.snapshot = stored.snapshot();
     this.savedSnapshot = snapshot.last().index();
     this.synced = log.lastIndex();

@@ -123,6 +123,39 @@ class JournalTest {
   }
 
   @Test
+  void whatIsReadBackAfterAFailedSyncIsWrittenAgainBeforeAnythingIsBuiltOnIt() throws IOException {
+    SimHost host = host(1);
+    write(host.disk(), ALONE, HISTORY.subList(0, 2));
+    host.disk().failSyncs(true);
+    try (Journal journal = Journal.open(host.disk(), ALONE, 5).journal()) {
+      assertThatThrownBy(() -> journal.write(HISTORY.get(2))).isInstanceOf(IOException.class);
+    }
+    host.disk().failSyncs(false);
+
+    assertThat(read(host.disk()).last().index()).isEqualTo(5);
+    write(host.disk(), ALONE, List.of(ballot(1), HISTORY.get(3)));
+    host.powerLoss();
+    assertThat(read(host.disk()).entries()).hasSize(8);
+  }
+
+  @Test
+  void aBallotWhoseSyncFailedDoesNotCostTheOneBeforeIt() throws IOException {
+    SimHost host = host(1);
+    write(host.disk(), ALONE, List.of(ballot(1)));
+    try (Journal journal = Journal.open(host.disk(), ALONE, 5).journal()) {
+      journal.write(ballot(2));
+      host.disk().failSyncs(true);
+      assertThatThrownBy(() -> journal.write(ballot(3))).isInstanceOf(IOException.class);
+    }
+    host.disk().failSyncs(false);
+
+    write(host.disk(), ALONE, List.of(ballot(4)));
+    host.powerLoss();
+    host.disk().corrupt("ballot", 1);
+ assertThat(read(host.disk()).ballot().term()).isEqualTo(3);
+  }
+
+  @Test
   void aBadByteIsDamageUnlessItIsInTheLastFrameOrInNone() throws IOException {
     write(
         disk,

@@ -93,7 +93,8 @@ class PlantedFaultsNightsTest {
                 "Math.min(leaderCommit, matched)",
                 "Math.min(leaderCommit, log.lastIndex())"),
         new Plant("what a killed process wrote is trusted without a sync")
-            .edit("journal/JournalFiles", "segment.sync(); bytes =", "bytes ="),
+            .edit("journal/JournalFiles", "segment.sync(); bytes =", "bytes =")
+            .edit("journal/Journal", "segments.confirm();", ""),
         new Plant("a new segment's name is not synced")
             .edit("journal/JournalFiles", "disk.sync();", "disk.list();"),
         new Plant("a member keeps its vote after a start")

@@ -152,6 +152,58 @@ class SafeStartScriptsTest {
     assertThat(s.counts.containsKey(Event.COPIED_ENTRIES_FROM_A_PEER.name())).isEqualTo(unwritable);
   }
 
+  private static void assertANewLogBegins(Script s, UUID old) {
+    s.favour(null);
+    s.await("a leader", () -> s.leader() != null);
+    s.pass(500);
+    assertThat(s.sites).extracting(site -> site.raft.logId()).doesNotContain(old)
+        .containsOnly(s.leader().raft.logId());
+    assertThat(s.sites).allMatch(site -> site.raft.isStarted());
+  }
+
+    private static void loseDisks(Site... sites) {
+    for (Site site : sites) {
+      site.swapDisk(Map.of());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anIdTakenFromTheLastHolderIsGivenUpWhenThatLosesItsDiskToo(boolean started) {
+    var s = new Script(3);
+    UUID old = s.a.raft.logId();
+    s.sites.forEach(site -> site.foreign = true);
+    loseDisks(s.a, s.b);
+    s.a.start();
+    if (started) {
+      s.b.start();
+    }
+    s.pass(2000);
+    assertThat(s.a.raft.logId()).isEqualTo(old);
+    assertThat(s.a.raft.isStarted()).isEqualTo(started);
+
+    loseDisks(s.c);
+    s.sites.forEach(Site::start);
+    assertANewLogBegins(s, old);
+  }
+
+  @Test
+  void aMemberThatNeverGotAnEntryDoesNotLendItsIdToASecondHistory() {
+    var s = new Script(3);
+    s.sites.forEach(site -> site.foreign = true);
+    loseDisks(s.a, s.b, s.c);
+    Wires.Cut cut = s.starve(s.c);
+    s.sites.forEach(Site::start);
+    s.elect(s.a);
+    UUID old = s.c.raft.logId();
+
+    loseDisks(s.a, s.b);
+    s.pass(100);
+    cut.lift();
+    s.sites.forEach(Site::start);
+    assertANewLogBegins(s, old);
+  }
+
   @Test
   void aDiskOfAnotherClusterIsNamedAndTakesNoPart() {
     var other = new Cluster(2, 3);

@@ -305,7 +305,9 @@ final class Site implements Output {
           state = ByteBuffer.wrap(snapshot.state()).getLong(snapshot.state().length - Long.BYTES);
         }
       }
-      cluster.invariants.onApplied(this, applied, state);
+      if (!foreign) {
+ cluster.invariants.onApplied(this, applied, state); 
+}
     }
     EntryId due = snapshotting || refusesSnapshots ? null : raft.snapshotDue();
     if (due != null) {

@@ -27,7 +27,7 @@ final class Solo implements Output {
     raft.tick(0);
     var answer =
         new Message.Answer(
-            said(Message.Ask.class).getFirst().nonce(), LOG_ID, true, term, EntryId.NONE);
+            said(Message.Ask.class).getFirst().nonce(), LOG_ID, true, true, term, EntryId.NONE);
     hear(B, answer).hear(C, answer).sync();
   }
 

@@ -28,7 +28,21 @@ public interface Disk {
 
     void truncate(long size) throws IOException;
 
+    /**
+     * After a failure, what was written may still be read, even by a later process, while no later
+     * sync writes it. It is durable only once it has been written again.
+     */
     void sync() throws IOException;
+
+    /** Writes a stretch again as it reads, so that the next {@link #sync} covers it. */
+    default void rewrite(long position, long length) throws IOException {
+      byte[] step = new byte[(int) Math.min(length, 1 << 20)];
+      for (long done = 0; done < length; done += step.length) {
+        int count = (int) Math.min(step.length, length - done);
+        read(position + done, step, count);
+        write(position + done, step, 0, count);
+      }
+    }
   }
 
   /** A folder inside this one, made when a file is first opened in it. */

@@ -38,7 +38,7 @@ final class ChunkFile {
   static final String INDEX = ".index";
   static final String MANIFEST = ".manifest";
   static final String DURABLE = ".durable";
- static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
+  static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
   private static final int ENTRY_BYTES = 40;
   private static final int MARK_BYTES = 2 * Long.BYTES;
   private static final int STORED_BLOCK_BYTES = Blocks.BYTES + Long.BYTES;
@@ -160,7 +160,7 @@ final class ChunkFile {
       }
       handedOver = true;
       disk.delete(heir.name + DURABLE);
- for (String suffix : suffixes) {
+      for (String suffix : suffixes) {
         disk.rename(name + suffix, heir.name + suffix);
       }
       return true;
@@ -242,9 +242,11 @@ final class ChunkFile {
       return 0;
     }
     try (Disk.File file = disk.open(name + DURABLE)) {
-      var in = new Decoder(file.size() == MARK_BYTES ? file.read(0, MARK_BYTES) : new byte[MARK_BYTES]);
+      var in =
+          new Decoder(file.size() == MARK_BYTES ? file.read(0, MARK_BYTES) : new byte[MARK_BYTES]);
       long end = in.i64();
-      if (in.i64() == ~end && end <= size) { return end;
+      if (in.i64() == ~end && end <= size) {
+        return end;
       }
     }
     disk.delete(name + DURABLE);
@@ -366,9 +368,9 @@ final class ChunkFile {
     }
     if (chunksEnd < 0) {
       long size = handles.chunks.size();
- durableEnd = readDurableEnd(size);
- chunksEnd = size;
- syncedEnd = size;
+      durableEnd = readDurableEnd(size);
+      chunksEnd = size;
+      syncedEnd = size;
     }
     return handles;
   }

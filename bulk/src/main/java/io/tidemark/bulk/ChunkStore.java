@@ -1,8 +1,7 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Manifest;
-import java.util.UUID;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -235,8 +235,8 @@ final class ChunkStore {
 
   private synchronized Runnable unlink(String name) throws IOException {
     inherited.remove(name);
- disk.delete(name + ChunkFile.DURABLE);
- disk.delete(name + ChunkFile.MANIFEST);
+    disk.delete(name + ChunkFile.DURABLE);
+    disk.delete(name + ChunkFile.MANIFEST);
     disk.delete(name + ChunkFile.INDEX);
     return disk.unlink(name + ChunkFile.CHUNKS);
   }

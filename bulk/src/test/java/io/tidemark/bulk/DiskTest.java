@@ -128,7 +128,8 @@ class DiskTest {
   @Test
   void chunksWhoseSyncFailedBeforeARestartAreNotStoredUntilTheyAreWrittenAgain() {
     disk.failSyncs(true);
-    assertThatThrownBy(() -> await(subscriber.fetch(table).stored())).hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(() -> await(subscriber.fetch(table).stored()))
+        .hasCauseInstanceOf(IOException.class);
     disk.failSyncs(false);
     await(subscriber.restart().fetch(table).stored());
     subscriber.host.powerLoss();

@@ -1,8 +1,8 @@
 package io.tidemark.simkit;
 
-import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -18,7 +18,9 @@ final class Content {
   private int syncedSize;
   private long spoiled = -1;
 
-  /** Places whose sync failed. They read as they were written, and the disk holds {@link #beneath}. */
+  /**
+   * Places whose sync failed. They read as they were written, and the disk holds {@link #beneath}.
+   */
   private final BitSet stranded = new BitSet();
 
   private byte[] beneath = new byte[0];

@@ -136,15 +136,16 @@ public final class OriginFeed extends LocalFeed {
   }
 
   /**
-   * Copies what the disk lacks of this range from these origins, and syncs. Fails when it gets
-   * stuck.
+   * Copies what the disk lacks of this range from these origins, and syncs. Whatever does not lead
+   * to this chain at its end counts as lacking. Fails when it gets stuck.
    */
-  public CompletableFuture<Void> fill(long after, long through, List<Node> from) {
+  public CompletableFuture<Void> fill(long after, long through, long chain, List<Node> from) {
     return onLoop(
         env,
         () -> {
           peers = List.copyOf(from);
-          return store(after, through)
+          return log.expect(through, chain)
+              .thenCompose(_ -> store(after, through))
               .thenCompose(_ ->
                   after >= through || through <= live.head()
                       ? CompletableFuture.completedFuture(null)

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginLogTest {
   private final Tree tree = new Tree(0, 0);
@@ -43,7 +45,8 @@ class OriginLogTest {
     tree.sim.host("origin-1").pause();
 
     tree.sim.await(
-        tree.startOrigin("origin-0").fill(0, tree.origins.head(), tree.origins.members()),
+        tree.startOrigin("origin-0")
+            .fill(0, tree.origins.head(), tree.origins.chain(), tree.origins.members()),
         seconds(10));
     assertThat(feed().head()).isEqualTo(tree.origins.head());
     host.powerLoss();
@@ -54,7 +57,7 @@ class OriginLogTest {
   @Test
   void aFillThatNoPeerCanServeFails() {
     assertThatThrownBy(
-            () -> tree.sim.await(feed().fill(0, 1_000_000, tree.origins.members()), seconds(15)))
+            () -> tree.sim.await(feed().fill(0, 1_000_000, 0, tree.origins.members()), seconds(15)))
         .hasMessageContaining("lacks the log");
   }
 
@@ -99,6 +102,27 @@ class OriginLogTest {
     tree.origins.paused = true;
 
     tree.sim.await(feed().sync(), seconds(1));
+    assertHoldsTheWholeLog();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 500})
+  void aLogOfAnotherHistoryIsReplacedWhenRaftSkipsOverIt(int batchesSavedSince) {
+    tree.sim.runFor(seconds(3));
+    tree.origins.paused = true;
+    tree.sim.await(feed().sync(), seconds(1));
+    tree.hosts("origin").forEach(SimHost::kill);
+    tree.origins.goBack(30, tree.origins.logId);
+    tree.sim.host("origin-1").disk().wipe();
+    log.forEach(tree.startOrigin("origin-1")::append);
+    for (int i = 0; i < batchesSavedSince; i++) {
+      tree.origins.save(20, 8);
+    }
+
+    tree.sim.await(
+        tree.startOrigin("origin-0")
+            .fill(0, tree.origins.head(), tree.origins.chain(), tree.origins.members()),
+        seconds(10));
     assertHoldsTheWholeLog();
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.consensus.journal;
 
-import java.util.Arrays;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -70,23 +70,24 @@ final class JournalFiles {
         position = 0;
         starts.put(number, Long.MAX_VALUE);
         Frame last = null;
-for (Frame frame; (frame = Frame.find(bytes, salt + number, position)) != null; ) {
+        for (Frame frame; (frame = Frame.find(bytes, salt + number, position)) != null; ) {
           starts.merge(number, frame.previous().index(), Math::min);
           chain.add(frame);
           position = frame.end();
           last = frame;
         }
         if (last != null) {
-          doubted = new Found(name, last.start(), Arrays.copyOfRange(bytes, last.start(), position));
+          doubted =
+              new Found(name, last.start(), Arrays.copyOfRange(bytes, last.start(), position));
         }
       }
     }
   }
 
   /**
-   * Makes what was read durable. An earlier process's last sync may have failed, and the system then
-   * keeps that frame readable without ever writing it. No frame before it can be in that state, as
-   * one that failed is replaced by the next.
+   * Makes what was read durable. An earlier process's last sync may have failed, and the system
+   * then keeps that frame readable without ever writing it. No frame before it can be in that
+   * state, as one that failed is replaced by the next.
    */
   void confirm() throws IOException {
     if (doubted != null) {

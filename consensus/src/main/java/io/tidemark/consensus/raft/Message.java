@@ -21,7 +21,8 @@ public sealed interface Message {
   record Ask(long life, long nonce) implements Message {}
 
   /** {@code founding} says that the id is fresh, so a first entry may be made under it. */
-  record Answer(long nonce, @Nullable UUID logId, boolean founding, boolean started, long term, EntryId last)
+  record Answer(
+      long nonce, @Nullable UUID logId, boolean founding, boolean started, long term, EntryId last)
       implements Message {}
 
   /**

@@ -17,7 +17,8 @@ final class Messages {
                   out.u8(1)
                       .i64(m.nonce())
                       .optional(m.logId(), (id, to) -> to.uuid(id))
-                      .bool(m.founding()).bool(m.started())
+                      .bool(m.founding())
+                      .bool(m.started())
                       .varint(m.term()));
       case Message.Pulse m -> {
         out.u8(2).i64(m.life()).varint(m.stamp()).varint(m.unbroken()).varint(m.echo());
@@ -69,7 +70,12 @@ final class Messages {
       case 0 -> new Message.Ask(in.i64(), in.i64());
       case 1 ->
           new Message.Answer(
-              in.i64(), in.optional(Decoder::uuid), in.bool(), in.bool(), in.varint(), EntryId.decode(in));
+              in.i64(),
+              in.optional(Decoder::uuid),
+              in.bool(),
+              in.bool(),
+              in.varint(),
+              EntryId.decode(in));
       case 2 ->
           new Message.Pulse(
               in.i64(),

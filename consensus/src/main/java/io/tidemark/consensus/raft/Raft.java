@@ -135,9 +135,9 @@ public final class Raft {
         start.answer(from, ask);
       }
       case Answer answer -> {
- start.onAnswer(from, answer);
- stepBackIfStarting();
- }
+        start.onAnswer(from, answer);
+        stepBackIfStarting();
+      }
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);

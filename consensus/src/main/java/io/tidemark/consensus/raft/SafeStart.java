@@ -102,7 +102,8 @@ final class SafeStart {
   }
 
   private Answer ownAnswer(long to) {
- return new Answer(to, self.logId(), founding && isEmpty(), started, self.term(), self.log.last());
+    return new Answer(
+        to, self.logId(), founding && isEmpty(), started, self.term(), self.log.last());
   }
 
   void onAnswer(int from, Answer answer) {
@@ -158,10 +159,13 @@ final class SafeStart {
 
   /** Whether every peer has answered, and none has an entry of this member's log. */
   private boolean isLogGone() {
-    return Arrays.stream(self.peers).allMatch(peer -> {
-      Answer answer = answers[peer];
-      return answer == null ? isWaived(peer) : answerOf(peer) == null || answer.last().index() < 0;
-    });
+    return Arrays.stream(self.peers)
+        .allMatch(peer -> {
+          Answer answer = answers[peer];
+          return answer == null
+              ? isWaived(peer)
+              : answerOf(peer) == null || answer.last().index() < 0;
+        });
   }
 
   /** A peer that is known to have lost its disk vouches for nothing, unless all have answered. */
@@ -196,24 +200,25 @@ final class SafeStart {
     UUID own = self.logId();
     var offers = new ArrayList<Answer>();
     if (founding) {
- offers.add(ownAnswer(nonce));
- }
+      offers.add(ownAnswer(nonce));
+    }
     boolean mayDraw = true;
     for (int peer : self.peers) {
       Answer answer = answers[peer];
       if (answer != null && (answer.founding() || answer.last().index() >= 0)) {
- offers.add(answer);
- }
+        offers.add(answer);
+      }
       mayDraw &= isWaived(peer) || (answer != null && answer.logId() == null && peer > self.rank);
     }
-    Answer best = offers.stream()
+    Answer best =
+        offers.stream()
             .min(
                 Comparator.comparing((Answer offer) -> offer.last().index() < 0)
                     .thenComparing(offer -> !offer.started())
                     .thenComparing(offer -> Objects.requireNonNull(offer.logId())))
             .orElse(null);
- founding = best == null ? mayDraw : best.founding();
- if (best == null && mayDraw) {
+    founding = best == null ? mayDraw : best.founding();
+    if (best == null && mayDraw) {
       self.note(Event.DREW_LOG_ID);
       join(new UUID(self.random.nextLong(), self.random.nextLong()));
     } else if (best == null) {

@@ -36,11 +36,13 @@ final class Storage {
   private final Lane entries = new Lane();
   private final Lane snapshots = new Lane();
   private Ballot ballot;
+
   /**
    * Null until this process has written one. That makes durable what the journal read, and nothing
    * is acknowledged, voted or appended before it.
    */
   private @Nullable Ballot savedBallot;
+
   private Snapshot snapshot;
   private long savedSnapshot;
   private long synced;

@@ -152,7 +152,7 @@ class JournalTest {
     write(host.disk(), ALONE, List.of(ballot(4)));
     host.powerLoss();
     host.disk().corrupt("ballot", 1);
- assertThat(read(host.disk()).ballot().term()).isEqualTo(3);
+    assertThat(read(host.disk()).ballot().term()).isEqualTo(3);
   }
 
   @Test

@@ -156,12 +156,14 @@ class SafeStartScriptsTest {
     s.favour(null);
     s.await("a leader", () -> s.leader() != null);
     s.pass(500);
-    assertThat(s.sites).extracting(site -> site.raft.logId()).doesNotContain(old)
+    assertThat(s.sites)
+        .extracting(site -> site.raft.logId())
+        .doesNotContain(old)
         .containsOnly(s.leader().raft.logId());
     assertThat(s.sites).allMatch(site -> site.raft.isStarted());
   }
 
-    private static void loseDisks(Site... sites) {
+  private static void loseDisks(Site... sites) {
     for (Site site : sites) {
       site.swapDisk(Map.of());
     }

@@ -306,8 +306,8 @@ final class Site implements Output {
         }
       }
       if (!foreign) {
- cluster.invariants.onApplied(this, applied, state); 
-}
+        cluster.invariants.onApplied(this, applied, state);
+      }
     }
     EntryId due = snapshotting || refusesSnapshots ? null : raft.snapshotDue();
     if (due != null) {

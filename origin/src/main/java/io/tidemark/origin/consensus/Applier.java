@@ -22,6 +22,7 @@ import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,6 +62,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   /** Whether the entry being applied holds a tick of this member's own. */
   private boolean ticked;
 
+  /** Whether any entry has. */
+  private boolean level;
+
+  private long lastChange = -1;
+  private volatile HighWater.@Nullable Mark reached;
   private boolean broken;
 
   Applier(
@@ -89,13 +95,34 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   /** Returns an outcome for each of the entry's proposals. */
   synchronized List<Outcome> apply(long index, byte[] entry) {
-    List<Outcome> outcomes = change(() -> ledger.apply(index, Decoder.whole(entry, Entry::decode)));
+    List<Outcome> outcomes =
+        change(() -> {
+          Entry decoded = Decoder.whole(entry, Entry::decode);
+          if (!decoded.proposals().stream().allMatch(Applier::onlyTellsTime)) {
+            lastChange = index;
+          }
+          return ledger.apply(index, decoded);
+        });
+    level |= ticked;
+    if (level) {
+      reached =
+          new HighWater.Mark(Objects.requireNonNull(ledger.logId()), lastChange, ledger.head());
+    }
     if (ticked) {
       // Only now, so that whoever finds this member caught up also finds the entry's summary.
       ticked = false;
-      catchUp.onOwnTick(control.logAfter(), ledger.head());
+      catchUp.onOwnTick(control.logAfter(), ledger.head(), ledger.chain());
     }
     return outcomes;
+  }
+
+  private static boolean onlyTellsTime(Proposal proposal) {
+    return proposal instanceof Proposal.Beat || proposal instanceof Proposal.Proof;
+  }
+
+  /** How far the log has come; null until this member has seen the head, as a replay is behind. */
+  HighWater.@Nullable Mark reached() {
+    return reached;
   }
 
   /** Returns the new head. */
@@ -103,6 +130,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return change(() -> {
       long before = ledger.head();
       ledger.restore(snapshot);
+      lastChange = ledger.index();
       if (ledger.head() > before) {
         catchUp.onGap();
       }
@@ -167,7 +195,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   synchronized CompletableFuture<byte[]> snapshot() {
     if (!catchUp.isLogWhole()) {
       // Raft stops taking entries far past a snapshot, so this cannot wait for a tick.
-      catchUp.fill(control.logAfter(), ledger.head());
+      catchUp.fill(control.logAfter(), ledger.head(), ledger.chain());
       return CompletableFuture.failedFuture(new IOException("the log has a gap"));
     }
     byte[] state = ledger.snapshot();

@@ -54,20 +54,21 @@ final class CatchUp {
   }
 
   /** Ticks come ten times a second, so they also pace the retries of a fill. */
-  synchronized void onOwnTick(long logAfter, long head) {
+  synchronized void onOwnTick(long logAfter, long head, long chain) {
     if (isLogWhole()) {
       serve(head);
     } else {
-      fill(logAfter, head);
+      fill(logAfter, head, chain);
     }
   }
 
   /** Has the peers fill the gap, unless they are at it. */
-  synchronized void fill(long logAfter, long head) {
+  synchronized void fill(long logAfter, long head, long chain) {
     if (!filling) {
       filling = true;
       long gapsBefore = gaps;
-      feed.fill(logAfter, head, peers).whenComplete((_, failure) -> onFill(gapsBefore, failure));
+      feed.fill(logAfter, head, chain, peers)
+          .whenComplete((_, failure) -> onFill(gapsBefore, failure));
     }
   }
 

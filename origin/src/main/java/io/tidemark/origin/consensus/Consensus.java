@@ -82,6 +82,7 @@ public final class Consensus {
       ConsensusOptions options,
       Loops loops,
       Disk journal,
+      HighWater highWater,
       OriginFeed feed,
       ReplicatedState control,
       TableChecks tables) {
@@ -108,8 +109,8 @@ public final class Consensus {
             journal,
             options,
             applier,
-            // Whoever starts without a peer has agreed to lose what only that peer held.
-            options.startWithout().isEmpty() ? feed.through() : 0,
+            feed.through(),
+            highWater,
             new LeaderClock(env.clock(), others.size() + 1, wallClocks::readings),
             this::review);
     room = new DiskRoom(env, journal, options.reserveBytes());
@@ -186,6 +187,7 @@ public final class Consensus {
       yieldIfUnfit();
       router.submit(beat(), TICK_DEADLINE);
       proofs.restate();
+      replication.raiseMark();
       wallClocks.askIfDue();
       long lastTick = applier.lastTickNanos(options.self().name());
       catchUp.holdBack(convalescence.review(sick(), lastTick, env.clock().nanos()));

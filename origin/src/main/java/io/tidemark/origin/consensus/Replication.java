@@ -24,6 +24,12 @@ final class Replication implements Machine, EntryBatcher.Log {
   private final ApplyLane lane;
   private final Applier applier;
   private final long savedThrough;
+  private final HighWater highWater;
+  private final boolean alone;
+
+  /** Whoever starts without a peer has agreed to lose what only that peer held. */
+  private final boolean acceptsLoss;
+
   private final Runnable onChange;
   private final RaftDriver raft;
   private final EntryBatcher proposer;
@@ -41,11 +47,15 @@ final class Replication implements Machine, EntryBatcher.Log {
       ConsensusOptions options,
       Applier applier,
       long savedThrough,
+      HighWater highWater,
       LeaderClock clock,
       Runnable onChange) {
     this.lane = lane;
     this.applier = applier;
     this.savedThrough = savedThrough;
+    this.highWater = highWater;
+    alone = options.others().isEmpty();
+    acceptsLoss = !options.startWithout().isEmpty();
     this.onChange = onChange;
     self = options.self().name();
     proposer = new EntryBatcher(env, this, clock, options.maxWriters());
@@ -68,14 +78,38 @@ final class Replication implements Machine, EntryBatcher.Log {
 
   @Override
   public void apply(EntryId id, byte[] entry) {
+    requireOwnLog();
     lane.run(
         ENTRY_BYTES + entry.length,
         () -> applier.apply(id.index(), entry),
-        outcomes -> proposer.onApplied(id, outcomes));
+        outcomes -> answer(() -> proposer.onApplied(id, outcomes)));
+  }
+
+  /** With no peer to remember an entry, its callers wait until the mark does. */
+  private void answer(Runnable callers) {
+    if (alone) {
+      highWater.raise(applier.reached(), callers);
+    } else {
+      callers.run();
+    }
+  }
+
+  /** Has the mark follow what is applied. */
+  void raiseMark() {
+    highWater.raise(applier.reached(), () -> {});
+  }
+
+  /** Before anything is applied, as that would replace this folder's log and sweep its tables. */
+  private void requireOwnLog() {
+    String objection = highWater.objection(status.logId());
+    if (objection != null) {
+      throw new IllegalStateException(objection);
+    }
   }
 
   @Override
   public void restore(EntryId last, byte[] state) {
+    requireOwnLog();
     lane.run(ApplyLane.HEAVY, () -> applier.restore(state), _ -> {});
   }
 
@@ -102,20 +136,28 @@ final class Replication implements Machine, EntryBatcher.Log {
   }
 
   /**
-   * A leader has every committed entry, and the log holds no others. So if the log goes further,
-   * entries are lost, and to lead would give their positions to other changes.
+   * A leader has every committed entry, and the log and the mark know of no others. So if either
+   * goes further, entries are lost, and to lead would give their positions to other changes.
    */
   private void onLevel(long term) {
-    if (applier.head() < savedThrough) {
-      raft.failed()
-          .completeExceptionally(
-              new IllegalStateException(
-                  "saved writes are missing: journal/ ends at position %d, but log/ holds changes through %d. Put the journal back, or restore a backup into empty folders"
-                      .formatted(applier.head(), savedThrough)));
+    String loss = loss();
+    if (loss != null) {
+      raft.failed().completeExceptionally(new IllegalStateException(loss));
       return;
     }
     levelTerm = term;
     onChange.run();
+  }
+
+  private @Nullable String loss() {
+    if (!acceptsLoss && applier.head() < savedThrough) {
+      return "saved writes are missing: journal/ ends at position %d, but log/ holds changes through %d. Put the journal back, or restore a backup into empty folders"
+          .formatted(applier.head(), savedThrough);
+    }
+    String objection = highWater.objection(status.logId());
+    return objection != null || acceptsLoss
+        ? objection
+        : highWater.shortfall(applier.appliedIndex(), applier.head());
   }
 
   @Override

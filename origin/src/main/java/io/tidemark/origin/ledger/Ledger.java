@@ -242,6 +242,10 @@ public final class Ledger {
     return head;
   }
 
+  public long chain() {
+    return chain;
+  }
+
   /** The latest time that a leader has stated. */
   public long wallMillis() {
     return wallMillis;

@@ -8,6 +8,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
+import io.tidemark.origin.consensus.HighWater;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
@@ -84,6 +85,8 @@ public final class Origin {
     this.settings = settings;
     self = settings.consensus.self();
     random = new SplittableRandom(loops.control.random().nextLong());
+    var highWater =
+        new HighWater(loops.consensus.raft(), disk.folder("member"), disk.folder("chunks"));
     bulk = new Bulk(loops.bulk, disk.folder("chunks"), self, settings.bulk);
     opened.push(bulk);
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
@@ -92,7 +95,8 @@ public final class Origin {
     tables = new OriginTables(loops.tables, mirror, bulk, state::control);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
-        new Consensus(settings.consensus, loops.consensus, journalIn(disk), feed, state, tables);
+        new Consensus(
+            settings.consensus, loops.consensus, journalIn(disk), highWater, feed, state, tables);
     opened.push(() -> consensus.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     chores = new Chores(loops.control, loops.threads);
     opened.push(chores);

@@ -67,7 +67,10 @@ final class TestMember implements AutoCloseable, ReplicatedState, TableChecks {
             faults.on(transport.newUrgentEnv("consensus")),
             transport.newUrgentEnv("checks"),
             transport.newEnv("heavy").loop());
-    consensus = new Consensus(options, loops, faults.on(disk.folder("journal")), feed, this, this);
+    var highWater = new HighWater(loops.raft(), disk.folder("member"), disk.folder("chunks"));
+    consensus =
+        new Consensus(
+            options, loops, faults.on(disk.folder("journal")), highWater, feed, this, this);
     new WriteRoutes(consensus).addTo(http);
     http.start();
     consensus.start();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param logId null only from an origin that has yet to learn it
  */
 record HistoryRequest(long id, Role role, @Nullable UUID logId, Question question) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** What is asked. */
   sealed interface Question {}

@@ -75,7 +75,9 @@ public final class Refill {
             done.completeExceptionally(
                 new IOException("the log after position " + gap.after() + " was not stored"));
           } else {
-            step(gap.after(), through, done);
+            // From the start, as what came may have shown the log before it to be of another
+            // history.
+            step(after, through, done);
           }
         });
   }

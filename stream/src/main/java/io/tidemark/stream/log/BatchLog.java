@@ -145,6 +145,11 @@ public final class BatchLog {
     });
   }
 
+  /** Leaves a gap in place of a file that has another chain at this position. */
+  public CompletableFuture<Void> expect(long position, long chain) {
+    return change(log -> log.expect(position, chain));
+  }
+
   /** Checks one more segment for damage. */
   public CompletableFuture<Void> scrubNext() {
     return change(Segments::scrubNext);

@@ -6,6 +6,7 @@ import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -15,13 +16,19 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of consecutive batches, in {@link SegmentBlock}s. While it grows its name gives where it
  * starts; once closed, also where it ends, so that opening a long log reads no closed file.
  */
 final class Segment {
-  private static final Pattern NAME = Pattern.compile("(.+)_(\\d{18})_(\\d{18}|open)\\.log");
+  /** Releases up to 0.2.0 wrote the digits of the default locale. */
+  private static final Pattern NAME =
+      Pattern.compile("(.+)_(\\p{Nd}{18})_(\\p{Nd}{18}|open)\\.log");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
   private static final int INDEX_EVERY_BYTES = 64 << 10;
 
   private final Disk disk;
@@ -35,6 +42,10 @@ final class Segment {
   private long through;
   private long syncedThrough;
   private boolean syncedClosed;
+
+  /** An earlier process left it growing, so it may hold what a failed sync never wrote. */
+  private boolean doubted;
+
   private long bytes;
   private long hour;
   private Disk.@Nullable File growing;
@@ -51,7 +62,12 @@ final class Segment {
 
   static Segment create(Disk disk, String logName, long after, long hour) throws IOException {
     var segment =
-        new Segment(disk, logName, "%s_%018d_open.log".formatted(logName, after), after, after);
+        new Segment(
+            disk,
+            logName,
+            String.format(Locale.ROOT, "%s_%018d_open.log", logName, after),
+            after,
+            after);
     segment.hour = hour;
     disk.delete(segment.name);
     segment.growing = disk.open(segment.name);
@@ -82,12 +98,14 @@ final class Segment {
             wasGrowing ? Long.MAX_VALUE : Long.parseLong(parts.group(3)));
     try (Disk.File file = disk.open(fileName)) {
       segment.bytes = file.size();
-      if (wasGrowing && durable) {
-        file.sync();
-      }
     }
-    if (wasGrowing) {
-      segment.closeAt(segment.wholeThrough());
+    segment.doubted = wasGrowing && durable;
+    long whole = wasGrowing ? segment.wholeThrough() : segment.through;
+    try {
+      segment.closeAt(whole);
+    } catch (IOException e) {
+      // It can be read meanwhile, and no sync of the log succeeds before it is confirmed.
+      LOG.warn("{} cannot be closed yet: {}", fileName, e.getMessage());
     }
     return segment;
   }
@@ -134,6 +152,13 @@ final class Segment {
     }
   }
 
+  /** Makes a segment durable that could not be closed when it was found. */
+  void confirm() throws IOException {
+    if (doubted) {
+      closeAt(through);
+    }
+  }
+
   /** Syncs a segment that was closed without, by this process or an earlier one. */
   void syncClosed() throws IOException {
     if (growing == null && !syncedClosed) {
@@ -152,7 +177,14 @@ final class Segment {
     if (file != null) {
       file.close();
     }
-    String closedName = "%s_%018d_%018d.log".formatted(logName, after, through);
+    if (doubted && through > after) {
+      try (Disk.File left = disk.open(name)) {
+        left.rewrite(0, bytes);
+        left.sync();
+      }
+    }
+    doubted = false;
+    String closedName = String.format(Locale.ROOT, "%s_%018d_%018d.log", logName, after, through);
     if (through == after) {
       disk.delete(name);
     } else if (!closedName.equals(name)) {

@@ -4,8 +4,10 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,11 @@ final class Segments {
 
   private long scrubbedThrough;
 
+  /** The end of the last batch that was given, which the next need not be checked against. */
+  private long writtenThrough;
+
+  private long writtenChain = Batch.FIRST_CHAIN;
+
   /** A durable log syncs each segment before closing it, and checks what is written twice. */
   Segments(Disk disk, String logName, long segmentBytes, boolean durable) {
     this.disk = disk;
@@ -52,26 +59,31 @@ final class Segments {
 
   /** Takes up this log's files if they are to be kept, and deletes all other segments. */
   void open(boolean keep) throws IOException {
-    var found = new ArrayList<Segment>();
+    var files = new ArrayList<Segment>();
     for (String name : disk.list()) {
       Segment segment = keep ? Segment.find(disk, logName, name, durable) : null;
       if (segment == null && Segment.isSegment(name)) {
         disk.delete(name);
       } else if (segment != null && segment.through() > segment.after()) {
-        // A power loss can undo a rename or a deletion, and so bring back an overlap.
-        Segment previous = found.isEmpty() ? null : found.getLast();
-        if (previous != null && previous.through() >= segment.through()) {
-          // Two names that became one are the same file.
-          if (previous.after() != segment.after() || previous.through() != segment.through()) {
-            segment.closeAt(segment.after());
-          }
-          continue;
-        }
-        if (previous != null && previous.through() > segment.after()) {
-          previous.closeAt(segment.after());
-        }
-        found.add(segment);
+        files.add(segment);
       }
+    }
+    files.sort(Comparator.comparingLong(Segment::after).thenComparingLong(Segment::through));
+    var found = new ArrayList<Segment>();
+    for (Segment segment : files) {
+      // A power loss can undo a rename or a deletion, and so bring back an overlap.
+      Segment previous = found.isEmpty() ? null : found.getLast();
+      if (previous != null && previous.through() >= segment.through()) {
+        // Two names that became one are the same file.
+        if (previous.after() != segment.after() || previous.through() != segment.through()) {
+          segment.closeAt(segment.after());
+        }
+        continue;
+      }
+      if (previous != null && previous.through() > segment.after()) {
+        previous.closeAt(segment.after());
+      }
+      found.add(segment);
     }
     for (Segment segment : found) {
       if (segment.through() > segment.after()) {
@@ -96,6 +108,11 @@ final class Segments {
         block.clear();
         blockBytes = 0;
       }
+      if (durable
+          && block.isEmpty()
+          && (batch.after() != writtenThrough || batch.chainBefore() != writtenChain)) {
+        expect(batch.after(), batch.chainBefore());
+      }
       if (durable && !isFree(batch)) {
         stored = dropIfDifferent(batch, stored);
       }
@@ -103,9 +120,36 @@ final class Segments {
         block.add(batch);
         blockBytes += Batches.weight(batch);
       }
+      writtenThrough = batch.through();
+      writtenChain = batch.chain();
     }
     if (!block.isEmpty()) {
       append(block);
+    }
+  }
+
+  /**
+   * Drops the segment that holds this position, unless a batch ends there with this chain. It is
+   * then of another history. What fills the gap is checked against the segment before it in turn.
+   */
+  void expect(long position, long chain) throws IOException {
+    List<Batch> there;
+    try {
+      there = read(position - 1, position, 1);
+    } catch (IOException e) {
+      // What cannot be read is served to nobody, and must not stop what follows from being written.
+      LOG.debug("the log before position {} cannot be read", position, e);
+      return;
+    }
+    if (!there.isEmpty()
+        && (there.getFirst().through() != position || there.getFirst().chain() != chain)) {
+      Segment foreign = Objects.requireNonNull(byAfter.lowerEntry(position)).getValue();
+      LOG.warn(
+          "the log on disk from position {} through {} is not what was saved: replacing it",
+          foreign.after(),
+          foreign.through());
+      cut(foreign, foreign.after());
+      disk.sync();
     }
   }
 
@@ -138,8 +182,10 @@ final class Segments {
     for (Segment segment : List.copyOf(growing)) {
       sync(segment);
     }
-    if (!durable) {
-      for (Segment segment : byAfter.values()) {
+    for (Segment segment : byAfter.values()) {
+      if (durable) {
+        segment.confirm();
+      } else {
         segment.syncClosed();
       }
     }
@@ -171,7 +217,10 @@ final class Segments {
     }
   }
 
-  /** The position before the first batch that was saved at or after this time, or before a gap. */
+  /**
+   * The position before the first batch that was saved at or after this time, or before a gap. It
+   * is 0 unless an older batch is held, as what precedes the oldest may be missing and not old.
+   */
   long positionAt(long wallMillis) throws IOException {
     List<Long> starts = List.copyOf(byAfter.keySet());
     int low = 0;
@@ -184,9 +233,9 @@ final class Segments {
         high = middle - 1;
       }
     }
-    long position = starts.isEmpty() ? 0 : starts.get(low);
-    while (true) {
-      List<Batch> batches = read(position, Long.MAX_VALUE, Batches.READ_BYTES);
+    long position = 0;
+    for (long from = starts.isEmpty() ? 0 : starts.get(low); ; from = position) {
+      List<Batch> batches = read(from, Long.MAX_VALUE, Batches.READ_BYTES);
       for (Batch batch : batches) {
         if (batch.savedAtMillis() >= wallMillis) {
           return position;

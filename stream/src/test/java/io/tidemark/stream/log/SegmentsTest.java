@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.DefaultLocale;
 
 class SegmentsTest {
   private final RandomGenerator random = Fuzz.random();
@@ -69,6 +70,60 @@ class SegmentsTest {
       host.powerLoss();
       host.restart();
     }
+  }
+
+  @Test
+  void whatIsReadBackAfterAFailedSyncIsDurableOnlyOnceItIsWrittenAgain() throws IOException {
+    var large = new Segments(host.disk(), "test", 1 << 30, true);
+    large.write(log.subList(0, 5));
+    host.disk().failSyncs(true);
+    try (Disk.File file = host.disk().open(host.disk().list().getLast())) {
+      assertThatThrownBy(file::sync).isInstanceOf(IOException.class);
+    }
+
+    Segments reopened = open(true);
+    assertThat(assertReadsRightly(reopened, 4)).isPositive();
+    assertThatThrownBy(reopened::sync).isInstanceOf(IOException.class);
+    host.disk().failSyncs(false);
+    reopened.sync();
+    host.powerLoss();
+    assertThat(assertReadsRightly(open(true), 4)).isPositive();
+  }
+
+  @Test
+  @DefaultLocale("ar-EG")
+  void namesAreTheSameInEveryLocale() throws IOException {
+    Segments segments = open(true);
+    segments.write(log);
+    assertThat(host.disk().list())
+        .isNotEmpty()
+        .allMatch(name -> name.matches("test_[0-9]{18}_([0-9]{18}|open).log"));
+  }
+
+  @Test
+  void filesThatWereNamedInAnotherLocalesDigitsAreRead() throws IOException {
+    open(true).write(log);
+    for (String name : host.disk().list()) {
+      var arabic = new StringBuilder();
+      name.chars()
+          .map(c -> Character.isDigit(c) ? c - '0' + 0x660 : c)
+          .forEach(arabic::appendCodePoint);
+      host.disk().rename(name, arabic.toString());
+    }
+    Segments segments = open(true);
+    for (int i = 0; i < log.size(); i++) {
+      assertThat(assertReadsRightly(segments, i)).isPositive();
+    }
+    segments.trim(Long.MAX_VALUE, 0, 0);
+    assertThat(host.disk().list()).isEmpty();
+  }
+
+  @Test
+  void aMissingStartIsNotTakenForOld() throws IOException {
+    Segments segments = open(true);
+    segments.write(log.subList(100, 200));
+    assertThat(segments.positionAt(Long.MIN_VALUE)).isZero();
+    assertThat(segments.positionAt(Long.MAX_VALUE)).isEqualTo(log.getLast().through());
   }
 
   @Test

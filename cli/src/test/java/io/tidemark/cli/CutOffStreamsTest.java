@@ -80,6 +80,23 @@ class CutOffStreamsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerTakesNoPartOfATableOrOfAWrite(boolean old) throws IOException {
+    try (var proxy = proxy(old);
+        var standby = new OneOrigin(dir)) {
+      Object[] follow = {"follow", "--from", proxy.url(), "--until-end"};
+      proxy.cut("/v1/export");
+      assertThat(standby.run(follow).err()).contains("retrying");
+      assertThat(standby.rows()).containsExactlyInAnyOrderElementsOf(origin.rows());
+
+      writeTwo();
+      proxy.cut("/v1/log");
+      assertThat(standby.run(follow).err()).contains("retrying");
+      assertThat(standby.rows()).containsExactlyInAnyOrderElementsOf(origin.rows());
+    }
+  }
+
   @Test
   void aCallerOverHttp10MustAskForTheCount() throws IOException {
     assertThat(overHttp10("/v1/log?after=0")).contains(" 400 ", "proxy_http_version");

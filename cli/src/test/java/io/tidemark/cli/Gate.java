@@ -1,16 +1,21 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A way to a server that hangs up on every caller until it is opened. */
 final class Gate implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private volatile boolean open;
   private volatile URI server;
+  private final Map<String, Runnable> interludes = new ConcurrentHashMap<>();
 
   Gate() throws IOException {}
 
@@ -38,6 +43,11 @@ final class Gate implements AutoCloseable {
     open = true;
   }
 
+  /** Runs this once, before the next request that starts with these words is passed on. */
+  void interpose(String start, Runnable action) {
+    interludes.put(start, action);
+  }
+
   private void admit(Socket caller) throws IOException {
     if (!open) {
       caller.close();
@@ -55,10 +65,19 @@ final class Gate implements AutoCloseable {
     Thread.startVirtualThread(() -> copy(onward, caller));
   }
 
-  private static void copy(Socket from, Socket to) {
+  private void copy(Socket from, Socket to) {
     try (from;
         to) {
-      from.getInputStream().transferTo(to.getOutputStream());
+      var buffer = new byte[1 << 14];
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+        for (var interlude : Map.copyOf(interludes).entrySet()) {
+          if (new String(buffer, 0, count, ISO_8859_1).startsWith(interlude.getKey())
+              && interludes.remove(interlude.getKey(), interlude.getValue())) {
+            interlude.getValue().run();
+          }
+        }
+        to.getOutputStream().write(buffer, 0, count);
+      }
     } catch (IOException e) {
       // One end hung up, and now the other sees it too.
     }

@@ -7,12 +7,15 @@ import io.tidemark.core.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two origins start from one disk, so they have one log id and two histories. */
 class OldCopiesTest {
@@ -79,5 +82,42 @@ class OldCopiesTest {
     }
     assertThat(ok(copy.run("log", "--after-stamp", dir.resolve("before"))).out()).hasLineCount(2);
     ok(lost.run("publish", input));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+  void aFollowerStopsAtALogThatHasTakenOtherChanges(int others, boolean old) throws IOException {
+    try (var standby = new OneOrigin(dir.resolve("standby"));
+        var primary = new HttpProxy(lost.url())) {
+      Object[] follow = {
+        "follow", "--from", (old ? primary.asRelease2() : primary).url(), "--until-end"
+      };
+      ok(standby.run(follow));
+      write(lost, add("ann"), add("ann"));
+      ok(standby.run(follow));
+      ok(standby.run(follow));
+      write(copy, Collections.nCopies(others, add("bob")).toArray(Change[]::new));
+      primary.leadTo(copy.url());
+
+      assertThat(standby.run(follow).err()).contains("it has lost saved changes");
+      assertThat(standby.rows()).containsExactlyInAnyOrderElementsOf(lost.rows());
+    }
+  }
+
+  @Test
+  void aFollowerStopsAtAnotherVersionWithTheSameNumber() throws IOException {
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      publish(lost, "dora");
+      ok(standby.run("follow", "--from", lost.url(), "--until-end"));
+      Object[] follow = {"follow", "--from", copy.url(), "--until-end", "--reload"};
+      assertThat(standby.run(follow).err()).contains("has lost its version 2");
+      publish(copy, "emil");
+      assertThat(standby.run(follow).err()).contains("has lost its version 2");
+    }
+  }
+
+  private void publish(OneOrigin origin, String key) throws IOException {
+    Path build = Files.writeString(dir.resolve(key + ".jsonl"), row(key));
+    ok(origin.run("publish", build, "--at", origin.head(), "--force", "--wait"));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.api.seed;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,29 @@ import org.jspecify.annotations.Nullable;
  * @param subscribers how many have another history
  * @param changesGivenUp how far the furthest is past the state that this log was seeded with; null
  *     if any has a history that this log was not seeded from
- * @param furthest the one with the highest position; null if there are none
+ * @param onNewerVersion how many serve a later version than the one that this log was seeded with
+ * @param furthest the one to back up; null if there is none, or if only a person can choose
+ * @param groups the largest first
  */
 public record AdoptionCost(
-    UUID logId, int subscribers, @Nullable Long changesGivenUp, @Nullable Furthest furthest) {
-  /** A subscriber, with the address of its HTTP port if it has one. */
-  public record Furthest(String name, String http, long position) {}
+    UUID logId,
+    int subscribers,
+    @Nullable Long changesGivenUp,
+    int onNewerVersion,
+    @Nullable Furthest furthest,
+    List<Group> groups) {
+  /**
+   * A subscriber, with the address of its HTTP port if it has one.
+   *
+   * @param stalenessMs how long ago it was last known to be level with its log; null if unknown
+   */
+  public record Furthest(
+      String name, String http, long version, long position, @Nullable Long stalenessMs) {}
+
+  /**
+   * Subscribers of one history and one version, whose positions can be compared.
+   *
+   * @param unfit whether they are outdated or have diverged
+   */
+  public record Group(UUID logId, int subscribers, boolean unfit, Furthest furthest) {}
 }

@@ -10,15 +10,17 @@ import java.util.UUID;
  * The binary body of {@code POST /v1/copies}: a stretch of another cluster's log, saved all or
  * nothing. The source {@link #SOURCE} counts that log's positions.
  *
+ * @param mark tells that log up to {@code through} from another history with its id; or empty
  * @param sources the other cluster's sources that this moves or shows to be alive, among them every
  *     one that a write names
  * @param writes under their own sources and offsets. A negative gap says that the write is new
  *     although its offsets are not: a record was replayed, or the source had gone back
  */
-public record Copy(UUID log, long after, long through, List<Reach> sources, List<Write> writes) {
+public record Copy(
+    UUID log, long after, long through, String mark, List<Reach> sources, List<Write> writes) {
   public static final String SOURCE = "tidemark.followed";
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /**
    * How far one of the other cluster's sources had come by the end of the stretch, at least.
@@ -36,7 +38,7 @@ public record Copy(UUID log, long after, long through, List<Reach> sources, List
   }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(log).varint(after).varint(through);
+    var out = new Encoder().u8(FORMAT).uuid(log).varint(after).varint(through).string(mark);
     return out.list(sources, Reach::encode).list(writes, Write::encode).toBytes();
   }
 
@@ -48,6 +50,7 @@ public record Copy(UUID log, long after, long through, List<Reach> sources, List
                 in.format("copy", FORMAT).uuid(),
                 in.varint(),
                 in.varint(),
+                in.string(),
                 in.list(Reach::decode),
                 in.list(Write::decode)));
   }

@@ -60,12 +60,7 @@ public final class RestoreCommand extends Action {
       Restoration plan = plan(checked);
       boolean now =
           Seeding.run(
-              origins,
-              plan,
-              backup.logId(),
-              TableFile.find(List.of(checked.rows()), null),
-              backup.rows(),
-              this::progress);
+              origins, plan, backup, TableFile.find(List.of(checked.rows()), null), this::progress);
       var fields = backup.fields();
       fields.put("already_restored", !now);
       fields.put("erasures", plan.erasures() == null ? 0 : plan.erasures().size());

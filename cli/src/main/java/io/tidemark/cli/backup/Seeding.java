@@ -43,35 +43,32 @@ public final class Seeding {
   static boolean run(
       Origins origins,
       Restoration plan,
-      UUID formerLog,
+      Backup backup,
       List<TableFile> table,
-      long rows,
       Consumer<String> progress)
       throws IOException {
     String id = plan.id();
-    if (!sow(origins, id, formerLog, plan.cursors())) {
-      return false;
+    for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
+      if (!sow(origins, id, backup.logId(), backup.version(), part)) {
+        return false;
+      }
     }
     if (plan.erasures() != null) {
       ErasureTransfer.sow(origins, id, plan.erasures());
     }
     List<String> places = table.stream().map(TableFile::placePrefix).toList();
-    var request = PublishRequest.trusted(id, 0, null, places, rows, /* oneWave= */ true);
+    var request = PublishRequest.trusted(id, 0, null, places, backup.rows(), /* oneWave= */ true);
     new Upload(origins, TIMEOUT, "The cluster takes no writes until this is run again", progress)
         .publish(request, table, TableOptions.DEFAULTS);
     origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));
     return true;
   }
 
-  /** The first step alone. False if the seed is finished already. */
-  public static boolean sow(Origins origins, String id, UUID formerLog, Cursors cursors) {
-    for (Cursors part : cursors.split(CURSORS_A_CALL)) {
-      Call seed = Call.post("/v1/seed").query("id", id).retryFor(RETRY);
-      byte[] answer = origins.call(seed.json(Json.bytes(new LogCursors(formerLog, part))));
-      if (Replies.tree(answer).path("seed").path("finished").asBoolean()) {
-        return false;
-      }
-    }
-    return true;
+  /** The first step alone, for one part of the cursors. False if the seed is finished already. */
+  public static boolean sow(
+      Origins origins, String id, UUID formerLog, long version, Cursors part) {
+    Call seed = Call.post("/v1/seed").query("id", id).query("version", version).retryFor(RETRY);
+    byte[] answer = origins.call(seed.json(Json.bytes(new LogCursors(formerLog, part))));
+    return !Replies.tree(answer).path("seed").path("finished").asBoolean();
   }
 }

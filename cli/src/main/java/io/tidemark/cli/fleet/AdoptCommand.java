@@ -7,6 +7,10 @@ import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,29 +34,63 @@ public final class AdoptCommand extends Action {
   public Integer call() throws IOException {
     AdoptionCost cost = Replies.as(AdoptionCost.class, cluster.ask(Call.get("/v1/adopt")));
     if (dryRun) {
-      return result(cost, Text.printable(words(cost)));
+      return result(
+          cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
     }
-    progress(words(cost));
+    words(cost).forEach(this::progress);
     return result(cluster.ask(Call.post("/v1/adopt")), "Adoption is open, and closes by itself.");
   }
 
-  private static String words(AdoptionCost cost) {
-    AdoptionCost.Furthest furthest = cost.furthest();
-    Long newer = cost.changesGivenUp();
-    if (furthest == null) {
-      return "No subscriber of a former log is heard from.";
+  private static List<String> words(AdoptionCost cost) {
+    if (cost.subscribers() == 0) {
+      return List.of("No subscriber of a former log is heard from.");
     }
-    String heard =
-        "%d subscribers of a former log are heard from; the furthest is %s, at position %d. "
-            .formatted(cost.subscribers(), furthest.name(), furthest.position());
+    var lines = new ArrayList<String>();
+    String heard = "%d subscribers of a former log are heard from".formatted(cost.subscribers());
+    AdoptionCost.Furthest furthest = cost.furthest();
+    if (furthest != null) {
+      lines.add(heard + "; the furthest is " + describe(furthest) + ".");
+    } else if (cost.groups().isEmpty()) {
+      lines.add(heard + ", but none has a table yet.");
+    } else {
+      lines.add(
+          heard
+              + ". Their positions do not show whose table is the right one. Before a restore, choose among these, as a rule the least stale:");
+    }
+    if (furthest == null || cost.groups().size() > 1) {
+      cost.groups().forEach(group -> lines.add(describe(group)));
+    }
+    lines.add(changes(cost.changesGivenUp()));
+    if (cost.onNewerVersion() > 0) {
+      lines.add(
+          "%d of them serve a later version than the backup's, and would give up that build."
+              .formatted(cost.onNewerVersion()));
+    }
+    return lines;
+  }
+
+  private static String describe(AdoptionCost.Furthest one) {
+    return "%s, at position %d of version %d".formatted(one.name(), one.position(), one.version());
+  }
+
+  private static String describe(AdoptionCost.Group group) {
+    Long stale = group.furthest().stalenessMs();
+    return "  %d of log %s%s; the furthest is %s, %s"
+        .formatted(
+            group.subscribers(),
+            group.logId(),
+            group.unfit() ? ", outdated or diverged" : "",
+            describe(group.furthest()),
+            stale == null ? "of unknown staleness" : stale / 1000 + " s stale");
+  }
+
+  private static String changes(@Nullable Long newer) {
     if (newer == null) {
-      return heard
-          + "This cluster was not restored from their log, so how many changes they would give up is unknown.";
+      return "This cluster was not restored from their log, so how many changes they would give up is unknown.";
     }
     return newer == 0
-        ? heard + "They would give up no changes."
-        : heard
-            + "They would give up %d changes that are newer than the backup, except those that connectors and writers send again."
-                .formatted(newer);
+        ? "They would give up no changes."
+        : "They would give up %d changes that are newer than the backup, except those that connectors and writers send again."
+            .formatted(newer);
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.cli.WholeLines;
 import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
@@ -23,14 +24,27 @@ import tools.jackson.databind.JsonNode;
  *
  * @param cut holds it there
  */
-record Baseline(UUID log, long version, long position, List<Cursors.Source> sources, String cut) {
+record Baseline(UUID log, long version, Place place, List<Cursors.Source> sources, String cut) {
   /** A first copy of the largest table takes minutes. A cut that a crash leaves ends by itself. */
   private static final Duration HELD = Duration.ofHours(12);
 
+  long position() {
+    return place.position();
+  }
+
   static Baseline take(Upstream upstream) throws IOException {
+    String name = "cut-follow-" + UUID.randomUUID();
+    try {
+      return take(upstream, name);
+    } catch (IOException | RuntimeException e) {
+      release(name, upstream.origins());
+      throw e;
+    }
+  }
+
+  private static Baseline take(Upstream upstream, String name) throws IOException {
     long before = upstream.look().head();
     Upstream.Look look = upstream.look();
-    String name = "cut-follow-" + UUID.randomUUID();
     JsonNode cut = Replies.tree(upstream.origins().call(cut(name)));
     if (cut.path("version").isNull()) {
       throw new Failure("the followed cluster has no table yet: publish one there first");
@@ -40,7 +54,8 @@ record Baseline(UUID log, long version, long position, List<Cursors.Source> sour
     if (exact != null) {
       LogCursors head = Replies.as(LogCursors.class, exact);
       Upstream.requireLog(look.log(), head.logId());
-      return of(name, look.log(), version, head.cursors().position(), head.cursors().sources());
+      Place place = Place.ofChain(head.cursors().position(), head.chain());
+      return of(name, look.log(), version, place, head.cursors().sources());
     }
     // Before 0.2.0 the sources are listed at no stated position, so the log must bring them level.
     var sources = new TreeMap<String, Cursors.Source>();
@@ -65,7 +80,7 @@ record Baseline(UUID log, long version, long position, List<Cursors.Source> sour
                           : Cursors.Source.at(listed.name(), listed.identity(), logged.offset())));
     }
     sources.remove("");
-    return of(name, look.log(), version, position, sources.values());
+    return of(name, look.log(), version, new Place(position, ""), sources.values());
   }
 
   /** The call that takes a cut under this name. */
@@ -73,24 +88,30 @@ record Baseline(UUID log, long version, long position, List<Cursors.Source> sour
     return Call.post("/v1/cuts").query("lifetime_ms", HELD.toMillis()).query("name", name);
   }
 
-  /** Releases the cut of its name in a cluster, if there is one. */
+  /** Releases the cut of its name in a cluster, if there is one and the cluster answers. */
   void releaseAt(Origins cluster) {
+    release(cut, cluster);
+  }
+
+  private static void release(String cut, Origins cluster) {
     try {
       cluster.call(Call.of("DELETE", "/v1/cuts/" + cut));
     } catch (RefusedException e) {
       if (e.status() != 404) {
         throw e;
       }
+    } catch (UnavailableException e) {
+      // It ends by itself.
     }
   }
 
   /** Keeps only what copies keep current: not a source's feed, mark or unusable records. */
   private static Baseline of(
-      String cut, UUID log, long version, long position, Collection<Cursors.Source> all) {
+      String cut, UUID log, long version, Place place, Collection<Cursors.Source> all) {
     return new Baseline(
         log,
         version,
-        position,
+        place,
         all.stream()
             .filter(each -> !each.name().equals(Copy.SOURCE))
             .map(each ->

@@ -12,13 +12,17 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Keeps this cluster level with the followed one, through the failures of either. */
 final class ClusterFollower {
@@ -27,22 +31,31 @@ final class ClusterFollower {
 
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
 
+  /** A table that failed is copied again after a pause, which doubles between these. */
+  private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
+
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
   /**
    * How to follow.
    *
    * @param reload whether a new version there is published here, rather than ending the command
+   * @param dropDirectWrites whether that may drop writes that were made directly here
    */
-  record Options(boolean reload, boolean splitWrites) {}
+  record Options(boolean reload, boolean splitWrites, boolean dropDirectWrites) {}
 
   private final Upstream upstream;
   private final Origins origins;
   private final Options options;
   private final Consumer<String> progress;
   private final Tables tables;
-  private volatile Tables.Followed followed;
+  private final UUID log;
+  private volatile @Nullable Place reached;
   private @Nullable Copier copier;
-  private @Nullable FutureTask<Tables.Followed> reloading;
+  private @Nullable FutureTask<?> reloading;
   private boolean reloadingByOffsets;
+  private Duration pause = FIRST_PAUSE;
+  private long pausedUntilNanos = System.nanoTime();
 
   ClusterFollower(Upstream upstream, Origins origins, Options options, Consumer<String> progress)
       throws IOException {
@@ -51,25 +64,37 @@ final class ClusterFollower {
     this.options = options;
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
-    followed = tables.begin(offsets().containsKey(Copy.SOURCE));
+    log = tables.begin();
   }
 
-  /** For the prover: the followed head, which counts only in the version that is served here. */
-  Map<String, Long> ends() throws InterruptedException {
+  /**
+   * For the prover: the followed head, which counts only in the history that was copied and the
+   * version that is served here.
+   */
+  Map<String, Long> ends() throws IOException, InterruptedException {
     upstream.awaitFeeds();
-    Upstream.Look look = upstream.look();
-    if (look.version() != followed.version()) {
+    Place place = Objects.requireNonNullElseGet(reached, this::savedPlace);
+    Taken taken = Taken.read(origins);
+    Upstream.Look look = look(taken);
+    if (look.version() != taken.version()) {
       throw new IllegalStateException("version " + look.version() + " is not yet published here");
     }
-    Upstream.requireLog(followed.log(), look.log());
+    requireServed(taken);
+    place.require(upstream, look);
     return Map.of(Copy.SOURCE, look.head());
   }
 
-  private void requireVersion(Upstream.Look look) {
-    if (look.version() != followed.version()) {
-      throw new Failure(
-          "the followed cluster has changed its version, from %d to %d. With --reload its new table is published here"
-              .formatted(followed.version(), look.version()));
+  private Upstream.Look look(Taken taken) {
+    Upstream.Look look = upstream.look();
+    Upstream.requireLog(log, look.log());
+    upstream.requireKept(taken, look);
+    return look;
+  }
+
+  private static void requireServed(Taken taken) {
+    String why = taken.whyNotServed();
+    if (why != null) {
+      throw new Failure(why);
     }
   }
 
@@ -78,12 +103,15 @@ final class ClusterFollower {
     boolean failing = false;
     while (true) {
       try {
-        long position = round();
+        Taken taken = endReloadIfDone();
+        boolean level = round(taken);
+        long position = Objects.requireNonNull(reached).position();
         if (failing) {
           progress.accept("following again, at position " + position);
         }
         failing = false;
-        if (untilEnd && reloading == null) {
+        if (untilEnd && level) {
+          requireServed(taken);
           return position;
         }
       } catch (IOException | UnavailableException | RefusedException e) {
@@ -101,26 +129,46 @@ final class ClusterFollower {
     }
   }
 
-  private long round() throws IOException, InterruptedException, ExecutionException {
-    if (reloading != null && reloading.isDone()) {
-      followed = reloading.get();
+  /** Returns what this cluster has taken since. */
+  private Taken endReloadIfDone() throws InterruptedException, ExecutionException {
+    FutureTask<?> done = reloading;
+    if (done != null && done.isDone()) {
       reloading = null;
+      try {
+        done.get();
+        pause = FIRST_PAUSE;
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof IOException
+            || e.getCause() instanceof UnavailableException)) {
+          throw e;
+        }
+        progress.accept("retrying the table, after " + Failures.describe(e));
+        pausedUntilNanos = System.nanoTime() + pause.toNanos();
+        pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
+      }
     }
+    return Taken.read(origins);
+  }
+
+  /** Returns whether this cluster has the followed one's version, and all that the round saw. */
+  private boolean round(Taken taken) throws IOException {
     if (copier == null) {
-      long position = Objects.requireNonNull(offsets().get(Copy.SOURCE));
-      copier = new Copier(upstream, origins, position, options.splitWrites());
+      copier = new Copier(upstream, origins, savedPlace(), options.splitWrites());
     }
-    Upstream.Look look = upstream.look();
-    Upstream.requireLog(followed.log(), look.log());
-    if (!options.reload() && followed.version() != 0) {
-      requireVersion(look);
+    Upstream.Look look = look(taken);
+    boolean newer = look.version() > taken.version();
+    if (newer && !options.reload() && taken.version() != 0) {
+      throw new Failure(
+          "the followed cluster has changed its version, from %d to %d. With --reload its new table is published here"
+              .formatted(taken.version(), look.version()));
     }
-    if (look.version() != followed.version() && reloading == null) {
-      beginReload(copier);
+    if (newer && reloading == null && System.nanoTime() - pausedUntilNanos >= 0) {
+      beginReload(copier, taken);
     } else {
       copier.copy(look, look.head(), reloading != null && reloadingByOffsets);
     }
-    return copier.position();
+    reached = copier.place();
+    return look.version() == taken.version() && reloading == null;
   }
 
   /**
@@ -128,25 +176,35 @@ final class ClusterFollower {
    * then goes on beside the publish, so no subscriber can become ready on a table that has a
    * backlog.
    */
-  private void beginReload(Copier copying) throws IOException {
+  private void beginReload(Copier copying, Taken taken) throws IOException {
     Baseline state = Baseline.take(upstream);
     try {
       copying.copy(upstream.look(), state.position(), false);
       long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
+      if (!options.dropDirectWrites()) {
+        tables.requireNoDirectWrites(taken);
+      }
       Map<String, Long> stamped = stampByOffsets(state);
       reloadingByOffsets = stamped != null;
       reloading =
           new FutureTask<>(() -> {
-            tables.publish(state, at, stamped);
-            state.releaseAt(origins);
-            return new Tables.Followed(state.log(), state.version());
+            try {
+              tables.publish(state, at, stamped);
+              return null;
+            } finally {
+              release(state);
+            }
           });
       Thread.ofPlatform().name("reload").daemon().start(reloading);
     } catch (IOException | RuntimeException e) {
-      state.releaseAt(origins);
-      state.releaseAt(upstream.origins());
+      release(state);
       throw e;
     }
+  }
+
+  private void release(Baseline state) {
+    state.releaseAt(origins);
+    state.releaseAt(upstream.origins());
   }
 
   /**
@@ -175,9 +233,23 @@ final class ClusterFollower {
     return reflected;
   }
 
+  private Place savedPlace() {
+    return sources()
+        .valueStream()
+        .filter(source -> source.path("name").asString().equals(Copy.SOURCE))
+        .map(own -> new Place(own.path("offset").asLong(), own.path("mark").stringValue("")))
+        .findAny()
+        .orElseThrow(() ->
+            new Failure("this cluster's seed was cut short: start its origins on empty folders"));
+  }
+
+  private JsonNode sources() {
+    return Replies.tree(origins.call(Call.get("/v1/sources"))).path("sources");
+  }
+
   private Map<String, Long> offsets() {
     var offsets = new HashMap<String, Long>();
-    for (var source : Replies.tree(origins.call(Call.get("/v1/sources"))).path("sources")) {
+    for (JsonNode source : sources()) {
       offsets.put(source.path("name").asString(), source.path("offset").asLong());
     }
     return offsets;

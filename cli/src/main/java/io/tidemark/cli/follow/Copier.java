@@ -28,21 +28,21 @@ final class Copier {
   private final Upstream upstream;
   private final Courier courier;
   private final boolean splitWrites;
-  private long position;
+  private Place place;
   private long contactNanos = System.nanoTime();
 
   /**
-   * @param position the last of the followed log that is saved here
+   * @param place the end of what is saved here of the followed log
    */
-  Copier(Upstream upstream, Origins origins, long position, boolean splitWrites) {
+  Copier(Upstream upstream, Origins origins, Place place, boolean splitWrites) {
     this.upstream = upstream;
     this.courier = new Courier(origins);
-    this.position = position;
+    this.place = place;
     this.splitWrites = splitWrites;
   }
 
-  long position() {
-    return position;
+  Place place() {
+    return place;
   }
 
   /**
@@ -53,10 +53,9 @@ final class Copier {
    *     published here that would count it as held
    */
   void copy(Upstream.Look look, long through, boolean repeatsWait) throws IOException {
-    if (look.head() < position) {
-      throw new Failure(
-          "the followed log ends at position %d, but was copied through %d: it has lost saved changes"
-              .formatted(look.head(), position));
+    long position = place.position();
+    if (place.mark().isEmpty() && position <= look.head()) {
+      place = Place.find(position, upstream, look);
     }
     if (through > position) {
       var stretch =
@@ -71,12 +70,17 @@ final class Copier {
                 save(look, piece);
               });
       try (Reply log = upstream.log(look, position, through)) {
+        // Only now, or the origin could go back between the check and the changes.
+        place.require(upstream, look);
         LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
-      upstream.forgetHeadsThrough(position);
-    } else if (isContactDue()) {
-      save(look, List.of());
+      upstream.forgetHeadsThrough(place.position());
+    } else {
+      place.require(upstream, look);
+      if (isContactDue()) {
+        save(look, List.of());
+      }
     }
   }
 
@@ -85,17 +89,20 @@ final class Copier {
   }
 
   private void save(Upstream.Look look, List<LoggedChange> piece) {
+    long position = place.position();
     long through = position + piece.size();
     if (!piece.isEmpty() && piece.getLast().position() != through) {
       throw new Failure("the followed log has a gap after position " + position);
     }
     List<Write> writes = Stretch.writes(piece);
-    var copy = new Copy(look.log(), position, through, reaches(look, piece, through), writes);
+    Place end = piece.isEmpty() ? place : Place.after(piece);
+    var copy =
+        new Copy(look.log(), position, through, end.mark(), reaches(look, piece, through), writes);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
         System.nanoTime() + RETRY_LIMIT.toNanos(),
         () -> {});
-    position = through;
+    place = end;
   }
 
   private List<Copy.Reach> reaches(Upstream.Look look, List<LoggedChange> piece, long through) {

@@ -49,6 +49,11 @@ public final class FollowCommand extends Action {
       description = "When the followed cluster changes its version, publish its table here.")
   boolean reload;
 
+  @Option(
+      names = "--drop-direct-writes",
+      description = "Take a table although it lacks writes with no source that were made here.")
+  boolean dropDirectWrites;
+
   // Off, as it shows half a write for a moment. Needed only after a long stop behind a cluster of
   // release 0.1, and the refusal then says so. See journal/following.md.
   @Option(
@@ -65,7 +70,7 @@ public final class FollowCommand extends Action {
         fromCredentials == null ? cluster.credentials() : Credentials.load(fromCredentials);
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
-      var options = new ClusterFollower.Options(reload, splitWrites);
+      var options = new ClusterFollower.Options(reload, splitWrites, dropDirectWrites);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
       try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
         long position = follower.run(untilEnd);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
 /**
@@ -17,6 +18,7 @@ import tools.jackson.core.JsonParser;
  * @param endsWrite whether it is known to be the last of its write; before 0.2.0 that is not said
  * @param repeated whether it starts a write whose first offset is not past every earlier change's
  * @param rewound whether that is because its source had gone back, rather than a replay
+ * @param chain the log's, if it ends a write; before 0.3.0 that is not said
  */
 record LoggedChange(
     Change change,
@@ -25,7 +27,8 @@ record LoggedChange(
     long offset,
     boolean endsWrite,
     boolean repeated,
-    boolean rewound) {
+    boolean rewound,
+    @Nullable String chain) {
   static void forEach(InputStream lines, Consumer<LoggedChange> visitor) throws IOException {
     Lines.forEach(
         lines,
@@ -43,6 +46,7 @@ record LoggedChange(
         Long.parseLong(place.getOrDefault("offset", "0")),
         place.containsKey("ends_write"),
         place.containsKey("repeated"),
-        place.containsKey("rewound"));
+        place.containsKey("rewound"),
+        place.get("chain"));
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.cli.WholeLines;
 import io.tidemark.cli.backup.ErasureTransfer;
 import io.tidemark.cli.backup.Seeding;
 import io.tidemark.cli.pipeline.Upload;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
@@ -23,28 +24,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Publishes the followed cluster's tables here, each under an id that names its version there. */
 record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private static final String SEED = Seeding.FOLLOW;
-  private static final Pattern ID = Pattern.compile(SEED + "-v(\\d+)-at-\\d+");
+  private static final List<String> PLACES = List.of("the followed table's line");
   private static final Duration EXPORT_PATIENCE = Duration.ofMinutes(5);
   private static final Duration TIMEOUT = Duration.ofHours(6);
 
-  /** The log and version that this cluster has taken last; version 0 before the first. */
-  record Followed(UUID log, long version) {}
-
-  /** Starts an empty cluster's log where the followed one stands, unless that has been done. */
-  Followed begin(boolean hasSource) throws IOException {
+  /**
+   * Starts an empty cluster's log where the followed one stands, unless that has been done. Returns
+   * the followed log's id.
+   */
+  UUID begin() throws IOException {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       Baseline first = Baseline.take(upstream);
       var sources = new ArrayList<>(first.sources());
-      // Last, so that it exists only once all the others do.
+      // All in one call, which neither a kill nor another follower can come between.
       sources.add(
           new Cursors.Source(
               Copy.SOURCE,
@@ -53,13 +52,18 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
               -1,
               0,
               false,
-              "",
+              first.place().mark(),
               Copy.SOURCE,
               List.of()));
       first.releaseAt(upstream.origins());
-      Seeding.sow(origins, SEED, first.log(), new Cursors(first.position(), sources, List.of()));
+      Seeding.sow(
+          origins,
+          SEED,
+          first.log(),
+          first.version(),
+          new Cursors(first.position(), sources, List.of()));
       seed = get("/v1/seed").path("seed");
-    } else if (!seed.path("id").asString().equals(SEED) || !hasSource) {
+    } else if (!seed.path("id").asString().equals(SEED)) {
       throw new Failure(
           "only an empty cluster can begin to follow another, and this one was seeded");
     }
@@ -67,12 +71,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       copyErasures(UUID.fromString(seed.path("former_log").asString()));
     }
     origins.call(Call.post("/v1/seed/finish").query("id", SEED).query("table_later", true));
-    long version = 0;
-    for (JsonNode published : get("/v1/versions").path("versions")) {
-      Matcher id = ID.matcher(published.path("id").asString(""));
-      version = id.matches() ? Long.parseLong(id.group(1)) : version;
-    }
-    return new Followed(UUID.fromString(seed.path("former_log").asString()), version);
+    return UUID.fromString(seed.path("former_log").asString());
   }
 
   /** The list may be ahead of the seed: the copied log brings its last erasures again. */
@@ -84,7 +83,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   }
 
   /**
-   * Publishes a table.
+   * Publishes a table, unless the followed cluster or another follower has gone on to a newer one.
    *
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
@@ -92,37 +91,67 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   void publish(Baseline state, long at, @Nullable Map<String, Long> offsets) throws IOException {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
-    Path file = Files.createTempFile("tidemark-follow-", ".jsonl");
-    file.toFile().deleteOnExit();
+    Long published = upstream.publishedMillis(upstream.look(), state.version());
+    try (var file = new NamelessFile()) {
+      if (published == null || !download(state, file.path())) {
+        return;
+      }
+      Upstream.Look look = upstream.look();
+      Upstream.requireLog(state.log(), look.log());
+      state.place().require(upstream, look);
+      if (look.version() != state.version()
+          || !published.equals(upstream.publishedMillis(look, state.version()))
+          || Taken.read(origins).version() >= state.version()) {
+        return;
+      }
+      List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
+      String id = Taken.id(state, published, at);
+      upload(PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false), table);
+    }
+  }
+
+  /** False if the followed cluster no longer has that state. */
+  private boolean download(Baseline state, Path file) throws IOException {
     Call export =
         WholeLines.counted(Call.get("/v1/export"))
             .query("at", state.position())
             .patience(EXPORT_PATIENCE);
-    try {
-      try (Reply reply = upstream.origins().open(export);
-          var out = Files.newOutputStream(file)) {
-        if (!Long.toString(state.version()).equals(reply.header("Tidemark-Version"))) {
-          throw new Failure(
-              "the followed cluster has changed its version while version %d was being copied"
-                  .formatted(state.version()));
-        }
-        WholeLines.of(upstream.origins(), export, reply).transferTo(out);
+    try (Reply reply = upstream.origins().open(export);
+        var out = Files.newOutputStream(file)) {
+      if (!Long.toString(state.version()).equals(reply.header("Tidemark-Version"))) {
+        return false;
       }
-      Upstream.requireLog(state.log(), upstream.look().log());
-      List<TableFile> table = TableFile.find(List.of(file), null);
-      List<String> places = table.stream().map(TableFile::placePrefix).toList();
-      var request =
-          PublishRequest.trusted(id(state), at, offsets, places, null, /* oneWave= */ false);
-      new Upload(origins, TIMEOUT, "Run the command again", progress)
-          .publish(request, table, TableOptions.DEFAULTS);
-    } finally {
-      Files.delete(file);
+      WholeLines.of(upstream.origins(), export, reply).transferTo(out);
+      return true;
+    } catch (RefusedException e) {
+      if (!e.code().equals("state_gone")) {
+        throw e;
+      }
+      return false;
     }
-    state.releaseAt(upstream.origins());
   }
 
-  private static String id(Baseline state) {
-    return SEED + "-v" + state.version() + "-at-" + state.position();
+  private void upload(PublishRequest request, List<TableFile> table) throws IOException {
+    try {
+      new Upload(origins, TIMEOUT, "The table is copied again unless it was saved", progress)
+          .publish(request, table, TableOptions.DEFAULTS);
+    } catch (Failure outcomeUnknown) {
+      throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);
+    } catch (RefusedException e) {
+      if (!e.code().equals("not_newer")) {
+        throw e;
+      }
+    }
+  }
+
+  /** Fails if the next table would drop changes that only this cluster has. */
+  void requireNoDirectWrites(Taken taken) {
+    long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
+    if (last > taken.at()) {
+      throw new Failure(
+          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table lacks them. Send them there too, or give them up: run this once with --reload --drop-direct-writes --until-end"
+              .formatted(last));
+    }
   }
 
   private JsonNode get(String path) {

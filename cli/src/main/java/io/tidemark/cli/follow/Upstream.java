@@ -9,6 +9,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -130,6 +131,50 @@ final class Upstream {
     } catch (RuntimeException e) {
       reply.close();
       throw e;
+    }
+  }
+
+  /** What the look's origin says of its chain at a position; null before release 0.3.0. */
+  @Nullable JsonNode chain(Look look, long position) {
+    try {
+      JsonNode answer = get(look.origin(), "/v1/chain?at=" + position);
+      requireLog(look.log(), logOf(answer));
+      return answer;
+    } catch (RefusedException e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** When a version was published there; null if there is no such version. */
+  @Nullable Long publishedMillis(Look look, long version) {
+    for (String query : List.of("?last=" + Taken.RECENT, "")) {
+      for (JsonNode each : get(look.origin(), "/v1/versions" + query).path("versions")) {
+        if (each.path("version").asLong() == version) {
+          return Instant.parse(each.path("published").asString()).toEpochMilli();
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Fails if the followed cluster has lost a version that was taken from it.
+   *
+   * @param look one that began after it was taken
+   */
+  void requireKept(Taken taken, Look look) {
+    if (taken.version() == 0 || look.version() > taken.version()) {
+      return;
+    }
+    Long published = publishedMillis(look, taken.version());
+    if (published == null
+        || (taken.publishedMillis() != null && !published.equals(taken.publishedMillis()))) {
+      throw new Failure(
+          "the followed cluster has lost its version %d, which was taken here. Only an empty cluster can follow it now"
+              .formatted(taken.version()));
     }
   }
 

@@ -38,14 +38,14 @@ class StretchTest {
   }
 
   private static LoggedChange unmarked(long position) {
-    return new LoggedChange(CHANGE, position, "", 0, false, false, false);
+    return new LoggedChange(CHANGE, position, "", 0, false, false, false, null);
   }
 
   @Test
   void isCutOnlyWhereAWriteIsKnownToEnd() {
     assertThat(
             cut(
-                at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false),
+                at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null),
                 _ -> false,
                 false))
         .allMatch(end -> end % 7 == 0);
@@ -53,7 +53,8 @@ class StretchTest {
         .containsExactly(0L, 83_335L, 166_670L, BACKLOG);
     assertThat(
             cut(
-                at -> new LoggedChange(CHANGE, at, "s" + (at - 1) / 7, at, false, false, false),
+                at ->
+                    new LoggedChange(CHANGE, at, "s" + (at - 1) / 7, at, false, false, false, null),
                 _ -> false,
                 false))
         .allMatch(end -> end % 7 == 0);
@@ -65,7 +66,7 @@ class StretchTest {
         .hasMessageContaining("--split-writes");
     assertThat(
             cut(
-                at -> new LoggedChange(CHANGE, at, "s", (at - 1) / 7, false, false, false),
+                at -> new LoggedChange(CHANGE, at, "s", (at - 1) / 7, false, false, false, null),
                 _ -> false,
                 true))
         .allMatch(end -> end % 7 == 0);

@@ -1,36 +1,137 @@
 package io.tidemark.origin.control;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
 import io.tidemark.api.seed.AdoptionCost;
+import io.tidemark.api.seed.AdoptionCost.Furthest;
+import io.tidemark.api.seed.AdoptionCost.Group;
+import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.ledger.Seed;
 import io.tidemark.stream.Report;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Weighs an adoption before it is opened. */
+/** Weighs an adoption before it is opened. Positions are compared only within one history. */
 public final class Adoption {
+  /** By how much the staleness of two subscribers that are both level may differ. */
+  private static final long LEVEL_MILLIS = 5000;
+
+  private record Kind(UUID log, long version, boolean unfit) {
+    static Kind of(Report report) {
+      Health health = report.health();
+      boolean unfit = health.outdated() || health.state() == Health.State.DIVERGED;
+      return new Kind(Objects.requireNonNull(health.logId()), health.version(), unfit);
+    }
+  }
+
   private Adoption() {}
 
   public static AdoptionCost cost(Survey survey, UUID logId, @Nullable Seed seed) {
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
-            .sorted(Comparator.comparingLong(report -> report.health().position()))
             .toList();
-    if (waiting.isEmpty()) {
-      return new AdoptionCost(logId, 0, 0L, null);
+    List<Group> groups = groups(waiting);
+    boolean known = groups.isEmpty() || (seed != null && allSeeded(groups, seed));
+    long newer = 0;
+    int onNewerVersion = 0;
+    for (Group group : groups) {
+      if (seed != null && seed.formerLog().equals(group.logId())) {
+        newer = Math.max(newer, group.furthest().position() - seed.formerPosition());
+        boolean later =
+            seed.formerVersion() > 0 && group.furthest().version() > seed.formerVersion();
+        onNewerVersion += later ? group.subscribers() : 0;
+      }
     }
-    Report last = waiting.getLast();
-    long position = last.health().position();
-    Long newer =
-        seed != null
-                && waiting.stream().allMatch(each -> seed.formerLog().equals(each.health().logId()))
-            ? Long.valueOf(Math.max(0, position - seed.formerPosition()))
-            : null;
-    var furthest = new AdoptionCost.Furthest(last.node().name(), last.node().http(), position);
-    return new AdoptionCost(logId, waiting.size(), newer, furthest);
+    return new AdoptionCost(
+        logId, waiting.size(), known ? newer : null, onNewerVersion, choose(groups), groups);
+  }
+
+  private static boolean allSeeded(List<Group> groups, Seed seed) {
+    return groups.stream().allMatch(group -> seed.formerLog().equals(group.logId()));
+  }
+
+  private static List<Group> groups(List<Report> waiting) {
+    var groups = new ArrayList<Group>();
+    waiting.stream()
+        .filter(report -> report.health().logId() != null && report.health().position() >= 0)
+        .collect(Collectors.groupingBy(Kind::of))
+        .forEach((kind, alike) ->
+            histories(alike)
+                .forEach(
+                    one -> groups.add(new Group(kind.log, one.size(), kind.unfit, furthest(one)))));
+    groups.sort(
+        comparingInt(Group::subscribers)
+            .reversed()
+            .thenComparing(group -> group.furthest().name()));
+    return groups;
+  }
+
+  /**
+   * In one history, whoever is further is also fresher. One that is further and not known to be so
+   * may hold changes that the origins lost when they went back to old copies of their disks.
+   */
+  private static List<List<Report>> histories(List<Report> alike) {
+    Report freshest = Collections.min(alike, comparingLong(Adoption::staleness));
+    long level =
+        alike.stream()
+            .filter(report -> staleness(report) - staleness(freshest) <= LEVEL_MILLIS)
+            .mapToLong(report -> report.health().position())
+            .max()
+            .orElseThrow();
+    return List.copyOf(
+        alike.stream()
+            .collect(Collectors.groupingBy(report -> report.health().position() > level))
+            .values());
+  }
+
+  private static long staleness(Report report) {
+    long millis = report.health().logStalenessMillis();
+    return millis == Health.NONE ? Long.MAX_VALUE : millis;
+  }
+
+  private static Furthest furthest(List<Report> group) {
+    Report last =
+        Collections.max(
+            group,
+            comparingLong((Report report) -> report.health().position())
+                .thenComparingLong(report -> -staleness(report)));
+    Health health = last.health();
+    return new Furthest(
+        last.node().name(),
+        last.node().http(),
+        health.version(),
+        health.position(),
+        health.logStalenessMillis() == Health.NONE ? null : health.logStalenessMillis());
+  }
+
+  /**
+   * The furthest of the largest group, if all others are smaller and serve older versions of the
+   * same log. A newer version that few serve may be last night's build, or one that was halted.
+   */
+  private static @Nullable Furthest choose(List<Group> groups) {
+    Group best = groups.stream().filter(group -> !group.unfit()).findFirst().orElse(null);
+    if (best == null) {
+      return null;
+    }
+    for (Group other : groups) {
+      boolean lesser =
+          other.unfit()
+              ? other.furthest().version() <= best.furthest().version()
+              : other.furthest().version() < best.furthest().version()
+                  && other.subscribers() < best.subscribers();
+      if (!other.equals(best) && !(lesser && other.logId().equals(best.logId()))) {
+        return null;
+      }
+    }
+    return best.furthest();
   }
 }

@@ -66,8 +66,8 @@ public sealed interface Claim {
       }
       case Marked c -> c.encodeFields(out.u8(50));
       case Copied c -> {
-        out.u8(60).string(c.own.source).varint(c.own.after).varint(c.own.through);
-        out.string(c.own.identity).list(c.sources, Copy.Reach::encode);
+        c.own.encode(out.u8(61));
+        out.list(c.sources, Copy.Reach::encode);
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
     }
@@ -88,10 +88,17 @@ public sealed interface Claim {
               FeedNotes.decode(in));
       case 41 -> new Resolve(in.string(), in.list(Decoder::varint));
       case 50 -> Marked.decodeFields(in);
+      // As release 0.2.0 wrote it, with no mark.
       case 60 ->
           new Copied(
               new Offsets(in.string(), in.varint(), in.varint(), 0, in.string()),
               in.list(Copy.Reach::decode));
+      case 61 -> {
+        if (!(decode(in) instanceof Offsets own)) {
+          throw new MalformedException("a copy moves no source");
+        }
+        yield new Copied(own, in.list(Copy.Reach::decode));
+      }
       default -> throw new MalformedException("unknown kind of claim");
     };
   }

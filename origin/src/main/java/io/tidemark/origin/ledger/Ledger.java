@@ -80,7 +80,7 @@ public final class Ledger {
       if (proposals.get(i) instanceof Proposal.Save save) {
         Outcome settled = settle(save.claim(), entry);
         long before = head;
-        outcomes[i] = settled != null ? settled : save(save, saved);
+        outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
           herald.saved(save.claim(), head > before, senders());
         }
@@ -137,13 +137,16 @@ public final class Ledger {
     };
   }
 
-  private Outcome save(Proposal.Save save, List<Write> saved) {
+  private Outcome save(Proposal.Save save, Entry entry, List<Write> saved) {
     long after = head;
     boolean copy = save.claim() instanceof Claim.Copied;
     for (Write part : copy ? new Copies(sources).lacking(save.parts()) : save.parts()) {
       if (!part.changes().isEmpty()) {
         saved.add(sources.place(part, head));
         head += part.changes().size();
+        if (seed != null && !copy && entry.format() > Entry.FORMAT_3) {
+          seed = seed.after(part, head);
+        }
       }
     }
     var receipt = new Receipt(after, (int) (head - after), save.faults());
@@ -188,7 +191,7 @@ public final class Ledger {
 
   private Outcome sow(Proposal.Sow sow) {
     if (seed == null && head == 0) {
-      seed = new Seed(sow.id(), sow.formerLog(), sow.cursors().position(), false);
+      seed = Seed.of(sow);
     }
     if (seed == null || !seed.id().equals(sow.id())) {
       return Seed.notEmpty(seed, head);
@@ -320,7 +323,7 @@ public final class Ledger {
       writers = Writers.decode(in);
       sources = Sources.decode(in, format == OLD_FORMAT);
       if (format > OLD_FORMAT) {
-        seed = in.optional(Seed::decode);
+        seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
         herald = Herald.decode(in);
         feeds = Feeds.decode(in);
         bookmarks = Bookmarks.decode(in);

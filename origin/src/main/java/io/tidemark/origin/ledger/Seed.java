@@ -2,6 +2,8 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Write;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +12,19 @@ import org.jspecify.annotations.Nullable;
  * write that came before its sender's cursor would be sent again after it.
  *
  * @param id also that of the publish which brings its table
+ * @param formerVersion whose rows those are; 0 if that is not known
+ * @param lastDirectWrite the position of the latest change with no source that was not copied from
+ *     a followed cluster, erasures aside; 0 if there is none
+ * @param lastDirectErasure the same for a write with an erasure, whatever its source
  */
-public record Seed(String id, UUID formerLog, long formerPosition, boolean finished) {
+public record Seed(
+    String id,
+    UUID formerLog,
+    long formerPosition,
+    long formerVersion,
+    boolean finished,
+    long lastDirectWrite,
+    long lastDirectErasure) {
   static final Outcome UNFINISHED =
       new Outcome.Refused(
           Outcome.Reason.SEEDING,
@@ -37,15 +50,46 @@ public record Seed(String id, UUID formerLog, long formerPosition, boolean finis
         .formatted(why);
   }
 
+  static Seed of(Proposal.Sow sow) {
+    return new Seed(sow.id(), sow.formerLog(), sow.cursors().position(), 0, false, 0, 0);
+  }
+
   Seed finish() {
-    return new Seed(id, formerLog, formerPosition, true);
+    return new Seed(
+        id, formerLog, formerPosition, formerVersion, true, lastDirectWrite, lastDirectErasure);
+  }
+
+  /** After a write that was not copied, and ends at this position. */
+  Seed after(Write write, long head) {
+    boolean direct =
+        write.source().isEmpty()
+            && !write.changes().stream().allMatch(change -> change.op().isListed());
+    long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
+    return new Seed(
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        finished,
+        direct ? head : lastDirectWrite,
+        erasure);
   }
 
   void encode(Encoder out) {
     out.string(id).uuid(formerLog).varint(formerPosition).bool(finished);
+    out.varint(formerVersion).varint(lastDirectWrite).varint(lastDirectErasure);
   }
 
-  static Seed decode(Decoder in) {
-    return new Seed(in.string(), in.uuid(), in.varint(), in.bool());
+  /**
+   * @param old whether release 0.2.0 wrote it
+   */
+  static Seed decode(Decoder in, boolean old) {
+    String id = in.string();
+    UUID log = in.uuid();
+    long position = in.varint();
+    boolean finished = in.bool();
+    return old
+        ? new Seed(id, log, position, 0, finished, 0, 0)
+        : new Seed(id, log, position, in.varint(), finished, in.varint(), in.varint());
   }
 }

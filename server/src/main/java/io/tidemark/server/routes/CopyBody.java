@@ -5,6 +5,8 @@ import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Write;
 import io.tidemark.formats.FormatException;
 import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.FeedNotes;
+import io.tidemark.origin.ledger.FieldCounts;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +36,11 @@ final class CopyBody {
     require(
         copy.after() >= 0 && copy.through() - copy.after() == count,
         "must hold one change for each position");
+    String mark = copy.mark().isEmpty() ? "" : WriteBody.checkedName("copy's mark", copy.mark());
+    var notes = new FeedNotes(null, mark, false, FieldCounts.NONE, List.of());
     var own =
-        new Claim.Offsets(Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString());
+        new Claim.Offsets(
+            Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString(), notes);
     return new Proposal.Save(
         new Claim.Copied(own, copy.sources()), copy.writes(), false, List.of());
   }

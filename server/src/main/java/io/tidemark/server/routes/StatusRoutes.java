@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.status.VersionList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
@@ -13,6 +14,7 @@ import io.tidemark.server.status.Rollouts;
 import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.server.status.VersionLists;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,11 +29,14 @@ public record StatusRoutes(
         "/v1/fleet/timeline",
         Permission.OBSERVE,
         _ -> Response.json(Map.of("samples", timeline.samples())));
-    http.get(
-        "/v1/versions",
-        Permission.OBSERVE,
-        _ -> Response.json(VersionLists.of(synced().control().history())));
+    http.get("/v1/versions", Permission.OBSERVE, this::versions);
     http.get("/v1/rollout", Permission.OBSERVE, this::rollout);
+  }
+
+  private Response versions(Request request) {
+    List<VersionList.Entry> all = VersionLists.of(synced().control().history()).versions();
+    int last = Math.clamp(request.queryLong("last", all.size()), 0, all.size());
+    return Response.json(new VersionList(all.subList(all.size() - last, all.size())));
   }
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */

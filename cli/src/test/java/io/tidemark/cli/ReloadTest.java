@@ -1,0 +1,197 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What can happen while a standby takes a new table. Each test begins with both at one build. */
+class ReloadTest {
+  private static final String ADD =
+      "\"op\": \"increment\", \"key\": \"u\", \"name\": \"n\", \"by\": 1";
+
+  @TempDir Path dir;
+  OneOrigin primary;
+  OneOrigin standby;
+  HttpProxy link;
+
+  private static String row(String build, int n) {
+    return "{\"key\":\"u\",\"tags\":{\"build\":\"%s\",\"n\":\"%d\"}}".formatted(build, n);
+  }
+
+  private static Outcome ok(Outcome outcome) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+    return outcome;
+  }
+
+  private Outcome reload(String from, String... more) {
+    Stream<String> words = Stream.of("follow", "--from", from, "--reload", "--until-end");
+    return standby.run(Stream.concat(words, Stream.of(more)).toArray());
+  }
+
+  private void reloadThrough(Gate way) {
+    way.open();
+    String url = way.before(standby.url());
+    ok(Outcome.at(url, "follow", "--from", primary.url(), "--reload", "--until-end"));
+  }
+
+  private void publish(String build, int n) throws IOException {
+    Path file = Files.writeString(dir.resolve(build + ".jsonl"), row(build, n));
+    ok(primary.run("publish", file, "--at", primary.head(), "--force", "--wait"));
+  }
+
+  private void awaitRow(String build, int n) {
+    await().untilAsserted(() -> assertThat(standby.rows()).containsExactly(row(build, n)));
+  }
+
+  private List<String> idsAtStandby() {
+    return standby.call(Call.get("/v1/versions")).findValuesAsString("id");
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    primary = new OneOrigin(dir, row("good", 0));
+    standby = new OneOrigin(dir.resolve("standby"));
+    link = new HttpProxy(primary.url());
+    ok(reload(link.url()));
+  }
+
+  @AfterEach
+  void stop() {
+    link.close();
+    standby.close();
+    primary.close();
+  }
+
+  @Test
+  void aBrokenExportIsAskedForAgainAndLeavesNoCut() throws IOException {
+    publish("next", 0);
+    link.cut("/v1/export");
+    assertThat(ok(reload(link.url())).err()).contains("retrying the table");
+    for (OneOrigin each : List.of(primary, standby)) {
+      assertThat(each.call(Call.get("/v1/cuts")).path("cuts")).isEmpty();
+    }
+    awaitRow("next", 0);
+  }
+
+  @Test
+  void aBuildThatIsRolledBackJustBeforeItsExportIsPassedOver() throws IOException {
+    publish("bad", 0);
+    link.before("/v1/export", () -> ok(primary.run("rollback", "--wait")));
+    ok(reload(link.url()));
+    assertThat(idsAtStandby()).noneMatch(id -> id.startsWith("follow-v2"));
+    assertThat(idsAtStandby().getLast()).startsWith("follow-v3");
+  }
+
+  @Test
+  void theTableIsInNoFolderWhileItIsCopied() throws IOException {
+    publish("next", 0);
+    var named = new ArrayList<List<Path>>();
+    try (var way = new Gate()) {
+      way.interpose("POST /v1/publish", () -> named.add(filesWithRows()));
+      List<Path> before = filesWithRows();
+      reloadThrough(way);
+      assertThat(named).singleElement().matches(before::containsAll);
+    }
+  }
+
+  private static List<Path> filesWithRows() {
+    try (Stream<Path> files = Files.list(Path.of(System.getProperty("java.io.tmpdir")))) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith("tidemark-follow-"))
+          .filter(file -> file.toFile().length() > 0)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aStandbyThatWasRolledBackIsNotProvedLevel() throws Exception {
+    publish("next", 0);
+    Thread follower =
+        Thread.ofPlatform().start(() -> standby.run("follow", "--from", link.url(), "--reload"));
+    try {
+      awaitRow("next", 0);
+      await().until(() -> lagMs() < 1000);
+      ok(standby.run("rollback", "--wait"));
+      await().atMost(Duration.ofSeconds(30)).until(() -> lagMs() > 2000);
+      assertThat(reload(link.url()).err()).contains("was halted or rolled back here");
+
+      ok(standby.run("rollback", "--to", 2, "--wait"));
+      await().until(() -> lagMs() < 1000);
+      ok(reload(link.url()));
+    } finally {
+      follower.interrupt();
+      follower.join();
+    }
+  }
+
+  private long lagMs() {
+    return standby.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").asLong(1000);
+  }
+
+  @Test
+  void writesThatWereMadeAtTheStandbyAreDroppedOnlyOnRequest() throws IOException {
+    standby.write(
+        "{\"writer\": \"w\", \"seq\": 1, \"changes\": [{\"op\": \"erase\", \"key\": \"x\"}]}");
+    publish("second", 0);
+    ok(reload(link.url()));
+    standby.write("{\"writer\": \"w\", \"seq\": 2, \"changes\": [{" + ADD + "}]}");
+    publish("third", 0);
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    awaitRow("second", 1);
+
+    ok(reload(link.url(), "--drop-direct-writes"));
+    publish("fourth", 0);
+    ok(reload(link.url()));
+    awaitRow("fourth", 0);
+  }
+
+  @Test
+  void aRecordThatIsReplayedDuringAReloadBesideAConnectorIsAppliedOnce() throws IOException {
+    primary.write(
+        """
+        {"source": "t-0", "after": -1, "through": 0, "changes": [],
+         "unusable": [{"offset": 0, "error": "bad"}]}\
+        """);
+    count(primary, 1);
+    ok(reload(link.url()));
+    count(standby, 2);
+    publish("next", 1);
+    link.before(
+        "/v1/export",
+        () -> {
+          long id = primary.call(Call.get("/v1/set-aside")).at("/records/0/id").asLong();
+          byte[] mended = ("{\"changes\": [{" + ADD + "}]}").getBytes(UTF_8);
+          primary.call(Call.post("/v1/set-aside/replay").query("id", id).json(mended));
+          var seen = new CompletableFuture<Void>();
+          link.before("/v1/log", () -> {});
+          link.before("/v1/log", () -> seen.complete(null));
+          seen.orTimeout(1, TimeUnit.MINUTES).join();
+        });
+    assertThat(ok(reload(link.url())).err()).contains("waits for the new table");
+    awaitRow("next", 3);
+  }
+
+  private static void count(OneOrigin origin, long offset) {
+    origin.write(
+        "{\"source\": \"t-0\", \"after\": %d, \"through\": %d, \"changes\": [{%s, \"offset\": %d}]}"
+            .formatted(offset - 1, offset, ADD, offset));
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.origin.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.seed.AdoptionCost;
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Outfit;
+import io.tidemark.core.Role;
+import io.tidemark.core.Validity;
+import io.tidemark.origin.fleet.Sighting;
+import io.tidemark.origin.fleet.Survey;
+import io.tidemark.origin.ledger.Seed;
+import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Whom {@code adopt} names for the backup, after the origins are lost. */
+class AdoptionTest {
+  private static final UUID OLDER = new UUID(0, 1);
+  private static final UUID LOST = new UUID(0, 2);
+  private static final UUID NEW = new UUID(0, 3);
+
+  private static final Outfit OUTFIT = Outfit.own(new Validity(1, 2));
+
+  private final Map<String, Sighting> fleet = new HashMap<>();
+
+  private void heard(
+      String name, UUID log, long version, long position, long staleMs, boolean outdated) {
+    var health =
+        new Health(
+            Health.State.CUT_OFF,
+            log,
+            version,
+            position,
+            staleMs,
+            0,
+            outdated,
+            version,
+            Health.NONE,
+            "",
+            Health.NONE);
+    var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
+    fleet.put(name, new Sighting(new Report(node, 0, 1, 1, OUTFIT, health, "", 0, false), 0));
+  }
+
+  private AdoptionCost cost(Seed seed) {
+    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet), NEW, seed);
+  }
+
+  private String named() {
+    AdoptionCost.Furthest furthest = cost(null).furthest();
+    return furthest == null ? "nobody" : furthest.name();
+  }
+
+  @Test
+  void inOneHistoryItIsTheFurthestWhoeverLagsOrHasRestarted() {
+    heard("a", LOST, 2, 100, 9_000, false);
+    heard("b", LOST, 2, 101, 9_400, false);
+    heard("restarted", LOST, 2, 101, Health.NONE, false);
+    heard("away", LOST, 1, 7, 900_000, false);
+    assertThat(named()).isEqualTo("b");
+  }
+
+  @Test
+  void aHigherPositionOfAnOlderLogIsNotFurther() {
+    heard("good", LOST, 1, 100, 9_000, false);
+    heard("away", OLDER, 1, 500, Health.NONE, false);
+    assertThat(named()).isEqualTo("nobody");
+    assertThat(cost(null).groups()).extracting(AdoptionCost.Group::logId).containsOnly(LOST, OLDER);
+  }
+
+  @Test
+  void norIsOneInChangesThatTheOriginsHadLost() {
+    heard("good", LOST, 1, 100, 9_000, false);
+    heard("unadopted", LOST, 1, 500, 60_000, false);
+    assertThat(named()).isEqualTo("nobody");
+    assertThat(cost(null).groups()).hasSize(2);
+  }
+
+  @Test
+  void anOutdatedSubscriberIsPassedOverAndACanaryLeavesTheChoiceOpen() {
+    heard("capped", LOST, 1, 101, 9_000, true);
+    heard("a", LOST, 2, 100, 9_000, false);
+    assertThat(named()).isEqualTo("a");
+    heard("b", LOST, 2, 99, 9_000, false);
+    heard("canary", LOST, 3, 101, 9_000, false);
+    assertThat(named()).isEqualTo("nobody");
+  }
+
+  @Test
+  void aBuildThatIsNewerThanTheBackupsIsCountedAsGivenUp() {
+    heard("a", LOST, 2, 100, 9_000, false);
+    heard("b", LOST, 2, 100, 9_000, false);
+    assertThat(cost(new Seed("id", LOST, 100, 1, true, 0, 0)).onNewerVersion()).isEqualTo(2);
+    assertThat(cost(new Seed("id", LOST, 90, 2, true, 0, 0)))
+        .extracting(AdoptionCost::onNewerVersion, AdoptionCost::changesGivenUp)
+        .containsExactly(0, 10L);
+  }
+}

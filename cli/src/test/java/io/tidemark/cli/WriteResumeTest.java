@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class WriteResumeTest extends WriteStory {
   @Test
-  void aKilledRunGoesOnFromACopyOfItsInputAndAFinishedOneCanBeRepeated() throws Exception {
+  void aKilledRunGoesOnFromACopyOfItsInputAndAFinishedOneIsRepeatedOnlyOnRequest()
+      throws Exception {
     append(feed, 110_000);
     try (var mute = new MuteOnceSaved()) {
       launch("write", feed, "--origin", mute.url());
@@ -35,7 +36,12 @@ class WriteResumeTest extends WriteStory {
     assertThat(again.err()).contains("going on after line " + before);
     assertThat(again.json().path("changes").asLong()).isEqualTo(110_000 - before);
 
-    assertThat(origin.run("write", feed).code()).isZero();
+    Outcome unasked = origin.run("write", feed);
+    assertThat(unasked.code()).isEqualTo(1);
+    assertThat(unasked.err()).contains("--again");
+    assertThat(saved()).isEqualTo(110_000);
+
+    assertThat(origin.run("write", feed, "--again").code()).isZero();
     assertThat(saved()).isEqualTo(220_000);
     assertThat(origin.call(Call.get("/v1/sources")).path("sources")).isEmpty();
   }
@@ -61,12 +67,46 @@ class WriteResumeTest extends WriteStory {
     var runs =
         Stream.generate(() ->
                 CompletableFuture.supplyAsync(
-                    () -> origin.run("write", feed), Thread::startVirtualThread))
+                    () -> origin.run("write", feed, "--again"), Thread::startVirtualThread))
             .limit(6)
             .toList();
 
     assertThat(runs).allSatisfy(run -> assertThat(run.join().code()).isZero());
     assertThat(saved()).isEqualTo(6);
+  }
+
+  @Test
+  void aSmallFileThatIsWrittenSeveralTimesAtOnceCountsOnce() throws Exception {
+    append(feed, 1);
+    var runs =
+        Stream.generate(() ->
+                CompletableFuture.supplyAsync(
+                    () -> origin.run("write", feed), Thread::startVirtualThread))
+            .limit(6)
+            .toList();
+
+    assertThat(runs.stream().map(CompletableFuture::join).toList())
+        .anyMatch(run -> run.code() == 0)
+        .allMatch(run -> run.code() == 0 || run.err().contains("--again"));
+    assertThat(saved()).isEqualTo(1);
+  }
+
+  @Test
+  void aMendedInputGoesOnAfterTheLinesThatWereSavedOnceItIsSaidToBeThat() throws Exception {
+    String word = "{\"op\": \"put\", \"key\": \"word\", \"tags\": {\"n\": \"text\"}}\n";
+    String refused = "{\"op\": \"increment\", \"key\": \"word\", \"name\": \"n\", \"by\": 1}\n";
+    Files.writeString(feed, line.repeat(110_000) + word + refused + line);
+    assertThat(origin.run("write", feed).err()).contains("line 110002");
+    long before = saved();
+    assertThat(before).isPositive();
+
+    Files.writeString(feed, line.repeat(110_000) + word + line + line);
+    assertThat(origin.run("write", feed).err()).contains("up to " + before, "--resume");
+    assertThat(saved()).isEqualTo(before);
+    assertThat(origin.run("write", feed, "--resume").code()).isZero();
+    assertThat(saved()).isEqualTo(110_003);
+    assertThat(origin.run("write", feed).err()).contains("--again");
+    assertThat(saved()).isEqualTo(110_003);
   }
 
   @Test

@@ -10,21 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seq the next write must have the number after this
  * @param note the client's own text; empty once it has finished, and null for an unknown name
+ * @param forgotten the highest number of any bookmark that the origins have forgotten. An unknown
+ *     name that once had a higher one was lost together with the changes that it stood for
  */
-public record Bookmark(long seq, @Nullable String note) {
+public record Bookmark(long seq, @Nullable String note, long forgotten) {
   public static final String FINISHED = "";
-  public static final int NOTE_BYTES = 256;
+  public static final int NOTE_BYTES = 1024;
 
   /** The note of a client that has begun and not finished, or else null. */
   public @Nullable String place() {
     return FINISHED.equals(note) ? null : note;
   }
 
+  /** Release 0.2.0 reads the first two fields, and passes over the rest. */
   public void encode(Encoder out) {
-    out.varint(seq).optional(note, (text, to) -> to.string(text));
+    out.varint(seq).optional(note, (text, to) -> to.string(text)).varint(forgotten);
   }
 
   public static Bookmark decode(Decoder in) {
-    return new Bookmark(in.varint(), in.optional(Decoder::string));
+    return new Bookmark(in.varint(), in.optional(Decoder::string), in.varint());
   }
 }

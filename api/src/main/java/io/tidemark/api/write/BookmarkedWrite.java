@@ -1,36 +1,63 @@
 package io.tidemark.api.write;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/bookmarks}: changes that are saved only together with the move of a
  * bookmark. The answer is true and a {@link Receipt}, or false and the {@link Bookmark} as it
  * stands. No write has the number 0, so sending that reads a bookmark.
  *
+ * @param follows what the sender takes the bookmark to hold; null in a write of release 0.2.0
  * @param sender a process's random number, which tells its retry from another's equal write
  */
 public record BookmarkedWrite(
-    String name, long seq, String note, long sender, List<Change> changes) {
+    String name,
+    long seq,
+    @Nullable Follows follows,
+    String note,
+    long sender,
+    List<Change> changes) {
   public static final String PATH = "/v1/bookmarks";
-  private static final int FORMAT = 1;
+  private static final int OLD_FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /**
+   * The hash of the note that a write follows. A number alone does not say that, since a name that
+   * is unknown has none of its own, and a restore takes the numbers back.
+   */
+  public record Follows(long hash) {
+    /** Null stands for an unknown name. */
+    public static Follows of(@Nullable String note) {
+      byte[] bytes = new Encoder().optional(note, (text, to) -> to.string(text)).toBytes();
+      return new Follows(ChunkId.of(bytes).a());
+    }
+  }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).string(name).varint(seq).string(note).i64(sender);
-    return out.list(changes, Change::encode).toBytes();
+    var out = new Encoder().u8(follows == null ? OLD_FORMAT : FORMAT).string(name).varint(seq);
+    if (follows != null) {
+      out.i64(follows.hash);
+    }
+    return out.string(note).i64(sender).list(changes, Change::encode).toBytes();
   }
 
   public static BookmarkedWrite fromBytes(byte[] bytes) {
     return Decoder.whole(
         bytes,
-        in ->
-            new BookmarkedWrite(
-                in.format("bookmarked write", FORMAT).string(),
-                in.varint(),
-                in.string(),
-                in.i64(),
-                in.list(Change::decode)));
+        in -> {
+          int format = in.format("bookmarked write", OLD_FORMAT, FORMAT);
+          return new BookmarkedWrite(
+              in.string(),
+              in.varint(),
+              format == OLD_FORMAT ? null : new Follows(in.i64()),
+              in.string(),
+              in.i64(),
+              in.list(Change::decode));
+        });
   }
 }

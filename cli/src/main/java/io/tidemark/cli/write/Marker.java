@@ -2,31 +2,30 @@ package io.tidemark.cli.write;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.Saved;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.write.Carrier;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one bookmark at the origins, and moves it along with the changes that it saves. */
 final class Marker {
-  /** Another process has moved the bookmark since it was last seen. */
+  /** Another process has moved the bookmark since it was last seen, or a restore has. */
   static final class Moved extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     final transient Bookmark now;
 
-    /** Whether an earlier try, which got no answer, may have been saved before that. */
-    final boolean inDoubt;
-
-    Moved(Bookmark now, boolean inDoubt) {
+    Moved(Bookmark now) {
       this.now = now;
-      this.inDoubt = inDoubt;
     }
   }
 
@@ -35,6 +34,10 @@ final class Marker {
   private final String name;
   private final long sender = ThreadLocalRandom.current().nextLong();
   private long seq;
+  private @Nullable String note;
+
+  /** The number that the bookmark had when it was last known to exist; 0 if it never was. */
+  private long knownSeq;
 
   Marker(Carrier carrier, Duration timeout, String name) {
     this.carrier = carrier;
@@ -43,19 +46,46 @@ final class Marker {
   }
 
   Bookmark read() {
-    Decoder answer = send(0, "", List.of(), () -> {});
+    return read(timeout);
+  }
+
+  /** Throws {@link Moved} if the origins answer soon, and the bookmark is not as it was left. */
+  void confirm(Duration patience) {
+    String left = note;
+    try {
+      Bookmark now = read(patience);
+      if (!Objects.equals(now.note(), left)) {
+        throw new Moved(now);
+      }
+    } catch (UnavailableException e) {
+      // Nothing waits to be saved, so an outage does no harm yet.
+    }
+  }
+
+  /** Whether the bookmark did exist, and is unknown now. */
+  boolean isGone() {
+    return note == null && knownSeq > 0;
+  }
+
+  /** Whether one that is gone took its changes along, and was not just the idlest of too many. */
+  boolean wentBack(Bookmark now) {
+    return isGone() && now.forgotten() < knownSeq;
+  }
+
+  private Bookmark read(Duration patience) {
+    Decoder answer = send(0, "", List.of(), patience);
     Decoder.require(!answer.bool(), "a write numbered 0 was saved");
     return seen(answer);
   }
 
   /** Saves the changes and the note together, or throws {@link Moved}. */
-  Saved move(String note, List<Change> changes) {
-    var inDoubt = new AtomicBoolean();
-    Decoder answer = send(seq + 1, note, changes, () -> inDoubt.set(true));
+  Saved move(String next, List<Change> changes) {
+    Decoder answer = send(seq + 1, next, changes, timeout);
     if (!answer.bool()) {
-      throw new Moved(seen(answer), inDoubt.get());
+      throw new Moved(seen(answer));
     }
-    seq++;
+    knownSeq = ++seq;
+    note = next;
     Receipt receipt = Receipt.decode(answer);
     return new Saved(receipt.after() + 1, receipt.after() + receipt.count());
   }
@@ -63,12 +93,15 @@ final class Marker {
   private Bookmark seen(Decoder answer) {
     Bookmark bookmark = Bookmark.decode(answer);
     seq = bookmark.seq();
+    note = bookmark.note();
+    knownSeq = note == null ? knownSeq : seq;
     return bookmark;
   }
 
-  private Decoder send(long number, String note, List<Change> changes, Runnable onDoubt) {
-    byte[] body = new BookmarkedWrite(name, number, note, sender, changes).toBytes();
+  private Decoder send(long number, String next, List<Change> changes, Duration patience) {
+    byte[] body =
+        new BookmarkedWrite(name, number, Follows.of(note), next, sender, changes).toBytes();
     Call call = Call.post(BookmarkedWrite.PATH).body(Call.BINARY, body);
-    return new Decoder(carrier.deliver(call, System.nanoTime() + timeout.toNanos(), onDoubt));
+    return new Decoder(carrier.deliver(call, System.nanoTime() + patience.toNanos(), () -> {}));
   }
 }

@@ -7,96 +7,184 @@ import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Lines;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** One file of a feed, held open, so that it can be read to its end whatever its name becomes. */
+/**
+ * One file of a feed, held open, so that it can be read to its end whatever its name becomes. One
+ * that gzip has packed is unpacked to a temporary file, as far as it is read.
+ */
 final class OpenFeed implements Closeable {
+  static final long EMPTY_PRINT = hash(new byte[0]);
+
   private static final int PRINT_BYTES = 4096;
 
   private final FileChannel file;
-  private final long inode;
+  private @Nullable InputStream packed;
+  private long leastSize = Long.MAX_VALUE;
 
-  private OpenFeed(FileChannel file, long inode) {
+  private OpenFeed(FileChannel file, @Nullable InputStream packed) {
     this.file = file;
-    this.inode = inode;
+    this.packed = packed;
   }
 
-  static OpenFeed open(Path path) throws IOException {
-    while (true) {
-      long inode = inode(path);
-      FileChannel file = FileChannel.open(path);
-      if (inode == inode(path)) {
-        return new OpenFeed(file, inode);
-      }
-      file.close(); // It was rotated in between.
+  static OpenFeed open(FeedFile listed) throws IOException {
+    FileChannel file = FileChannel.open(listed.path());
+    if (!listed.isPacked()) {
+      return new OpenFeed(file, null);
     }
-  }
-
-  static long inode(Path path) throws IOException {
-    return (Long) Files.getAttribute(path, "unix:ino");
-  }
-
-  long inode() {
-    return inode;
+    try {
+      var packed = new GZIPInputStream(Channels.newInputStream(file), 1 << 16);
+      return new OpenFeed(Spool.scratch(), packed);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
   }
 
   long size() throws IOException {
-    return file.size();
+    unpack(Long.MAX_VALUE);
+    long size = file.size();
+    leastSize = Math.min(leastSize, size);
+    return size;
   }
 
-  /** Whether the bytes before the place are those that were saved. */
-  boolean holds(Place place) throws IOException {
-    return size() >= place.offset() && print(place.offset()) == place.print();
+  /** Whether it has been seen too short for the mark, which shows a truncation after a refill. */
+  boolean wasShorterThan(Mark mark) throws IOException {
+    size();
+    return leastSize < mark.offset();
   }
 
-  long print(long offset) throws IOException {
+  /** Forgets the sizes that it was seen with. */
+  void rewatch() {
+    leastSize = Long.MAX_VALUE;
+  }
+
+  boolean isEmpty() throws IOException {
+    return read(0, 1).length == 0;
+  }
+
+  /** Whether the bytes before the mark are those that were saved. */
+  boolean holds(Mark mark) throws IOException {
+    return mark.offset() == 0
+        || ((packed == null || mark.firstLine() == 0 || startsLike(mark))
+            && size() >= mark.offset()
+            && print(mark.offset()) == mark.print());
+  }
+
+  /** Whether its first line is the first that was saved. */
+  boolean startsLike(Mark mark) throws IOException {
+    return mark.offset() > 0 && firstLine(mark.offset()) == mark.firstLine();
+  }
+
+  boolean startsWithAllOf(OpenFeed other) throws IOException {
+    return startsLike(other)
+        && size() >= other.size()
+        && print(other.size()) == other.print(other.size());
+  }
+
+  /** Whether the first few thousand bytes are the same, as far as both have any. */
+  boolean startsLike(OpenFeed other) throws IOException {
+    byte[] own = read(0, PRINT_BYTES);
+    byte[] others = other.read(0, PRINT_BYTES);
+    int common = Math.min(own.length, others.length);
+    return Arrays.equals(own, 0, common, others, 0, common)
+        && (own.length == 0) == (others.length == 0);
+  }
+
+  boolean hasWholeLine() throws IOException {
+    String head = head(PRINT_BYTES);
+    return head.length() == PRINT_BYTES || head.contains("\n");
+  }
+
+  /** The mark, moved to another offset of this file. */
+  Mark moved(Mark from, long offset, long line) throws IOException {
+    String head = head(offset);
+    int second = head.indexOf('\n') + 1;
+    boolean telling =
+        second == 0
+            ? head.length() == PRINT_BYTES
+            : second < head.length() && !head.contains("\n" + head.substring(0, second));
+    return new Mark(
+        from.state(),
+        from.file(),
+        from.modifiedMillis(),
+        offset,
+        line,
+        print(offset),
+        firstLine(offset),
+        telling);
+  }
+
+  private long print(long offset) throws IOException {
     int length = (int) Math.min(offset, PRINT_BYTES);
-    var ends = new Encoder().raw(read(0, length)).raw(read(offset - length, length));
-    return ChunkId.of(ends.toBytes()).a();
+    return hash(new Encoder().raw(read(0, length)).raw(read(offset - length, length)).toBytes());
   }
 
-  /** The start of the file, up to its first line's end. */
-  byte[] firstLine() throws IOException {
-    byte[] start = read(0, PRINT_BYTES);
-    int end = 0;
-    while (end < start.length && start[end] != '\n') {
-      end++;
-    }
-    return Arrays.copyOf(start, end);
+  private long firstLine(long within) throws IOException {
+    int end = head(within).indexOf('\n');
+    return hash(read(0, end < 0 ? (int) Math.min(within, PRINT_BYTES) : end));
+  }
+
+  /** A character for each byte. */
+  private String head(long within) throws IOException {
+    return new String(read(0, (int) Math.min(within, PRINT_BYTES)), StandardCharsets.ISO_8859_1);
+  }
+
+  private static long hash(byte[] bytes) {
+    return ChunkId.of(bytes).a();
   }
 
   /**
    * The next whole lines, of which there may be none.
    *
-   * @param ended whether the file will grow no more, so that its last line needs no line feed
+   * @param ended whether a last line needs no line feed
    */
-  Lines.Block after(Place place, boolean ended) throws IOException {
-    long left = Math.max(0, size() - place.offset());
+  Lines.Block after(Mark mark, boolean ended) throws IOException {
+    long left = Math.max(0, size() - mark.offset());
     for (int most = Sender.PIECE_BYTES; most <= 2 * Limits.WRITE_BYTES; most *= 2) {
-      byte[] bytes = read(place.offset(), (int) Math.min(most, left));
+      byte[] bytes = read(mark.offset(), (int) Math.min(most, left));
       int end = bytes.length;
       while (end > 0 && bytes[end - 1] != '\n') {
         end--;
       }
       if (end > 0 || bytes.length < most) {
-        return new Lines.Block(place.line() + 1, bytes, end == 0 && ended ? bytes.length : end);
+        return new Lines.Block(mark.line() + 1, bytes, end == 0 && ended ? bytes.length : end);
       }
     }
-    throw new FormatException("line " + (place.line() + 1) + ": longer than any change can be");
+    throw new FormatException("line " + (mark.line() + 1) + ": longer than any change can be");
   }
 
   private byte[] read(long from, int most) throws IOException {
+    unpack(from + most);
     var bytes = ByteBuffer.allocate(most);
     while (bytes.hasRemaining() && file.read(bytes, from + bytes.position()) > 0) {}
     return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
+  private void unpack(long through) throws IOException {
+    while (packed != null && file.size() < through) {
+      byte[] bytes = packed.readNBytes(1 << 16);
+      Channels.newOutputStream(file).write(bytes);
+      if (bytes.length == 0) {
+        packed.close();
+        packed = null;
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    file.close();
+    try (file) {
+      if (packed != null) {
+        packed.close();
+      }
+    }
   }
 }

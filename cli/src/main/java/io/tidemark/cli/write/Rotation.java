@@ -1,144 +1,220 @@
 package io.tidemark.cli.write;
 
-import io.tidemark.cli.Failure;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The files that a followed path has been rotated to, in its own folder. */
+/**
+ * Works out what has become of a feed's current file, and which comes after it. It never guesses:
+ * where the files can be read in two ways, it throws a {@link Doubt}.
+ */
 final class Rotation {
-  private static final String PACKED = "\\.(gz|zst|xz|bz2|zip)";
+  /** A copy and its truncation are at most this far apart. */
+  private static final long COPY_MILLIS = 10_000;
 
-  private record Sibling(Path path, long inode, FileTime modified, long size) {}
+  private static final String ANEW = "follow it from its start under a new --name";
 
-  private final Path path;
-  private final Pattern rotatedName;
+  /**
+   * What is to be read.
+   *
+   * @param next begun once the current file is saved to its end
+   * @param pending a question that a truncation may yet answer, while the reading goes on
+   * @param unsure whether the file at the path is too short yet to tell what it is
+   */
+  record Plan(Spot current, @Nullable FeedFile next, @Nullable Doubt pending, boolean unsure) {
+    Plan(Spot current, @Nullable FeedFile next) {
+      this(current, next, null, false);
+    }
+  }
 
-  Rotation(Path path) {
-    this.path = path;
-    String name = path.getFileName().toString();
-    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
-    // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
-    rotatedName =
-        Pattern.compile(
-            "(%s[-._]\\d[-._\\dT]*|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)(%s)?"
-                .formatted(
-                    Pattern.quote(name),
-                    Pattern.quote(name.substring(0, dot)),
-                    Pattern.quote(name.substring(dot)),
-                    PACKED));
+  private final Folder folder;
+  private final OpenFeeds feeds;
+  private final Place place;
+  private final Survey survey;
+  private final Mark mark;
+  private final @Nullable FeedFile live;
+
+  /** The current file as it was opened, if this process has been reading it. */
+  private final @Nullable OpenFeed held;
+
+  Rotation(Folder folder, OpenFeeds feeds, Place place, Survey survey, boolean running) {
+    this.folder = folder;
+    this.feeds = feeds;
+    this.place = place;
+    this.survey = survey;
+    this.mark = place.current();
+    this.live = survey.listing.live();
+    this.held = running ? feeds.held(mark.file()) : null;
+  }
+
+  Plan plan() throws IOException, Doubt {
+    var chain = new ArrayList<>(survey.newer());
+    if (live != null) {
+      chain.add(live);
+    }
+    FeedFile named =
+        chain.stream().filter(file -> file.id().mayBe(mark.file())).findFirst().orElse(null);
+    FeedFile self = named != null && isIntact(named) ? named : null;
+    OpenFeed unlinked = named == null && held != null && held.holds(mark) ? held : null;
+    FeedFile stray = null;
+    boolean emptyCopy = false;
+    for (FeedFile file : chain) {
+      if (file.equals(self)) {
+        requireNo(stray);
+        return planAt(new Spot(file, feeds.of(file)), chain);
+      } else if (file.equals(live)) {
+        break;
+      } else if (unlinked != null
+          && stray == null
+          && survey.isPackedFrom(file, unlinked)
+          && !unlinked.isEmpty()) {
+        return planAt(new Spot(file, unlinked), chain);
+      } else if (feeds.of(file).isEmpty()) {
+        emptyCopy |= Math.abs(file.modifiedMillis() - mark.modifiedMillis()) < COPY_MILLIS;
+      } else {
+        if (survey.fits(file, mark)) {
+          requireNo(stray);
+          return copied(file, self, chain);
+        }
+        stray = stray == null ? file : stray;
+      }
+    }
+    if (stray != null && unlinked == null) {
+      throw lost();
+    }
+    return stray != null
+        ? new Plan(new Spot(null, unlinked), checked(stray))
+        : replaced(unlinked, emptyCopy);
+  }
+
+  private boolean isIntact(FeedFile file) throws IOException, Doubt {
+    if (!file.equals(live)) {
+      return (file.isPacked() && file.id().isSurely(mark.file())) || survey.fits(file, mark);
+    }
+    return feeds.of(file).holds(mark) && !feeds.of(file).wasShorterThan(mark);
+  }
+
+  private void requireNo(@Nullable FeedFile stray) throws Doubt {
+    // A note of 0.2.0 knows no finished file, and such a one is most likely among those.
+    if (stray != null && place.reach() != Place.Reach.CURRENT) {
+      throw new Doubt(
+          "%s is named like a rotated file, but is none that was followed. If it holds lines that are not saved, save those with `tidemark write`. Then move it away"
+              .formatted(stray));
+    }
+  }
+
+  /** A rotated file holds the saved lines, and is not the one that they were read from. */
+  private Plan copied(FeedFile copy, @Nullable FeedFile self, List<FeedFile> chain)
+      throws IOException, Doubt {
+    OpenFeed feed = feeds.of(copy);
+    if (self != null && feeds.of(self).startsWithAllOf(feed)) {
+      var doubt =
+          new Doubt(
+              "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write`. Then move it away"
+                  .formatted(self, copy));
+      if (!self.equals(live) || chain.indexOf(self) != chain.indexOf(copy) + 1) {
+        throw doubt;
+      }
+      return new Plan(new Spot(self, feeds.of(self)), null, doubt, false);
+    }
+    for (int i = 0; self != null && !survey.isWatched() && i < survey.finished.size(); i++) {
+      Mark finished = place.marks().get(i);
+      if (survey.finished.get(i).file() == null
+          && finished.state() == Mark.State.OPEN
+          && finished.offset() > 0
+          && feed.holds(finished)) {
+        throw new Doubt(
+            "%s is either a file that was saved up to line %d, or a newer one that starts alike. Save what is new in it with `tidemark write`, and move it away"
+                .formatted(copy, finished.line()));
+      }
+    }
+    return planAt(new Spot(copy, feed), chain);
+  }
+
+  private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {
+    int after = chain.indexOf(current.file()) + 1;
+    return new Plan(current, after < chain.size() ? checked(chain.get(after)) : null);
+  }
+
+  /** A file is begun at its first line only if it is no copy of one that was saved. */
+  private FeedFile checked(FeedFile next) throws IOException, Doubt {
+    OpenFeed feed = feeds.of(next);
+    for (Mark saved : place.marks()) {
+      if (saved.telling()
+          && saved.state() != Mark.State.EARLIER
+          && feed.holds(saved)
+          && !feed.wasShorterThan(saved)) {
+        throw new Doubt(
+            "%s starts with the %d lines that were saved from a file before it. If one is a copy of the other, keep only the one to go on with. If its lines are new, save the rest of the rotated files with `tidemark write`, and %s"
+                .formatted(next, saved.line(), ANEW));
+      }
+    }
+    return next;
   }
 
   /**
-   * The file that holds the place: the same one under any name, or else a copy, which a rotation,
-   * an editor or a move to another machine has made. Null if there is none, or no telling which.
+   * No rotated file holds the saved lines: theirs was edited, truncated or moved elsewhere.
+   *
+   * @param emptyCopy whether it may have been copied just before its first line came
    */
-  @Nullable OpenFeed find(Place place) throws IOException {
-    List<Sibling> siblings = siblings();
-    OpenFeed same = firstHolding(place, siblings, file -> file.inode == place.inode());
-    if (same != null) {
-      return same;
-    }
-    OpenFeed current = firstHolding(place, siblings, file -> file.path.equals(path));
-    OpenFeed rotated =
-        firstHolding(
-            place,
-            siblings,
-            file -> isRotated(file) && file.modified.toMillis() >= place.modifiedMillis());
-    if (current != null && rotated != null) {
-      current.close();
-      rotated.close();
-      return null;
-    }
-    return current != null ? current : rotated;
-  }
-
-  private static @Nullable OpenFeed firstHolding(
-      Place place, List<Sibling> files, Predicate<Sibling> test) throws IOException {
-    for (Sibling file : files.stream().filter(test).toList()) {
-      OpenFeed feed = OpenFeed.open(file.path);
-      if (feed.holds(place)) {
-        return feed;
+  private Plan replaced(@Nullable OpenFeed unlinked, boolean emptyCopy) throws IOException, Doubt {
+    FeedFile aside = folder.findAside(mark.file());
+    Spot rest =
+        aside != null && feeds.of(aside).holds(mark)
+            ? new Spot(aside, feeds.of(aside))
+            : new Spot(null, unlinked);
+    boolean backup = aside != null && aside.isBackup();
+    OpenFeed old = rest.feed();
+    if (live == null) {
+      if (backup || (old == null && held == null)) {
+        throw lost();
       }
-      feed.close();
+      return new Plan(rest, null);
     }
-    return null;
-  }
-
-  /** The file that the producer went on to from this one. Null while it has not. */
-  @Nullable Path after(OpenFeed feed, Place place) throws IOException {
-    Optional<Sibling> current = describe(path);
-    if (current.isPresent() && current.get().inode == feed.inode()) {
-      return null;
-    }
-    List<Sibling> siblings = siblings();
-    // Compressing a file removes it, and gives its time to the copy.
-    FileTime own = modified(feed, siblings).orElse(FileTime.fromMillis(place.modifiedMillis() + 1));
-    for (Sibling file : siblings) {
-      if (isRotated(file) && file.inode != feed.inode() && file.size > 0) {
-        int order = file.modified.compareTo(own);
-        boolean packed = file.path.toString().matches(".*" + PACKED);
-        if (order > 0 && !packed) {
-          return file.path;
-        } else if (packed ? order > 0 : order == 0) {
-          throw new Failure(
-              file.path
-                  + " may hold lines that are not saved, but is compressed, or just as old as the"
-                  + " file before it: unpack or touch it if so, and otherwise move it away");
+    OpenFeed feed = feeds.of(live);
+    var edited = new Plan(new Spot(live, feed), null);
+    if (feed.holds(mark)) {
+      if (mark.telling() || backup || (old == null && !feed.wasShorterThan(mark))) {
+        return edited;
+      } else if (mark.offset() == 0 && old != null) {
+        if (old.isEmpty() || (aside == null && feed.startsLike(old))) {
+          return edited;
+        } else if (survey.isWatched() && (aside != null || feed.isEmpty())) {
+          return new Plan(rest, live);
         }
+        throw editedOrNew(aside);
+      } else if (!feed.wasShorterThan(mark)) {
+        if (aside != null) {
+          throw editedOrNew(aside);
+        }
+        return edited;
       }
     }
-    return current.filter(file -> file.size > 0).map(Sibling::path).orElse(null);
-  }
-
-  /** The time of an open file, if it still has a name here. */
-  Optional<FileTime> modified(OpenFeed feed) throws IOException {
-    Optional<FileTime> usual = modified(feed, describe(path).stream().toList());
-    return usual.isPresent() ? usual : modified(feed, siblings());
-  }
-
-  private static Optional<FileTime> modified(OpenFeed feed, List<Sibling> among) {
-    return among.stream()
-        .filter(file -> file.inode == feed.inode())
-        .map(Sibling::modified)
-        .findAny();
-  }
-
-  private boolean isRotated(Sibling file) {
-    return rotatedName.matcher(file.path.getFileName().toString()).matches();
-  }
-
-  /** The oldest first. */
-  private List<Sibling> siblings() throws IOException {
-    var found = new ArrayList<Sibling>();
-    try (var entries = Files.newDirectoryStream(path.resolveSibling(""))) {
-      for (Path entry : entries) {
-        describe(entry).ifPresent(found::add);
-      }
+    if (backup || (old == null && held == null)) {
+      throw lost();
     }
-    found.sort(Comparator.comparing(Sibling::modified));
-    return found;
+    boolean seenEmpty = feed.wasShorterThan(feed.moved(mark, 1, 0));
+    if (feed.startsLike(mark) && (mark.telling() || (old == null && !seenEmpty))) {
+      throw lost(); // It may have been edited, and still start with lines that are saved.
+    }
+    return new Plan(rest, checked(live), null, !emptyCopy && !feed.hasWholeLine());
   }
 
-  private static Optional<Sibling> describe(Path file) throws IOException {
-    try {
-      if (!Files.isRegularFile(file)) {
-        return Optional.empty();
-      }
-      return Optional.of(
-          new Sibling(
-              file, OpenFeed.inode(file), Files.getLastModifiedTime(file), Files.size(file)));
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
-    }
+  private Doubt editedOrNew(@Nullable FeedFile aside) {
+    return new Doubt(
+        "%s is either an edited copy of %s, which was saved up to line %d, or a new file. If it is a copy, move the other away and follow again. If not, give the other a rotated name, such as %s.1"
+            .formatted(
+                folder.path,
+                Objects.requireNonNullElse(aside, "the file that had its name"),
+                mark.line(),
+                folder.path));
+  }
+
+  private Doubt lost() {
+    return new Doubt(
+        "%s was saved up to line %d, but no one file in its folder clearly holds those lines now. Put that file back; or, if this one holds no line that is saved, %s"
+            .formatted(folder.path, mark.line(), ANEW));
   }
 }

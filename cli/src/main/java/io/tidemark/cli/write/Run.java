@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a whole input under a bookmark that holds the last line saved, so that a run which did not
@@ -19,59 +21,184 @@ final class Run {
 
   private static final Duration POLL = Duration.ofMillis(50);
 
-  private final Spool input;
-  private final Marker marker;
-  private final Consumer<String> progress;
-  private final Sender sender;
+  /** What the user says of increments that an earlier run has saved. */
+  enum Repeat {
+    ASK,
+    AGAIN,
+    RESUME
+  }
 
-  Run(Spool input, Marker marker, Consumer<String> progress) {
+  private final Spool input;
+  private final String own;
+  private final Function<String, Marker> markers;
+  private final Relatives relatives;
+  private final Repeat repeat;
+  private final Consumer<String> progress;
+
+  /** Of its own bookmark, or that of the run which it resumes. */
+  private String name;
+
+  private Marker marker;
+  private Progress.Tally tally = new Progress.Tally();
+
+  /**
+   * @param own the name of the bookmark for these very bytes
+   */
+  Run(
+      Spool input,
+      String own,
+      Function<String, Marker> markers,
+      Relatives relatives,
+      Repeat repeat,
+      Consumer<String> progress) {
     this.input = input;
-    this.marker = marker;
+    this.own = own;
+    this.markers = markers;
+    this.relatives = relatives;
+    this.repeat = repeat;
     this.progress = progress;
-    sender =
-        new Sender(
-            (changes, line) -> marker.move(Long.toString(line), changes),
-            input.fitsOneWrite(),
-            "; the same input, written again, goes on from what was saved");
+    name = own;
+    marker = markers.apply(own);
   }
 
   /** Saves what is left, and reports before it finishes: a kill in between then repeats nothing. */
   void save(Consumer<Sender> report) throws IOException, InterruptedException {
-    Bookmark bookmark = read();
-    boolean contested = false;
-    while (true) {
-      contested |= bookmark.place() != null;
-      String place = awaitQuiet(bookmark).place();
-      // Equal small writes at once are most likely each meant; a large load started twice is not.
-      if (place == null && contested && !input.fitsOneWrite()) {
-        progress.accept("another run of the same input has saved the rest of it meanwhile");
-        report.accept(sender);
-        return;
-      }
-      long done = place == null ? 0 : Long.parseLong(place);
-      if (done > 0) {
-        progress.accept("a run of the same input did not finish: going on after line " + done);
-      }
-      try {
-        sender.skipThrough(done);
-        input.replay(sender::add);
-        sender.flush();
-        break;
-      } catch (Marker.Moved moved) {
-        bookmark = moved.now;
-        contested |= bookmark.note() != null || sender.count() > 0;
-      }
-    }
-    report.accept(sender);
-    finish();
-  }
-
-  private Bookmark read() {
     try {
-      return marker.read();
+      saveFrom(first(), report);
     } catch (UnavailableException e) {
       throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
     }
+  }
+
+  private Bookmark first() throws IOException {
+    Bookmark bookmark = marker.read();
+    if (bookmark.place() != null) {
+      return bookmark;
+    } else if (bookmark.note() != null && isRefusedAgain()) {
+      throw savedBefore();
+    }
+    Bookmark relative = input.hasIncrements() && repeat != Repeat.AGAIN ? joinRelative() : null;
+    if (relative == null && input.hasIncrements() && !input.fitsOneWrite()) {
+      relatives.add(own);
+    }
+    return relative == null ? bookmark : relative;
+  }
+
+  /** Takes over the bookmark of an unfinished run that has saved the start of this input. */
+  private @Nullable Bookmark joinRelative() throws IOException {
+    for (String other : relatives.list()) {
+      Marker theirs = markers.apply(other);
+      Bookmark bookmark = theirs.read();
+      String place = other.equals(own) ? null : bookmark.place();
+      if (place != null && Progress.fromNote(place).isStartOf(input)) {
+        if (repeat == Repeat.ASK) {
+          throw new Failure(
+              ("nothing was saved: the lines up to %d are those that an unfinished run of another"
+                      + " input has saved. If this is that input, mended, add --resume to go on after"
+                      + " them. To save all of it, add --again")
+                  .formatted(Progress.fromNote(place).line()));
+        }
+        name = other;
+        marker = theirs;
+        return bookmark;
+      }
+    }
+    if (repeat == Repeat.RESUME) {
+      throw new Failure(
+          "nothing was saved: no unfinished run has saved the start of this input. Leave out any lines that are saved, and --resume");
+    }
+    return null;
+  }
+
+  private void saveFrom(Bookmark first, Consumer<Sender> report)
+      throws IOException, InterruptedException {
+    Sender sender = sender();
+    boolean contested = false;
+    boolean reported = false;
+    for (Bookmark bookmark = first; ; ) {
+      contested |= bookmark.place() != null;
+      bookmark = awaitQuiet(bookmark);
+      String place = bookmark.place();
+      if (marker.isGone()) {
+        requireLost(bookmark);
+        sender = sender();
+        contested = false;
+        reported = false;
+      } else if (place == null && contested) {
+        // Equal small writes at once may each be meant; a large load started twice is not.
+        if (reported || !input.fitsOneWrite()) {
+          progress.accept("another run of the same input overlapped: it was saved once, for both");
+          if (!reported) {
+            report.accept(sender);
+          }
+          return;
+        } else if (isRefusedAgain()) {
+          throw savedBefore();
+        }
+      }
+      try {
+        send(sender, place == null ? 0 : savedLine(place));
+        if (!reported) {
+          report.accept(sender);
+          reported = true;
+        }
+        finish();
+        return;
+      } catch (Marker.Moved moved) {
+        bookmark = moved.now;
+        contested |= bookmark.note() != null;
+      }
+    }
+  }
+
+  private Sender sender() {
+    return new Sender(
+        (changes, _) -> marker.move(tally.progress().toNote(), changes),
+        input.fitsOneWrite(),
+        "; the same input, written again, goes on from what was saved");
+  }
+
+  private void send(Sender sender, long done) throws IOException {
+    if (done > 0) {
+      progress.accept("a run of the same input did not finish: going on after line " + done);
+    }
+    sender.skipThrough(done);
+    tally = new Progress.Tally();
+    input.replay((line, change) -> {
+      sender.add(line, change); // It sends only the lines before this one.
+      tally.change(line, change);
+    });
+    sender.flush();
+  }
+
+  private long savedLine(String note) throws IOException {
+    Progress saved = Progress.fromNote(note);
+    if (saved.hash().isPresent() && !saved.isStartOf(input)) {
+      throw new Failure(
+          "a mended copy of this input has been saved up to line %d: go on with that one"
+              .formatted(saved.line()));
+    }
+    return saved.line();
+  }
+
+  private void requireLost(Bookmark unknown) {
+    if (!marker.wentBack(unknown)) {
+      throw new Failure(
+          "the origins no longer know this run. If they were restored from before it began, write the input again");
+    }
+    progress.accept("the origins have lost all that was saved of this input: saving it again");
+    if (input.hasIncrements() && !input.fitsOneWrite()) {
+      relatives.add(name);
+    }
+  }
+
+  private boolean isRefusedAgain() {
+    return input.hasIncrements() && repeat != Repeat.AGAIN;
+  }
+
+  private static Failure savedBefore() {
+    return new Failure(
+        "nothing more was saved: a run of these very bytes has finished, and their increments would count twice. If that is meant, add --again");
   }
 
   /** Waits for as long as another run keeps moving the bookmark. */
@@ -81,9 +208,9 @@ final class Run {
     while (last.place() != null && System.nanoTime() - sinceNanos < QUIET.toNanos()) {
       Thread.sleep(POLL);
       long askedNanos = System.nanoTime();
-      Bookmark now = read();
+      Bookmark now = marker.read();
       // Origins that were slow to answer have held the other run up too.
-      if (!now.equals(last) || System.nanoTime() - askedNanos > QUIET.toNanos() / 3) {
+      if (now.seq() != last.seq() || System.nanoTime() - askedNanos > QUIET.toNanos() / 3) {
         sinceNanos = System.nanoTime();
       }
       last = now;
@@ -91,18 +218,32 @@ final class Run {
     return last;
   }
 
+  /** Throws {@link Marker.Moved} if another run has taken over, or a restore has lost lines. */
   private void finish() {
     try {
       marker.move(Bookmark.FINISHED, List.of());
-    } catch (Marker.Moved moved) {
-      if (!moved.inDoubt) {
-        progress.accept("another run of the same input overlapped: it was saved once, for both");
+      if (!name.equals(own)) {
+        finishOwn();
+      }
+      if (input.hasIncrements() && (!input.fitsOneWrite() || !name.equals(own))) {
+        relatives.remove(name);
       }
     } catch (UnavailableException | RefusedException e) {
       progress.accept(
           "all is saved, but the run could not be marked as finished, so the next of the same"
               + " input may save nothing: "
               + e.getMessage());
+    }
+  }
+
+  private void finishOwn() {
+    Marker mended = markers.apply(own);
+    try {
+      if (mended.read().note() == null) {
+        mended.move(Bookmark.FINISHED, List.of());
+      }
+    } catch (Marker.Moved begunAgain) {
+      // Another run has been told to save these bytes once more.
     }
   }
 }

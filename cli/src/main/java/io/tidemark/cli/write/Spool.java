@@ -33,15 +33,20 @@ final class Spool implements Closeable {
   private boolean oneWrite = true;
   private boolean increments;
   private long count;
+  private byte[] first = {};
 
   Spool() throws IOException {
-    file =
-        FileChannel.open(
-            Files.createTempFile("tidemark-write", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    file = scratch();
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file), 1 << 16));
+  }
+
+  /** A temporary file with no name. */
+  static FileChannel scratch() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("tidemark-write", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   void add(long line, Change change) {
@@ -49,6 +54,7 @@ final class Spool implements Closeable {
     increments |= change.op() == Change.Op.INCREMENT;
     count++;
     change.encode(encoded.length(0));
+    first = count == 1 ? encoded.toBytes() : first;
     try {
       out.writeLong(line);
       out.writeInt(encoded.length());
@@ -61,6 +67,15 @@ final class Spool implements Closeable {
 
   boolean fitsOneWrite() {
     return oneWrite;
+  }
+
+  boolean hasIncrements() {
+    return increments;
+  }
+
+  /** The first change, encoded. */
+  byte[] first() {
+    return first;
   }
 
   /** Whether it is saved all or nothing, and a second time would leave the same rows. */

@@ -25,6 +25,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +38,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Save changes from JSON Lines, one change a line, retrying safely.",
       "The whole input is checked first. Up to 100,000 changes and 16 MiB are saved all or nothing.",
-      "If a run does not finish, the next of the same bytes goes on from where it stopped."
+      "If a run does not finish, the next of the same bytes goes on from where it stopped.",
+      "A file's increments are not saved a second time, unless you say so."
     },
     footer = {
       "",
@@ -73,12 +75,24 @@ public final class WriteCommand extends Action {
           "Keeps this input's progress apart from that of the same bytes or the same followed path.")
   String name;
 
+  @Option(
+      names = "--again",
+      description = "Save all of the input, even if an earlier run has saved the same increments.")
+  boolean again;
+
+  @Option(
+      names = "--resume",
+      description = "The input is mended: go on after the lines that its unfinished run has saved.")
+  boolean resume;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file != null && Files.isDirectory(file)) {
       throw new Failure(file + " is a folder; give one file of JSON Lines");
     } else if (!timeout.isPositive()) {
       throw usage("--timeout must be positive");
+    } else if (resume && (again || follow)) {
+      throw usage("--resume goes with neither --again nor --follow");
     }
     cluster.urls(); // Wrong usage is told before any input is read.
     Path path = file == null || file.toString().equals("-") ? null : file.toAbsolutePath();
@@ -87,7 +101,11 @@ public final class WriteCommand extends Action {
       Path real = path.resolveSibling("").toRealPath().resolve(path.getFileName());
       try (Origins origins = cluster.connect()) {
         byte[] id = real.toString().getBytes(UTF_8);
-        new FileFollower(real, marker(origins, "follow/", id), this::progress).run();
+        new FileFollower(
+                real,
+                new Marker(new Courier(origins), timeout, bookmark("follow/", id)),
+                this::progress)
+            .run();
       }
     }
     try (InputStream in = path == null ? System.in : Files.newInputStream(path)) {
@@ -97,13 +115,13 @@ public final class WriteCommand extends Action {
           report(follow(in, writer), true);
         }
       } else {
-        whole(in);
+        whole(in, path == null);
       }
     }
     return 0;
   }
 
-  private void whole(InputStream in) throws IOException, InterruptedException {
+  private void whole(InputStream in, boolean piped) throws IOException, InterruptedException {
     try (var spool = new Spool()) {
       MessageDigest digest = sha256();
       try {
@@ -120,7 +138,19 @@ public final class WriteCommand extends Action {
         }
       } else {
         try (Origins origins = cluster.connect()) {
-          new Run(spool, marker(origins, "write/", digest.digest()), this::progress)
+          var courier = new Courier(origins);
+          Function<String, Marker> markers = bookmark -> new Marker(courier, timeout, bookmark);
+          var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
+          // A script that pipes in an increment means it each time. A file is a load, to save once.
+          boolean meant = again || (piped && spool.fitsOneWrite());
+          var repeat = resume ? Run.Repeat.RESUME : meant ? Run.Repeat.AGAIN : Run.Repeat.ASK;
+          new Run(
+                  spool,
+                  bookmark("write/", digest.digest()),
+                  markers,
+                  relatives,
+                  repeat,
+                  this::progress)
               .save(sender -> report(sender, false));
         }
       }
@@ -133,9 +163,8 @@ public final class WriteCommand extends Action {
     return builder.connect();
   }
 
-  private Marker marker(Origins origins, String kind, byte[] input) {
-    ChunkId hash = ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
-    return new Marker(new Courier(origins), timeout, kind + hash);
+  private String bookmark(String kind, byte[] input) {
+    return kind + ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
   }
 
   private static MessageDigest sha256() {

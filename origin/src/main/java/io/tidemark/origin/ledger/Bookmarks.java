@@ -1,6 +1,7 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Bookmarks {
   static final int UNFINISHED_CAP = 20_000;
 
-  /** A finished one serves only to answer the retry of its last write. */
-  static final int FINISHED_CAP = 1000;
+  /** A finished one tells a client that it has saved this input before. */
+  static final int FINISHED_CAP = 20_000;
+
+  /** For the claims of release 0.2.0, which must forget the same names when applied again. */
+  private static final int OLD_FINISHED_CAP = 1000;
 
   private record Kept(Claim.Marked last, Receipt receipt) {}
 
@@ -38,17 +42,16 @@ final class Bookmarks {
     Kept kept = unfinished.getOrDefault(claim.name(), finished.get(claim.name()));
     long seq = claim.seq();
     long after = kept == null ? highestForgotten : kept.last.seq();
-    if (seq > after && seq <= 1 + (kept == null ? highestSeq : after)) {
+    String note = kept == null ? null : kept.last.note();
+    boolean follows = claim.follows() == null || claim.follows().equals(Follows.of(note));
+    if (follows && seq > after && seq <= 1 + (kept == null ? highestSeq : after)) {
       return null;
     }
-    if (kept != null && kept.last.equals(claim)) {
+    if (kept != null && kept.last.equals(claim.following(null))) {
       return new Outcome.Saved(kept.receipt);
     }
     var out = new Encoder();
-    (kept == null
-            ? new Bookmark(highestSeq, null)
-            : new Bookmark(kept.last.seq(), kept.last.note()))
-        .encode(out);
+    new Bookmark(kept == null ? highestSeq : after, note, highestForgotten).encode(out);
     return new Outcome.Answered(index, out.toBytes());
   }
 
@@ -58,9 +61,10 @@ final class Bookmarks {
     finished.remove(claim.name());
     boolean ends = claim.note().equals(Bookmark.FINISHED);
     var own = ends ? finished : unfinished;
-    own.put(claim.name(), new Kept(claim, receipt));
+    own.put(claim.name(), new Kept(claim.following(null), receipt));
     highestSeq = Math.max(highestSeq, claim.seq());
-    if (own.size() <= (ends ? FINISHED_CAP : UNFINISHED_CAP)) {
+    int finishedCap = claim.follows() == null ? OLD_FINISHED_CAP : FINISHED_CAP;
+    if (own.size() <= (ends ? finishedCap : UNFINISHED_CAP)) {
       return Optional.empty();
     }
     Claim.Marked idlest = own.pollFirstEntry().getValue().last;
@@ -83,7 +87,7 @@ final class Bookmarks {
 
   void seed(Cursors.Bookmark cursor) {
     move(
-        new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), 0),
+        new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), 0, null),
         new Receipt(0, 0, List.of()));
   }
 

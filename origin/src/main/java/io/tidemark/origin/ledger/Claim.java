@@ -1,10 +1,12 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A write's place in a sequence, which lets the ledger tell a retry from a new write. */
 public sealed interface Claim {
@@ -39,14 +41,20 @@ public sealed interface Claim {
    * Moves a bookmark to the number {@code seq}.
    *
    * @param fingerprint a hash of the write as it was sent, and of its sender
+   * @param follows null from release 0.2.0, and once the write is saved
    */
-  record Marked(String name, long seq, String note, long fingerprint) implements Claim {
+  record Marked(String name, long seq, String note, long fingerprint, @Nullable Follows follows)
+      implements Claim {
+    Marked following(@Nullable Follows before) {
+      return new Marked(name, seq, note, fingerprint, before);
+    }
+
     void encodeFields(Encoder out) {
       out.string(name).varint(seq).string(note).i64(fingerprint);
     }
 
     static Marked decodeFields(Decoder in) {
-      return new Marked(in.string(), in.varint(), in.string(), in.i64());
+      return new Marked(in.string(), in.varint(), in.string(), in.i64(), null);
     }
   }
 
@@ -64,7 +72,12 @@ public sealed interface Claim {
         out.u8(40).string(c.source).varint(c.after).varint(c.through).varint(c.setAside);
         c.notes.encode(out.string(c.identity));
       }
-      case Marked c -> c.encodeFields(out.u8(50));
+      case Marked c -> {
+        c.encodeFields(out.u8(c.follows == null ? 50 : 51));
+        if (c.follows != null) {
+          out.i64(c.follows.hash());
+        }
+      }
       case Copied c -> {
         c.own.encode(out.u8(61));
         out.list(c.sources, Copy.Reach::encode);
@@ -88,6 +101,7 @@ public sealed interface Claim {
               FeedNotes.decode(in));
       case 41 -> new Resolve(in.string(), in.list(Decoder::varint));
       case 50 -> Marked.decodeFields(in);
+      case 51 -> Marked.decodeFields(in).following(new Follows(in.i64()));
       // As release 0.2.0 wrote it, with no mark.
       case 60 ->
           new Copied(

@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -16,15 +17,53 @@ class BookmarksTest {
   private Bookmarks bookmarks = new Bookmarks();
 
   private Bookmark read(String name) {
-    var answer = (Outcome.Answered) bookmarks.settle(new Claim.Marked(name, 0, "", 0), 0);
+    var answer = (Outcome.Answered) bookmarks.settle(new Claim.Marked(name, 0, "", 0, null), 0);
     return Decoder.whole(answer.answer(), Bookmark::decode);
   }
 
   private Claim.Marked move(String name, String note) {
-    var claim = new Claim.Marked(name, read(name).seq() + 1, note, 1);
+    var claim = next(name, note);
     assertThat(bookmarks.settle(claim, 0)).isNull();
     bookmarks.move(claim, RECEIPT);
     return claim;
+  }
+
+  private Claim.Marked next(String name, String note) {
+    Bookmark now = read(name);
+    return new Claim.Marked(name, now.seq() + 1, note, 1, Follows.of(now.note()));
+  }
+
+  @Test
+  void aFirstWriteIsRefusedOnceAnotherRunHasBegun() {
+    Claim.Marked early = next("load", "10");
+    move("other", "1");
+    Claim.Marked late = next("load", "10");
+    bookmarks.move(early, RECEIPT);
+
+    assertThat(late.seq()).isEqualTo(read("load").seq() + 1);
+    assertThat(bookmarks.settle(late, 0)).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void aWriteThatFollowsANoteWhichARestoreLostIsRefused() {
+    move("feed", "100");
+    Claim.Marked following = next("feed", "101");
+    bookmarks = new Bookmarks();
+    move("other", "1");
+
+    assertThat(bookmarks.settle(following, 0)).isInstanceOf(Outcome.Answered.class);
+    assertThat(read("feed").forgotten()).isZero();
+  }
+
+  @Test
+  void aClaimOfTheFormerReleaseKeepsItsBytesAndItsRule() {
+    byte[] old = new Encoder().u8(50).string("a").varint(1).string("10").i64(7).toBytes();
+    var claim = (Claim.Marked) Decoder.whole(old, Claim::decode);
+    var out = new Encoder();
+    claim.encode(out);
+
+    assertThat(out.toBytes()).isEqualTo(old);
+    assertThat(bookmarks.settle(claim, 0)).isNull();
   }
 
   private void restart() {
@@ -39,9 +78,9 @@ class BookmarksTest {
     restart();
 
     assertThat(bookmarks.settle(claim, 0)).isEqualTo(new Outcome.Saved(RECEIPT));
-    assertThat(bookmarks.settle(new Claim.Marked("a", claim.seq(), "10", 2), 0))
+    assertThat(bookmarks.settle(new Claim.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
         .isInstanceOf(Outcome.Answered.class);
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10"));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0));
   }
 
   @Test
@@ -68,7 +107,7 @@ class BookmarksTest {
     bookmarks = new Bookmarks();
     cursors.forEach(bookmarks::seed);
 
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10"));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0));
     assertThat(read("b").note()).isNull();
   }
 }

@@ -14,7 +14,7 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
     inputs.writeChanges(site.file("changes.jsonl"));
     Files.writeString(site.file("wide.jsonl"), inputs.putWide());
     sheet.add("publish --wait, the first", site.tidemark("publish table --at 0 --wait"));
-    time("write", "write changes.jsonl");
+    time("write", "write changes.jsonl --again");
     time("write --follow", "write --follow changes.jsonl");
     time("write, one wide row", "write wide.jsonl");
   }

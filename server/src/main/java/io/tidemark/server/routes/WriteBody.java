@@ -83,7 +83,8 @@ final class WriteBody {
             checkedName("bookmark", write.name()),
             write.seq(),
             write.note(),
-            Hashing.xxh3_64().hashBytesToLong(bytes));
+            Hashing.xxh3_64().hashBytesToLong(bytes),
+            write.follows());
     return new Proposal.Save(claim, List.of(Write.of(write.changes())), false, List.of());
   }
 

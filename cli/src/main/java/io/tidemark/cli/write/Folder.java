@@ -1,0 +1,134 @@
+package io.tidemark.cli.write;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a followed path, and the files that it has been rotated to in its own folder. */
+final class Folder {
+  /** The rotated files are in no order. */
+  record Listing(List<FeedFile> rotated, @Nullable FeedFile live) {
+    boolean has(FileId id) {
+      return rotated.stream().anyMatch(file -> file.id().equals(id));
+    }
+
+    boolean hasPlain(FileId id) {
+      return rotated.stream().anyMatch(file -> file.id().equals(id) && !file.isPacked());
+    }
+  }
+
+  final Path path;
+  private final Path folder;
+  private final Pattern rotatedName;
+
+  /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
+  private boolean keepsBirths;
+
+  Folder(Path path) {
+    this.path = path;
+    this.folder = path.resolveSibling("");
+    String name = path.getFileName().toString();
+    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+    // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
+    rotatedName =
+        Pattern.compile(
+            "(?:%s([-._]\\d[-._\\dT]*?)|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)(?:%s)?"
+                .formatted(
+                    Pattern.quote(name),
+                    Pattern.quote(name.substring(0, dot)),
+                    Pattern.quote(name.substring(dot)),
+                    FeedFile.PACKED));
+  }
+
+  /** Changes when a file is made, renamed or removed. */
+  FileTime modified() throws IOException {
+    return Files.getLastModifiedTime(folder);
+  }
+
+  Listing list() throws IOException {
+    attributes(folder);
+    // The path comes first: whatever has been rotated away from that file is then listed too.
+    FeedFile live = describe(path);
+    var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
+    // While both are there, the compressed one may be unfinished.
+    Set<String> plain =
+        rotated.stream()
+            .filter(file -> !file.isPacked())
+            .map(FeedFile::rank)
+            .collect(Collectors.toSet());
+    rotated.removeIf(file -> file.isPacked() && plain.contains(file.rank()));
+    return new Listing(rotated, live);
+  }
+
+  /** This file, if it has a name here that is neither the path nor that of a rotated file. */
+  @Nullable FeedFile findAside(FileId id) throws IOException {
+    return files(entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
+        .filter(file -> file.id().mayBe(id))
+        .findAny()
+        .orElse(null);
+  }
+
+  private List<FeedFile> files(Predicate<Path> wanted) throws IOException {
+    var found = new ArrayList<FeedFile>();
+    try (var entries = Files.newDirectoryStream(folder, wanted::test)) {
+      for (Path entry : entries) {
+        FeedFile file = describe(entry);
+        if (file != null) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
+  }
+
+  private String rank(Path file) {
+    Matcher name = rotatedName.matcher(file.getFileName().toString());
+    return name.matches() ? name.group(name.group(1) != null ? 1 : 2).substring(1) : "";
+  }
+
+  /** Null unless it is a regular file. */
+  @Nullable FeedFile describe(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return null;
+    }
+    try {
+      Map<String, Object> about = attributes(file);
+      long born = keepsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
+      return new FeedFile(
+          file,
+          new FileId(number(about, "ino"), born),
+          time(about, "lastModifiedTime").toMillis(),
+          number(about, "size"),
+          rank(file));
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  private Map<String, Object> attributes(Path file) throws IOException {
+    var about = Files.readAttributes(file, "unix:ino,size,creationTime,lastModifiedTime");
+    keepsBirths |= !time(about, "creationTime").equals(time(about, "lastModifiedTime"));
+    return about;
+  }
+
+  private static FileTime time(Map<String, Object> about, String name) {
+    return (FileTime) Objects.requireNonNull(about.get(name));
+  }
+
+  private static long number(Map<String, Object> about, String name) {
+    return (Long) Objects.requireNonNull(about.get(name));
+  }
+}

@@ -1,0 +1,222 @@
+package io.tidemark.cli.write;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One look at a feed's folder: where the finished files are now, and which of the other rotated
+ * files are newer than those. A file is known by its inode, or else by what it holds.
+ */
+final class Survey {
+  final Folder.Listing listing;
+
+  /** One for each finished file. */
+  final List<Spot> finished = new ArrayList<>();
+
+  private final Place place;
+  private final OpenFeeds feeds;
+  private final Folder.@Nullable Listing before;
+  private final List<FeedFile> unknown;
+
+  /** Every rotated file, the oldest first as far as is known. */
+  private final List<FeedFile> all;
+
+  /** Picks the file that a mark's has become, if there is one. */
+  private interface Likeness {
+    @Nullable FeedFile find(Mark mark, List<FeedFile> files) throws IOException, Doubt;
+  }
+
+  /**
+   * @param before what the folder held a moment ago; null if nobody has been looking
+   */
+  Survey(Place place, Folder.Listing listing, Folder.@Nullable Listing before, OpenFeeds feeds)
+      throws IOException, Doubt {
+    this.place = place;
+    this.listing = listing;
+    this.before = before;
+    this.feeds = feeds;
+    this.unknown = Order.NAMES.sorted(listing.rotated());
+    for (Mark mark : place.finished()) {
+      finished.add(byInode(mark));
+    }
+    Order shown = Order.shownBy(known());
+    this.all = (shown == Order.TIMES ? Order.NAMES : shown).sorted(listing.rotated());
+    for (Likeness likeness : List.<Likeness>of(this::hasItsTime, this::hasItsLines)) {
+      for (int i = finished.size() - 1; i >= 0; i--) {
+        Mark mark = place.marks().get(i);
+        if (finished.get(i).file() == null && !mark.file().equals(FileId.NONE)) {
+          finished.set(i, byContent(mark, between(i), likeness));
+        }
+      }
+    }
+  }
+
+  boolean isWatched() {
+    return before != null;
+  }
+
+  private Spot byInode(Mark mark) throws IOException, Doubt {
+    for (FeedFile file : unknown) {
+      if (file.id().mayBe(mark.file())) {
+        boolean fixed = file.isPacked() || mark.state() != Mark.State.OPEN;
+        boolean untouched =
+            file.id().isSurely(mark.file()) || file.modifiedMillis() == mark.modifiedMillis();
+        boolean same = (fixed && untouched) || (file.isReadable() && fits(file, mark));
+        return same ? take(file, mark, null) : Spot.NOWHERE;
+      }
+    }
+    return Spot.NOWHERE;
+  }
+
+  /** Where this finished file would lie among the others, and before the current one. */
+  private List<FeedFile> between(int index) {
+    int from = 0;
+    int to = all.size();
+    for (int i = 0; i < finished.size(); i++) {
+      int at = all.indexOf(finished.get(i).file());
+      from = at >= 0 && i < index ? Math.max(from, at + 1) : from;
+      to = at >= 0 && i > index ? Math.min(to, at) : to;
+    }
+    return all.subList(Math.min(from, to), to).stream()
+        .takeWhile(file -> !file.id().isSurely(place.current().file()))
+        .filter(unknown::contains)
+        .toList();
+  }
+
+  /** It has been compressed, edited or copied, or it is gone. */
+  private Spot byContent(Mark mark, List<FeedFile> files, Likeness likeness)
+      throws IOException, Doubt {
+    OpenFeed held = feeds.held(mark.file());
+    FeedFile file = likeness.find(mark, files);
+    if (file != null) {
+      return take(file, mark, held != null && isPackedFrom(file, held) ? held : null);
+    }
+    return mark.state() == Mark.State.OPEN && held != null && held.holds(mark)
+        ? new Spot(null, held)
+        : Spot.NOWHERE;
+  }
+
+  private @Nullable FeedFile hasItsTime(Mark mark, List<FeedFile> files) throws IOException, Doubt {
+    for (FeedFile file : files) {
+      if (file.modifiedMillis() == mark.modifiedMillis()
+          && (!file.isReadable() || mark.state() != Mark.State.OPEN || fits(file, mark))) {
+        return file;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable FeedFile hasItsLines(Mark mark, List<FeedFile> files)
+      throws IOException, Doubt {
+    OpenFeed held = feeds.held(mark.file());
+    Mark current = place.current();
+    for (FeedFile file : files) {
+      if (held != null
+          && before != null
+          && before.hasPlain(mark.file())
+          && !before.has(file.id())
+          && isPackedFrom(file, held)) {
+        return file;
+      } else if (file.modifiedMillis() > mark.modifiedMillis() && file.isReadable()) {
+        if (current.offset() > 0 && fits(file, current)) {
+          return null; // This and those after it may be newer files that start alike.
+        } else if (mark.offset() > 0
+            && (mark.telling() || current.offset() > 0)
+            && feeds.of(file).holds(mark)) {
+          return file;
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<FeedFile> known() {
+    return finished.stream().map(Spot::file).filter(Objects::nonNull).toList();
+  }
+
+  private Spot take(FeedFile file, Mark mark, @Nullable OpenFeed original)
+      throws IOException, Doubt {
+    unknown.remove(file);
+    if (mark.state() != Mark.State.OPEN) {
+      return new Spot(file, null);
+    }
+    return new Spot(
+        file,
+        original != null ? original : file.isReadable() ? feeds.of(file) : feeds.held(file.id()));
+  }
+
+  boolean isPackedFrom(FeedFile file, OpenFeed original) throws IOException, Doubt {
+    return file.isPacked() && (!file.isReadable() || feeds.of(file).startsLike(original));
+  }
+
+  /**
+   * Whether the file may be a copy of the mark's. It is shorter if lines were added and saved
+   * between a copy and its truncation.
+   */
+  boolean fits(FeedFile file, Mark mark) throws IOException, Doubt {
+    OpenFeed feed = feeds.of(file);
+    return feed.holds(mark)
+        || ((isWatched() || file.modifiedMillis() <= mark.modifiedMillis())
+            && feed.startsLike(mark)
+            && feed.size() < mark.offset());
+  }
+
+  /** The rotated files that no finished mark stands for. */
+  List<FeedFile> unknown() {
+    return unknown;
+  }
+
+  /** The current file, if it has been rotated, and those that came after it; the oldest first. */
+  List<FeedFile> newer() throws IOException, Doubt {
+    List<FeedFile> known = known();
+    Order shown = Order.shownBy(known);
+    List<FeedFile> newer = unknown.stream().filter(file -> isNewer(file, known, shown)).toList();
+    if (shown.ranks(newer)) {
+      return shown.sorted(newer);
+    }
+    // Copying a file back or touching it changes its time, and names can count either way.
+    List<FeedFile> byName = Order.NAMES.sorted(newer);
+    List<FeedFile> byTime = Order.TIMES.sorted(newer);
+    if (byName.equals(byTime)) {
+      return byName;
+    }
+    FeedFile firstByName = byName.getFirst();
+    FeedFile firstByTime = byTime.getFirst();
+    int evidence = Integer.compare(likeness(firstByName), likeness(firstByTime));
+    if (evidence < 0) {
+      return Order.RISING_NUMBERS.ranks(newer) && byName.getLast().equals(firstByTime)
+          ? byName.reversed()
+          : byTime;
+    } else if (evidence > 0 || firstByName.equals(firstByTime) || likeness(firstByName) == 0) {
+      return byName;
+    }
+    throw new Doubt(
+        "%s is the older by its name, and %s by its time, and both start with the lines that are saved: touch the newer one"
+            .formatted(firstByName, firstByTime));
+  }
+
+  /** How sure it is that this is the current file. */
+  private int likeness(FeedFile file) throws IOException, Doubt {
+    Mark current = place.current();
+    if (!file.isReadable() || !fits(file, current)) {
+      return 0;
+    }
+    return file.id().mayBe(current.file()) ? 2 : 1;
+  }
+
+  private boolean isNewer(FeedFile file, List<FeedFile> known, Order shown) {
+    if (file.id().mayBe(place.current().file())) {
+      return true;
+    } else if (!known.isEmpty() && shown.ranks(List.of(file, known.getFirst()))) {
+      if (shown.compare(file, known.getFirst()) < 0) {
+        return false;
+      } else if (shown.compare(file, known.getLast()) > 0) {
+        return true;
+      }
+    }
+    return file.modifiedMillis() > place.horizonMillis();
+  }
+}

@@ -1,0 +1,354 @@
+package io.tidemark.cli.write;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TailTest extends FeedStory {
+  static LongStream seeds() {
+    long first = Long.getLong("seed", 0);
+    return LongStream.range(first, first + Integer.getInteger("seeds", 72));
+  }
+
+  /** The seed's low bits choose logrotate's settings, and whether all lines are the same. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void ordinaryRotationsSaveEveryLineOnceWithNoQuestion(long seed) throws IOException {
+    var random = new Random(seed * 7919);
+    boolean copies = (seed & 1) != 0;
+    boolean dated = (seed & 2) != 0;
+    boolean alike = (seed & 4) != 0;
+    long packs = (seed >> 3) % 3;
+    int kept = random.nextBoolean() ? 4 : 30;
+    Path delayed = null;
+    int missed = 0;
+    follow();
+    for (int day = 10; day < 25; day++) {
+      for (int burst = random.nextInt(3); burst > 0; burst--) {
+        for (int left = 1 + random.nextInt(4); left > 0; left--) {
+          append(feed, alike ? "same" : "key-" + written.size());
+        }
+        // Unwatched, a refill with the very same lines has two readings.
+        if (tail != null || (missed == 0 && random.nextBoolean())) {
+          follow();
+        }
+      }
+      if (!(alike && copies) && random.nextInt(3) == 0) {
+        stop();
+      }
+      if (random.nextBoolean() && !(alike && copies)) {
+        append(feed, alike ? "same" : "key-" + written.size());
+      }
+      if (!dated) {
+        shift(kept);
+      }
+      if (packs == 2 && delayed != null) {
+        pack(dated ? delayed : rotated(2));
+        maybeFollow(random);
+      }
+      delayed = dated ? dir.resolve("feed.jsonl-202701" + day) : rotated(1);
+      if (copies) {
+        copy(delayed);
+        if (maybeFollow(random) && random.nextBoolean()) {
+          append(feed, alike ? "same" : "key-" + written.size());
+          follow();
+        }
+        truncate();
+      } else {
+        rename(delayed);
+      }
+      maybeFollow(random);
+      if (packs == 1) {
+        pack(delayed);
+      }
+      if (tail != null || ++missed == 3 || random.nextBoolean()) {
+        followFor(random.nextInt(8) == 0 ? 70 : 0);
+        missed = 0;
+      }
+    }
+    assertAllSavedOnce();
+  }
+
+  private boolean maybeFollow(Random random) throws IOException {
+    boolean follows = tail != null && random.nextBoolean();
+    if (follows) {
+      follow();
+    }
+    return follows;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateLineOfARenamedFileIsSavedAndTheFileIsNotReadAgain(boolean down) throws IOException {
+    append(feed, "a", "a");
+    follow();
+    Path old = rename(rotated(1));
+    append(feed, "b");
+    followFor(30);
+    if (down) {
+      stop();
+    }
+    append(old, "late");
+    shift(9);
+    rename(rotated(1));
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aProducerThatNeverReopensIsReadThroughManyRotations() throws IOException {
+    follow();
+    for (int day = 1; day < 9; day++) {
+      shift(20);
+      rename(rotated(1));
+      append(rotated(day), "stuck-" + day);
+      append(feed, "day-" + day);
+      follow();
+    }
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aLateLineIsSavedEvenAfterItsFileWasCompressed() throws IOException {
+    append(feed, "a");
+    follow();
+    try (var slow = Files.newOutputStream(feed, APPEND)) {
+      pack(rename(rotated(1)));
+      followFor(5);
+      slow.write(line("late"));
+      written.add(change("late"));
+    }
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void touchingOldFilesChangesNothing() throws IOException {
+    follow();
+    for (int day = 0; day < 8; day++) {
+      shift(20);
+      rename(rotated(1));
+      append(feed, "same");
+      follow();
+    }
+    stop();
+    for (int number = 1; number <= 8; number++) {
+      stamp(rotated(number));
+    }
+    rename(rotated(0));
+    append(feed, "same");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aFileThatIsPutBackWithANewTimeKeepsItsTurn() throws IOException {
+    append(feed, "first", "first");
+    follow();
+    stop();
+    append(feed, "rest");
+    Path packed = Files.move(rename(rotated(2)), rotated("2.xz"));
+    append(feed, "second");
+    rename(rotated(1));
+    append(feed, "third");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is compressed");
+    stop();
+
+    stamp(Files.write(rotated(2), Files.readAllBytes(packed)));
+    Files.delete(packed);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void numbersThatRiseAreFollowedToo() throws IOException {
+    append(feed, "start");
+    follow();
+    for (int number = 1; number < 12; number++) {
+      stop();
+      rename(dir.resolve("feed." + number + ".jsonl"));
+      append(feed, "key-" + number);
+      if (number % 3 == 0) {
+        follow();
+      }
+    }
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCopyIsReadEvenIfTheTruncatedFileFitsThePlaceToo(boolean empty) throws IOException {
+    if (!empty) {
+      append(feed, "first");
+    }
+    follow();
+    stop();
+    append(feed, "while-down");
+    copy(rotated(1));
+    truncate();
+    append(feed, "first", "last");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aCopyThatTheFileStillStartsWithIsAQuestion() throws IOException {
+    append(feed, "same");
+    follow();
+    stop();
+    append(feed, "same");
+    copy(rotated(1));
+    truncate();
+    append(feed, "same", "same", "same");
+    assertThatThrownBy(() -> followFor(10))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("spare copy");
+    stop();
+
+    Files.delete(rotated(1));
+    followFor(10);
+    assertThat(saved).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',true", "'',false", ".bak,true", ".bak,false", "~,true", "~,false", ".old,true"})
+  void anEditGoesOnInTheEditedFile(String backup, boolean down) throws IOException {
+    append(feed, "a", "b");
+    follow();
+    if (down) {
+      stop();
+    }
+    append(feed, "typo");
+    edit("typo", "meant", backup);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void anEditorThatWritesTheNewFileInPartsIsWaitedFor() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    byte[] whole = Files.readAllBytes(feed);
+    Path backup = rename(dir.resolve("feed.jsonl~"));
+    followFor(1);
+    Files.write(feed, Arrays.copyOf(whole, whole.length - 9));
+    followFor(1);
+    Files.write(feed, whole);
+    Files.delete(backup);
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void anEditWhoseBackupHasARotatedNameIsAQuestion() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    edit("none", "none", ".20270105");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("starts with the 2 lines");
+    stop();
+
+    Files.delete(rotated("20270105"));
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aFileThatIsMovedToAnotherFolderIsReadToItsEnd() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    append(feed, "c");
+    rename(Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl.1"));
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aFolderThatIsCopiedToAnotherMachineGoesOn() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    rename(rotated(1));
+    append(feed, "c", "d");
+    follow();
+    stop();
+    for (Path file : new Path[] {feed, rotated(1)}) {
+      Path copy = stamp(Files.write(dir.resolve("copy"), Files.readAllBytes(file)));
+      Files.delete(file);
+      Files.move(copy, file);
+    }
+    append(feed, "e");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void theFilesThatWereRotatedBeforeTheStartAreNeverRead() throws IOException {
+    for (int day = 0; day < 7; day++) {
+      append(feed, "same");
+      shift(20);
+      Path old = rename(rotated(1));
+      if (day < 6) {
+        pack(old);
+      }
+    }
+    written.clear();
+    follow();
+    stop();
+    append(feed, "same");
+    pack(rotated(1));
+    shift(20);
+    rename(rotated(1));
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void theBeginningIsKnownForAsLongAsItsFileIs() throws IOException {
+    append(feed, "a");
+    follow();
+    rename(rotated(1));
+    append(feed, "b");
+    follow();
+    note = Objects.requireNonNull(Objects.requireNonNull(tail).beginning()).toNote();
+    saved.clear();
+    stop();
+    assertAllSavedOnce();
+
+    Files.delete(rotated(1));
+    follow();
+    assertThat(Objects.requireNonNull(tail).beginning()).isNull();
+  }
+
+  /** The print is the one that release 0.2.0 noted for these two lines. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNoteOfTheFormerReleaseIsGoneOnFrom(boolean rotates) throws IOException {
+    append(rotated(1), "earlier");
+    append(feed, "a", "b");
+    written.clear();
+    note =
+        "1 %d %d 108 2 -2429501004831046125"
+            .formatted(
+                (Long) Files.getAttribute(feed, "unix:ino"),
+                Files.getLastModifiedTime(feed).toMillis());
+    append(feed, "c");
+    if (rotates) {
+      shift(9);
+      rename(rotated(1));
+      append(feed, "d");
+    }
+    assertAllSavedOnce();
+
+    stop();
+    shift(9);
+    rename(rotated(1));
+    append(feed, "e");
+    assertAllSavedOnce();
+  }
+}

@@ -25,10 +25,14 @@ public final class OneOrigin implements AutoCloseable {
 
   /** Its data is in {@code dir/origin}. Returns once it is ready, with no table yet. */
   public OneOrigin(Path dir) throws IOException {
+    this(dir, Duration.ofHours(1));
+  }
+
+  public OneOrigin(Path dir, Duration logRetention) throws IOException {
     node =
         OriginNode.start(
             NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
-            OriginOptions.of(Map.of()).withTimes(Duration.ofHours(1), Duration.ZERO));
+            OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
     http = new Origins(List.of(url()), null);
     http.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
   }
@@ -53,7 +57,7 @@ public final class OneOrigin implements AutoCloseable {
     return Outcome.at(url(), Stream.of(args).map(Object::toString).toArray(String[]::new));
   }
 
-  JsonNode call(Call call) {
+  public JsonNode call(Call call) {
     return Replies.tree(http.call(call));
   }
 

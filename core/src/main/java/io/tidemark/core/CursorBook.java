@@ -15,10 +15,12 @@ public final class CursorBook {
   private final Map<String, Cursors.Bookmark> bookmarks = new TreeMap<>();
   private long position;
   private @Nullable Long lastErasure;
+  private @Nullable Boolean sourceless;
 
   public CursorBook(Cursors start) {
     state(start);
     lastErasure = start.lastErasure();
+    sourceless = start.sourceless();
   }
 
   /** Moves past the batch that follows {@link #position}. */
@@ -30,7 +32,9 @@ public final class CursorBook {
         sources.put(
             write.source(),
             known == null ? Cursors.Source.at(write.source(), "", last) : known.movedTo(last));
-      }
+      } else if (!write.onlyErasures()) {
+ sourceless = true;
+ }
     }
     position = batch.stated().position();
     if (batch.stated().count() > 0) {
@@ -66,6 +70,6 @@ public final class CursorBook {
         List.copyOf(sources.values()),
         List.copyOf(writers.values()),
         List.copyOf(bookmarks.values()),
-        lastErasure);
+        lastErasure, sourceless);
   }
 }

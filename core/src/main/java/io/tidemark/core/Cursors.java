@@ -13,14 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param lastErasure the end of the latest batch with an erase or unerase, by which a restore knows
  *     what list of erased keys the table needs; 0 if all came from a former log; null if there is
  *     none, and in what a batch states
+ * @param sourceless whether the table holds changes that have no source, erasures apart; null if
+ *     that is unknown, and in what a batch states
  */
 public record Cursors(
     long position,
     List<Source> sources,
     List<Writer> writers,
     List<Bookmark> bookmarks,
-    @Nullable Long lastErasure) {
-  private static final int FORMAT = 1;
+    @Nullable Long lastErasure,
+    @Nullable Boolean sourceless) {
+  /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
+  private static final int PLAIN_FORMAT = 1;
+
+  private static final int FORMAT = 2;
 
   public Cursors {
     sources = List.copyOf(sources);
@@ -30,7 +36,7 @@ public record Cursors(
 
   public Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
-    this(position, sources, writers, bookmarks, null);
+    this(position, sources, writers, bookmarks, null, null);
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -46,6 +52,7 @@ public record Cursors(
    * @param mark the feed's own note on that offset, by which it notices lost records; or empty
    * @param feed the continuous feed that it belongs to; or empty
    * @param waiting what it has set aside and no operator has yet dealt with
+   * @param past null if there is nothing to say
    */
   public record Source(
       String name,
@@ -56,9 +63,15 @@ public record Cursors(
       boolean retired,
       String mark,
       String feed,
-      List<Unusable> waiting) {
+      List<Unusable> waiting,
+      @Nullable SourcePast past) {
     public Source {
       waiting = List.copyOf(waiting);
+      past = SourcePast.NONE.equals(past) ? null : past;
+    }
+
+    public Source(String name, String identity, long offset, long lastChange, long setAside, boolean retired, String mark, String feed, List<Unusable> waiting) {
+      this(name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, null);
     }
 
     /** A source of which only the offset is known, so that its last change may lie there. */
@@ -69,21 +82,24 @@ public record Cursors(
     /** With no copy of any record that it has set aside. */
     public Source redacted() {
       List<Unusable> bare = waiting.stream().map(w -> w.hasCopy() ? w.redacted() : w).toList();
-      return new Source(name, identity, offset, lastChange, setAside, retired, mark, feed, bare);
+      return new Source(name, identity, offset, lastChange, setAside, retired, mark, feed, bare, past);
     }
 
     /** After a write whose last change has this offset, unless its batch says otherwise. */
     Source movedTo(long last) {
-      return new Source(name, identity, last, last, setAside, false, mark, feed, waiting);
+      return new Source(name, identity, last, last, setAside, false, mark, feed, waiting, past);
     }
 
-    void encode(Encoder out) {
+    void encode(Encoder out, boolean plain) {
       out.string(name).string(identity).varint(offset + 1).varint(offset - lastChange);
       out.varint(setAside).bool(retired).string(mark).string(feed);
       out.list(waiting, Unusable::encode);
+ if (!plain) {
+ out.optional(past, SourcePast::encode);
+ }
     }
 
-    static Source decode(Decoder in) {
+    static Source decode(Decoder in, boolean plain) {
       String name = in.string();
       String identity = in.string();
       long offset = in.varint() - 1;
@@ -96,7 +112,8 @@ public record Cursors(
           in.bool(),
           in.string(),
           in.string(),
-          in.list(Unusable::decode));
+          in.list(Unusable::decode),
+ plain ? null : in.optional(SourcePast::decode));
     }
   }
 
@@ -159,7 +176,11 @@ public record Cursors(
   }
 
   public Cursors withLastErasure(@Nullable Long end) {
-    return new Cursors(position, sources, writers, bookmarks, end);
+    return new Cursors(position, sources, writers, bookmarks, end, sourceless);
+  }
+
+  public Cursors withSourceless(@Nullable Boolean any) {
+    return new Cursors(position, sources, writers, bookmarks, lastErasure, any);
   }
 
   /** How many there are, of all kinds. */
@@ -177,7 +198,8 @@ public record Cursors(
               position,
               slice(sources, from, most),
               slice(writers, from, most),
-              slice(bookmarks, from, most)));
+              slice(bookmarks, from, most),
+ null, sourceless));
     }
     return parts;
   }
@@ -187,16 +209,23 @@ public record Cursors(
   }
 
   public void encode(Encoder out) {
-    out.u8(FORMAT).varint(position).list(sources, Source::encode).list(writers, Writer::encode);
+    boolean plain = sourceless == null && sources.stream().allMatch(each -> each.past == null);
+    out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
+    out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
     out.list(bookmarks, Bookmark::encode).optional(lastErasure, (end, to) -> to.varint(end));
+    if (!plain) {
+      out.optional(sourceless, (any, to) -> to.bool(any));
+    }
   }
 
   public static Cursors decode(Decoder in) {
+    boolean plain = in.format("cursors", PLAIN_FORMAT, FORMAT) == PLAIN_FORMAT;
     return new Cursors(
-        in.format("cursors", FORMAT).varint(),
-        in.list(Source::decode),
+        in.varint(),
+        in.list(each -> Source.decode(each, plain)),
         in.list(Writer::decode),
         in.list(Bookmark::decode),
-        in.optional(Decoder::varint));
+        in.optional(Decoder::varint),
+        plain ? null : in.optional(Decoder::bool));
   }
 }

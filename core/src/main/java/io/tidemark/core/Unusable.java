@@ -17,6 +17,7 @@ public record Unusable(
     byte @Nullable [] key,
     byte @Nullable [] value) {
   public static final String TRUNCATED = "truncated";
+  public static final String EXPIRED = "expired";
   public static final String NOT_KEPT = "not_kept";
 
   /** Records in a range of which there is no copy here. */
@@ -36,6 +37,13 @@ public record Unusable(
   public Unusable redacted() {
     String why = "its copy was dropped, as it may name an erased key; read it from its feed";
     return new Unusable(offset, last, records, "erased", why, null, null);
+  }
+
+  /** A range, once one of its records has been dealt with. */
+  public Unusable lessOne() {
+    return error.equals(NOT_KEPT)
+        ? notKept(offset, last, records - 1)
+        : new Unusable(offset, last, records - 1, error, message, key, value);
   }
 
   /** Whether it has any of the record's bytes. */

@@ -9,7 +9,7 @@ import java.util.List;
  * @param source the feed that they came from, or empty
  * @param offsets each change's offset in its source; empty when there is no source
  * @param gap how many offsets just before its first held no change of its source; with no source,
- *     how many positions just before it held only changes that have one. The origins set it, and it
+ *     how many positions just before it held only erasures and changes that have one. The origins set it, and it
  *     shows that a log whose start is gone lost nothing there
  */
 public record Write(List<Change> changes, String source, List<Long> offsets, long gap) {
@@ -30,6 +30,16 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
 
   public static Write of(List<Change> changes) {
     return new Write(changes, "", List.of());
+  }
+
+  /** Whether the list of erased keys says all that it does. */
+  public boolean onlyErasures() {
+    for (Change change : changes) {
+      if (!change.op().isListed()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether any of their changes is an erase or an unerase. */

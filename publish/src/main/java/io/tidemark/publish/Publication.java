@@ -53,7 +53,7 @@ public final class Publication implements Closeable {
   private final LogLease lease;
   private final Received received;
   private final Seam.Known known;
-  private final StampedSources sources;
+  private final Application application;
   private final Groundwork groundwork;
   private final AtomicLong uploadedBytes = new AtomicLong();
   private final ReadWriteLock intake = new ReentrantReadWriteLock();
@@ -80,7 +80,8 @@ public final class Publication implements Closeable {
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);
-      sources = new StampedSources(site, request, standing);
+      application = new Application(site, request, standing);
+      application.trial(head, null, job);
       Received kept = earlier.get();
       received = kept == null ? new Received(new Spill(site.scratch())) : kept;
       received.spill().startAgain();
@@ -252,18 +253,12 @@ public final class Publication implements Closeable {
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize();
       }
-      Long version = request.dryRun() ? null : commit(draft, basis);
+      if (request.dryRun()) {
+        application.trial(draft.position(), basis.files(), job);
+      }
+      Long version = request.dryRun() ? null : application.commit(draft, basis);
       return Results.of(version, draft, base, verdict, uploadedBytes.get());
     }
-  }
-
-  private long commit(Draft draft, Basis basis) throws IOException {
-    sources.beforeCommit(job);
-    Published version =
-        draft.commit(new Terms(request.id(), 0, request.hold(), request.oneWave(), basis));
-    // Another publish may have taken the id meanwhile.
-    Provenance.checkRetry(version, request, basis.files());
-    return version.number();
   }
 
   @Override

@@ -94,7 +94,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
                   new Draft.Plan(
                       number, rows, Seam.at(snapshot.position()), history.bases(true), true, null),
                   job)) {
-        return draft.commit(terms);
+        return draft.commit(terms, null);
       }
     }
   }

@@ -91,7 +91,7 @@ class ErasedRowsTest {
     origin.log.sources.forEach((name, last) -> offsets.put(name, random.nextLong(-1, last + 1)));
     var stamp = new Stamp(at, random.nextBoolean() ? offsets : null);
     origin.publish(build, TestOrigin.request(stamp, true, false));
-    return build.after(log, stamp::lacks);
+    return build.rolled(log, stamp::lacks);
   }
 
   private Model withErasures(Model rolled) {
@@ -139,6 +139,16 @@ class ErasedRowsTest {
 
   private String value() {
     return Integer.toString(random.nextInt(1_000_000));
+  }
+
+  @Test
+  void aBuildByOffsetsLacksADirectErasureThatWasLiftedForAsLongAsTheLogHasIt() throws IOException {
+    Model build = Model.empty();
+    build.row("u").put("home", "here");
+    origin.publish(build, TestOrigin.request(Stamp.at(0), true, false));
+    origin.write(Change.erase("u"), Change.unerase("u"));
+    var stamp = new Stamp(0, Map.of());
+    assertThat(origin.publish(build, TestOrigin.request(stamp, true, false)).rows()).isZero();
   }
 
   @Test

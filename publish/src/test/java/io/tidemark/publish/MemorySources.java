@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The sources of a {@link MemoryLog}, which never reuses an offset. */
+/** The sources of a {@link MemoryLog}. */
 record MemorySources(Map<String, Long> standing) implements SourceLedger {
   @Override
   public Map<String, Long> offsets() {
@@ -14,13 +14,7 @@ record MemorySources(Map<String, Long> standing) implements SourceLedger {
   }
 
   @Override
-  public List<Timeline.Range> reused(String source) {
-    return List.of();
-  }
-
-  @Override
-  public CompletableFuture<?> create(String source, long offset) {
-    standing.putIfAbsent(source, offset);
-    return CompletableFuture.completedFuture(null);
+  public boolean awaitsSeed() {
+    return false;
   }
 }

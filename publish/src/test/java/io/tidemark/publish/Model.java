@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
@@ -29,6 +30,51 @@ record Model(Map<String, Map<String, String>> rows) {
     Model copy = copy();
     log.stream().filter(chosen).forEach(logged -> copy.apply(logged.change()));
     return copy;
+  }
+
+  /** A build of any content, past the whole log. Each tag goes by its last overwrite. */
+  Model rolled(List<Logged> log, Predicate<Logged> lacks) {
+    Model logged = empty().after(log, _ -> true);
+    Model own = after(log, change -> lacks.test(change) && counts(log, change));
+    Model rolled = copy();
+    for (String key : log.stream().map(Model::key).distinct().toList()) {
+      var row = new HashMap<>(own.row(key));
+      row.keySet().removeIf(name -> lastOverwrite(log, key, name).filter(lacks).isPresent());
+      logged.row(key).forEach((name, value) ->
+          lastOverwrite(log, key, name).filter(lacks).ifPresent(_ -> row.put(name, value)));
+      Optional<Change.Op> lackedMaker =
+          log.reversed().stream()
+              .filter(at -> key(at).equals(key) && at.change().op().effect() != Change.Op.REMOVE_TAGS)
+              .findFirst()
+              .filter(lacks)
+              .map(at -> at.change().op().effect());
+      boolean exists =
+          lackedMaker.map(op -> op != Change.Op.DELETE).orElse(rows.containsKey(key) || !row.isEmpty());
+      rolled.rows.compute(key, (_, _) -> exists ? row : null);
+    }
+    return rolled;
+  }
+
+  /** Whether it is an increment that nothing overwrites later. */
+  private static boolean counts(List<Logged> log, Logged logged) {
+    return logged.change().op() == Change.Op.INCREMENT
+        && logged.change().tags().toMap().keySet().stream()
+            .flatMap(name -> lastOverwrite(log, key(logged), name).stream())
+            .noneMatch(last -> last.position() > logged.position());
+  }
+
+  static Optional<Logged> lastOverwrite(List<Logged> log, String key, String name) {
+    return log.reversed().stream()
+        .filter(logged -> key(logged).equals(key))
+        .filter(logged ->
+            logged.change().op().replaces()
+                || (logged.change().op() != Change.Op.INCREMENT
+                    && logged.change().tags().toMap().containsKey(name)))
+        .findFirst();
+  }
+
+  private static String key(Logged logged) {
+    return new String(logged.change().key(), UTF_8);
   }
 
   Model between(List<Logged> log, long after, long through) {

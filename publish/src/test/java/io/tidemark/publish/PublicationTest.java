@@ -126,7 +126,7 @@ class PublicationTest {
   }
 
   @Test
-  void aSourceThatBeginsToWriteDuringThePublishThatWouldStartItRefusesIt() throws IOException {
+  void aSourceThatBeginsToWriteDuringThePublishIsStillNamedToTheCommitAsUnheardOf() throws IOException {
     var stamp = new Stamp(0, Map.of("tags-0", 12L));
     try (var publication =
         new Publication(origin.site, TestOrigin.request(stamp, false, false), new Job())) {
@@ -134,8 +134,8 @@ class PublicationTest {
           List.of(new Write(List.of(Change.increment("u", "n", 1)), "tags-0", List.of(0L))));
       origin.log.sources.put("tags-0", 0L);
 
-      assertThatThrownBy(() -> publication.finish(0, Digest.ZERO.toString()))
-          .hasMessageContaining("began to write");
+      publication.finish(0, Digest.ZERO.toString());
+      assertThat(origin.premises.unheard()).containsExactly("tags-0");
     }
   }
 

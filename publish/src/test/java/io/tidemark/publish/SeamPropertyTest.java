@@ -162,23 +162,12 @@ class SeamPropertyTest {
         .rows()
         .forEach((key, row) -> {
           for (String name : key.startsWith("u") ? row.keySet() : Set.<String>of()) {
-            boolean lasts =
-                since.reversed().stream()
-                    .filter(logged -> overwrites(logged.change(), key, name))
-                    .findFirst()
-                    .map(read::test)
-                    .orElse(true);
-            if (lasts && live.rows().containsKey(key)) {
+            boolean lasts = Model.lastOverwrite(since, key, name).map(read::test).orElse(true);
+        if (lasts && live.rows().containsKey(key)) {
               live.row(key).computeIfPresent(name, (_, value) -> raised(value));
             }
           }
         });
-  }
-
-  private static boolean overwrites(Change change, String key, String name) {
-    return new String(change.key(), UTF_8).equals(key)
-        && (change.op().replaces()
-            || (change.op() != Change.Op.INCREMENT && change.tags().toMap().containsKey(name)));
   }
 
   private void rollBack() throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.origin.ledger.Premises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.publish.Guess;
@@ -54,6 +55,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   /** Runs after each scan begins, so that changes arrive in the middle of a publish. */
   Runnable meanwhile = () -> {};
+
+  /** Those of the latest commit, which a real ledger would have judged. */
+  Premises premises;
 
   private volatile Erasures erasures = Erasures.NONE;
   private final UUID logId = UUID.randomUUID();
@@ -276,7 +280,13 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Published> commit(NewVersion version) {
+  public CompletableFuture<?> trial(Terms terms, Premises premises) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Published> commit(NewVersion version, Premises premises) {
+    this.premises = premises;
     if (version.number() != published.size() + 1) {
       return CompletableFuture.failedFuture(new RefusedException("version_moved", "moved"));
     }

@@ -3,7 +3,7 @@ package io.tidemark.api.publish;
 import java.util.Locale;
 import java.util.Set;
 
-/** A check that a right build can fail, and so has a word for {@code --force=}. */
+/** A check that a right build can fail, and so has a word for {@code --force=}. Entries store the ordinals. */
 public enum Guess {
   /** The rows or bytes differ much from the newest version's. */
   SIZE,
@@ -11,7 +11,7 @@ public enum Guess {
   TABLE,
   /** An evenly filled folder lacks a numbered part. */
   PARTS,
-  /** The build fits another place in the log. Forcing it passes every check on the stamp. */
+  /** The build fits another place in the log. Forcing it passes the five checks that follow too. */
   SEAM,
   /** The stamp is not the cut that was read. */
   CUT,
@@ -22,7 +22,13 @@ public enum Guess {
   /** The build holds changes with no source, which its stamp leaves out. */
   SOURCELESS,
   /** An offset is one that its source lost and used again. */
-  REUSED;
+  REUSED,
+  /** An offset lies before records that the log passed unread. */
+  GAP,
+  /** The offsets lie past a record that was set aside and replayed. */
+  REPLAYED,
+  /** The build may lack changes with no source that a former log saved. */
+  FORMER;
 
   private static final Set<Guess> ON_THE_STAMP = Set.of(CUT, OLDER, OFFSETS, SOURCELESS, REUSED);
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param logId the log that a stamp file names, which shows that {@code cut} wrote it
  * @param files for messages, how places in each file begin, such as "part-3.csv line"
  * @param chain the log's chain at {@code at}, if a stamp file gives it
+ * @param followed its version in the cluster that this one follows; null for any other table
  */
 public record PublishRequest(
     String id,
@@ -27,7 +28,8 @@ public record PublishRequest(
     boolean dryRun,
     boolean hold,
     boolean oneWave,
-    @Nullable String chain) {
+    @Nullable String chain,
+    @Nullable Long followed) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -53,7 +55,12 @@ public record PublishRequest(
       boolean dryRun,
       boolean hold,
       boolean oneWave) {
-    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null);
+    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null, null);
+  }
+
+  /** Refused with {@code not_newer} unless it is above every followed version published so far. */
+  public PublishRequest following(long version) {
+    return new PublishRequest(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, chain, version);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */

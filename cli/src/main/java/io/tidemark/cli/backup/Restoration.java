@@ -117,6 +117,7 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
   private static Cursors redacted(Cursors cursors) {
     List<Cursors.Source> sources =
         cursors.sources().stream().map(Cursors.Source::redacted).toList();
-    return new Cursors(cursors.position(), sources, cursors.writers(), cursors.bookmarks());
+    return new Cursors(cursors.position(), sources, cursors.writers(), cursors.bookmarks())
+.withSourceless(cursors.sourceless());
   }
 }

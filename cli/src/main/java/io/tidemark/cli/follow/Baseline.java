@@ -1,5 +1,6 @@
 package io.tidemark.cli.follow;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
@@ -22,9 +23,10 @@ import tools.jackson.databind.JsonNode;
 /**
  * One state of the followed cluster, with where its sources stood.
  *
+ * @param sourceless see {@link Cursors#sourceless}
  * @param cut holds it there
  */
-record Baseline(UUID log, long version, Place place, List<Cursors.Source> sources, String cut) {
+record Baseline(UUID log, long version, Place place, List<Cursors.Source> sources, @Nullable Boolean sourceless, String cut) {
   /** A first copy of the largest table takes minutes. A cut that a crash leaves ends by itself. */
   private static final Duration HELD = Duration.ofHours(12);
 
@@ -55,7 +57,7 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
       LogCursors head = Replies.as(LogCursors.class, exact);
       Upstream.requireLog(look.log(), head.logId());
       Place place = Place.ofChain(head.cursors().position(), head.chain());
-      return of(name, look.log(), version, place, head.cursors().sources());
+      return of(name, look.log(), version, place, head.cursors().sources(), head.cursors().sourceless());
     }
     // Before 0.2.0 the sources are listed at no stated position, so the log must bring them level.
     var sources = new TreeMap<String, Cursors.Source>();
@@ -80,7 +82,7 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
                           : Cursors.Source.at(listed.name(), listed.identity(), logged.offset())));
     }
     sources.remove("");
-    return of(name, look.log(), version, new Place(position, ""), sources.values());
+    return of(name, look.log(), version, new Place(position, ""), sources.values(), null);
   }
 
   /** The call that takes a cut under this name. */
@@ -107,7 +109,7 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
 
   /** Keeps only what copies keep current: not a source's feed, mark or unusable records. */
   private static Baseline of(
-      String cut, UUID log, long version, Place place, Collection<Cursors.Source> all) {
+      String cut, UUID log, long version, Place place, Collection<Cursors.Source> all, @Nullable Boolean sourceless) {
     return new Baseline(
         log,
         version,
@@ -124,8 +126,8 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
                     each.retired(),
                     "",
                     "",
-                    List.of()))
-            .toList(),
+                    List.of(), each.past()))
+            .toList(), sourceless,
         cut);
   }
 }

@@ -103,7 +103,7 @@ public final class SetAsideCommand extends Action {
       name = "replay",
       description = {
         "Save records that were set aside, each once. Those that are still unusable stay.",
-        "They are applied now, after any later changes to their rows."
+        "They are applied now, after any later changes to their rows. One that a build's offsets have passed stays."
       },
       footer = {
         "",
@@ -168,7 +168,7 @@ public final class SetAsideCommand extends Action {
       } catch (RefusedException e) {
         if (e.code().equals("not_set_aside")) {
           return null; // An attempt whose answer was lost has saved it.
-        } else if (e.status() == 400) {
+        } else if (e.status() == 400 || e.code().equals("identity_taken")) {
           return String.valueOf(e.getMessage());
         }
         throw e;

@@ -80,7 +80,7 @@ public final class PublishCommand extends Action {
       paramLabel = "CHECK",
       preprocessor = BareForce.class,
       description =
-          "Pass every check that is a guess, or only those named: size, table, parts, seam (all on the stamp), cut, older, offsets, sourceless, reused.")
+          "Pass every check that is a guess, or only those named: size, table, parts, cut, older, offsets, sourceless, reused, seam (those five too), gap, replayed, former.")
   List<Guess> force = new ArrayList<>();
 
   @Option(
@@ -219,7 +219,8 @@ public final class PublishCommand extends Action {
         dryRun,
         hold,
         oneWave,
-        stamp.chain());
+        stamp.chain(),
+        null);
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

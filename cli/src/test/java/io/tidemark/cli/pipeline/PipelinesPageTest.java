@@ -1,5 +1,8 @@
 package io.tidemark.cli.pipeline;
 
+import io.tidemark.client.http.Call;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +35,28 @@ class PipelinesPageTest {
   @TempDir Path folder;
 
   @Test
-  void everyExampleWorksAsWritten() throws Exception {
+  void bothNightlyJobsWorkOnceTheLogsStartAndAnErasureAreGone() throws Exception {
+    List<String> examples = examples();
+    try (var origin = new OneOrigin(folder, Duration.ofSeconds(1))) {
+      run(examples.get(0), origin);
+      feed(origin, "tags-0", -1, 930, 1000);
+      origin.write(
+          """
+          {"writer": "w", "seq": 1, "changes": [{"op": "erase", "key": "user-18"}]}\
+          """);
+      feed(origin, "tags-1", -1, 877, 0);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> origin.call(Call.get("/v1/fleet")).path("log_after").asLong() >= 2);
+
+      assertThat(run(examples.get(1), origin)).contains("Published version 2");
+      assertThat(origin.rows()).containsExactly(row("cars", 1003));
+      assertThat(run(examples.get(2), origin)).contains("Published version 3");
+      assertThat(origin.rows()).containsExactly(row("boat", 1003));
+    }
+  }
+
+  private static List<String> examples() throws IOException {
     String page = Files.readString(Path.of("../docs/pipelines.md"));
     List<String> examples =
         Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
@@ -41,6 +65,12 @@ class PipelinesPageTest {
             .map(match -> match.group(1))
             .toList();
     assertThat(examples).hasSize(3);
+    return examples;
+  }
+
+  @Test
+  void everyExampleWorksAsWritten() throws Exception {
+    List<String> examples = examples();
     try (var origin = new OneOrigin(folder)) {
       run(examples.get(0), origin);
       var night = new FutureTask<>(() -> run(examples.get(1), origin));

@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.origin.ledger.Premises;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
@@ -31,7 +33,15 @@ public sealed interface Command {
 
   record Release(String name) implements Command {}
 
-  record Commit(NewVersion version) implements Command {}
+  /** A rollback has no premises. */
+  record Commit(NewVersion version, @Nullable Premises premises) implements Command {
+    public Commit(NewVersion version) {
+      this(version, null);
+    }
+  }
+
+  /** Changes nothing, and is refused if the commit of such a build would be. */
+  record Trial(Terms terms, Premises premises) implements Command {}
 
   record AddSnapshot(long version, Transfer snapshot) implements Command {}
 
@@ -73,7 +83,16 @@ public sealed interface Command {
         out.list(c.manifests, ChunkId::encode).varint(c.lifetimeMillis);
       }
       case Release c -> out.u8(3).string(c.name);
-      case Commit c -> c.version.encode(out.u8(4));
+      case Commit c -> {
+        c.version.encode(out.u8(c.premises == null ? 4 : 41));
+        if (c.premises != null) {
+          c.premises.encode(out);
+        }
+      }
+      case Trial c -> {
+        c.terms.encode(out.u8(42));
+        c.premises.encode(out);
+      }
       case AddSnapshot c -> c.snapshot.encode(out.u8(5).varint(c.version));
       case Draft c -> out.u8(6).varint(c.version).list(c.canaries, text);
       case Advance c -> out.u8(7).varint(c.version).varint(c.fromStep);
@@ -107,6 +126,8 @@ public sealed interface Command {
               in.varint());
       case 3 -> new Release(in.string());
       case 4 -> new Commit(NewVersion.decode(in));
+      case 41 -> new Commit(NewVersion.decode(in), Premises.decode(in));
+      case 42 -> new Trial(Terms.decode(in), Premises.decode(in));
       case 5 -> new AddSnapshot(in.varint(), Transfer.decode(in));
       case 6 -> new Draft(in.varint(), in.list(Decoder::string));
       case 7 -> new Advance(in.varint(), in.upTo(Wave.LAST_STEP));

@@ -52,7 +52,20 @@ public record Control(
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
         Releases next = releases.commit(c.version(), now);
-        yield next.equals(releases) ? this : adding(c.version().snapshot(), next, now);
+        if (next.equals(releases)) {
+          yield this;
+        }
+        Control added = adding(c.version().snapshot(), next, now);
+        // Last, as the ledger then changes.
+        new Entrance(history(), context.gate()).pass(c);
+        yield added;
+      }
+      case Command.Trial c -> {
+        if (history().withId(c.terms().id()).isEmpty()) {
+          releases.checkRoom();
+          new Entrance(history(), context.gate()).judge(c.terms(), c.premises());
+        }
+        yield this;
       }
       case Command.AddSnapshot c ->
           adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot()), now);

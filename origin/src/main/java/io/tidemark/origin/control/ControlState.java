@@ -96,6 +96,23 @@ public final class ControlState implements ReplicatedState {
     return erasures.any() ? erasures.last() : null;
   }
 
+  @Override
+  public boolean hasVersions() {
+    return !control().history().all().isEmpty();
+  }
+
+  @Override
+  public long stampedThrough(String source) {
+    long highest = -1;
+    for (Published version : control().history().all()) {
+      Basis basis = version.terms().basis();
+      if (basis != null && basis.offsets() != null) {
+        highest = Math.max(highest, basis.offsets().getOrDefault(source, -1L));
+      }
+    }
+    return highest;
+  }
+
   private static void logChanges(Control before, Control after, long head) {
     for (Published version :
         after.releases().equals(before.releases()) ? List.<Published>of() : after.history().all()) {

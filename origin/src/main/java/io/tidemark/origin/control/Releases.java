@@ -33,10 +33,8 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
           "version %d was published meanwhile: try again".formatted(history.next() - 1));
     }
     boolean rollback = version.terms().rollbackOf() != 0;
-    if (!rollback && queued().size() >= MAX_QUEUED) {
-      throw new RefusedException(
-          "too_many_queued",
-          MAX_QUEUED + " versions already wait for their rollout: see 'tidemark rollout status'");
+    if (!rollback) {
+      checkRoom();
     }
     var published =
         new Published(
@@ -63,6 +61,14 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
             });
     return new Releases(stopped.add(published), null)
         .startNext(wave == null ? List.of() : wave.canaries(), nowMillis);
+  }
+
+  void checkRoom() {
+    if (queued().size() >= MAX_QUEUED) {
+      throw new RefusedException(
+          "too_many_queued",
+          MAX_QUEUED + " versions already wait for their rollout: see 'tidemark rollout status'");
+    }
   }
 
   /** The canaries of a stopped rollout go first again, since they have the table that is bad. */

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.store.Scan;
@@ -67,6 +68,11 @@ public interface Versions {
   /**
    * Publishes a replicated version. Gives the earlier one if its id has been used. Refused with the
    * code {@code version_moved} unless its number is {@link VersionHistory#next()}.
+   *
+   * @param premises judged in the same entry; null for a rollback
    */
-  CompletableFuture<Published> commit(NewVersion version);
+  CompletableFuture<Published> commit(NewVersion version, @Nullable Premises premises);
+
+  /** Fails as the commit of such a build would now, and changes nothing. */
+  CompletableFuture<?> trial(Terms terms, Premises premises);
 }

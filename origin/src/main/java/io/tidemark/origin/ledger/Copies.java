@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import java.util.Collections;
+import io.tidemark.core.Unusable;
+import io.tidemark.core.Span;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * and one that was copied is behind the offset from which it goes on.
  */
 record Copies(Sources sources) {
+  private static final String DOUBTED = "replayed_there";
+
   /** A refusal, or null if the copy goes on from where the last one ended. */
   @Nullable Outcome settle(Claim.Copied claim) {
     Outcome refusal = sources.settle(claim.own());
@@ -34,30 +39,97 @@ record Copies(Sources sources) {
         : sources.settle(moving(reach));
   }
 
-  /** The writes without the changes that this log has already. */
-  List<Write> lacking(List<Write> writes) {
-    var lacking = new ArrayList<Write>();
-    for (Write write : writes) {
-      if (write.source().isEmpty() || write.gap() < 0) {
-        lacking.add(write);
-        continue;
-      }
-      long last = sources.lastChange(write.source());
-      int from = (int) write.offsets().stream().takeWhile(offset -> offset <= last).count();
-      int to = write.changes().size();
-      lacking.add(
-          new Write(
-              write.changes().subList(from, to),
-              write.source(),
-              write.offsets().subList(from, to)));
+  /** The changes of a copy that are to be saved, which the caller then must do. */
+  List<Write> take(Claim.Copied claim, List<Write> writes, long head) {
+    List<Write> lacking = writes.stream().map(this::lacking).toList();
+    if (sources.earlier()) {
+      return lacking;
     }
-    return lacking;
+    noteHoles(claim, lacking);
+    var taken = new ArrayList<Write>();
+    for (Write write : lacking) {
+      if (write.offsets().isEmpty() || takes(write, isReplay(write, claim), head + 1)) {
+        taken.add(write);
+      }
+    }
+    return taken;
+  }
+
+  /** A write without the changes that this log has already. */
+  private Write lacking(Write write) {
+    if (write.source().isEmpty() || write.gap() < 0) {
+      return write;
+    }
+    long last = sources.lastChange(write.source());
+    int from = (int) write.offsets().stream().takeWhile(offset -> offset <= last).count();
+    int to = write.changes().size();
+    return new Write(
+        write.changes().subList(from, to), write.source(), write.offsets().subList(from, to));
+  }
+
+  /** The replay of a source's latest record looks like any other write, and so is not among them. */
+  private boolean isReplay(Write write, Claim.Copied claim) {
+    return write.gap() < 0
+        && !write.offsets().isEmpty()
+        && !sources.isReused(write.source(), write.offsets().getFirst())
+        && claim.sources().stream()
+            .noneMatch(reach -> reach.rewound() && reach.source().equals(write.source()));
+  }
+
+  /** Ends the wait of whatever a connector here has set aside at the offsets of a write. */
+  private boolean takes(Write write, boolean replay, long head) {
+    String name = write.source();
+    long first = write.offsets().getFirst();
+    Coverage coverage = sources.coverage(name);
+    List<Unusable> kept = sources.kept(name).stream().map(SetAside.Kept::record).toList();
+    if (replay && coverage.wasReadHere(first) && kept.stream().noneMatch(at -> skips(at, first))) {
+      String message =
+          "the followed cluster has replayed this record, and a connector here may have saved it, so the replay was not copied. If this connector could use the record, dismiss this; otherwise replay it with --value";
+      sources.setAside(name, new Unusable(first, first, 1, DOUBTED, message, null, null));
+      return false;
+    } else if (replay) {
+      coverage.replay(new Span(first, first), head);
+    }
+    for (Unusable record : kept) {
+      if (Collections.binarySearch(write.offsets(), record.offset()) >= 0) {
+        sources.resolveAt(name, record.offset());
+        coverage.replay(new Span(record.offset(), record.offset()), head);
+      }
+    }
+    return true;
+  }
+
+  /** Whether what is set aside shows that the record at an offset was not saved here. */
+  private static boolean skips(Unusable record, long offset) {
+    return switch (record.error()) {
+      case DOUBTED, Unusable.TRUNCATED -> false;
+      case Unusable.EXPIRED -> new Span(record.offset(), record.last()).contains(offset);
+      default -> record.records() == 1 && record.offset() == offset;
+    };
+  }
+
+  /** Notes the offsets that this copy moves its sources past with no change. */
+  private void noteHoles(Claim.Copied claim, List<Write> writes) {
+    for (Copy.Reach reach : claim.sources()) {
+      Coverage coverage = sources.coverage(reach.source());
+      long at = sources.offset(reach.source());
+      for (Write write : writes) {
+        for (long offset : write.source().equals(reach.source()) ? write.offsets() : List.<Long>of()) {
+          coverage.copyPassed(at + 1, offset - 1);
+          at = Math.max(at, offset);
+        }
+      }
+      coverage.copyPassed(at + 1, reach.offset());
+      if (at < 0 && !sources.has(reach.source())) {
+        coverage.passedUnread(reach.offset()); // It was placed there.
+      }
+    }
   }
 
   void advance(Claim.Copied claim, List<Write> writes, long head, long nowMillis) {
-    // A connector here may have set aside the record that was replayed there.
+    // Earlier releases cleared what a connector here had set aside only for a marked replay.
     writes.stream()
-        .filter(write -> write.gap() < 0 && !write.offsets().isEmpty())
+        .filter(write -> sources.earlier() && write.gap() < 0 && !write.offsets().isEmpty())
         .forEach(write -> sources.resolveAt(write.source(), write.offsets().getFirst()));
     sources.advance(claim.own(), head, nowMillis);
     for (Copy.Reach reach : claim.sources()) {

@@ -88,7 +88,7 @@ final class Herald {
     return !senders.source(source).equals(told.source(source));
   }
 
-  /** Notes a source that was retired, or has joined a feed. */
+  /** Notes a source that was retired, has joined a feed, or was started or passed by a build. */
   void described(String source) {
     sources.add(source, false);
   }

@@ -68,6 +68,7 @@ public final class Ledger {
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.expire(wallMillis);
+    sources.beginEntry(entry.format(), seed != null);
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
     List<Proposal> proposals = entry.proposals();
@@ -79,6 +80,9 @@ public final class Ledger {
     for (int i = 0; i < outcomes.length; i++) {
       if (proposals.get(i) instanceof Proposal.Save save) {
         Outcome settled = settle(save.claim(), entry);
+        if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
+          settled = new Replays(sources, control).settle(resolve, save.parts());
+        }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
@@ -118,10 +122,16 @@ public final class Ledger {
                 new Outcome.Answered(
                     index,
                     control.apply(
-                        command.bytes(), new ReplicatedState.Context(id, index, head, wallMillis)));
+                        command.bytes(), new ReplicatedState.Context(id, index, head, wallMillis, gate())));
           };
     }
     return List.of(outcomes);
+  }
+
+  private Gate gate() {
+    return sources.earlier()
+        ? Gate.OPEN
+        : new Admission(sources, seed, head, wallMillis, herald::described);
   }
 
   private @Nullable Outcome settle(Claim claim, Entry entry) {
@@ -140,7 +150,11 @@ public final class Ledger {
   private Outcome save(Proposal.Save save, Entry entry, List<Write> saved) {
     long after = head;
     boolean copy = save.claim() instanceof Claim.Copied;
-    for (Write part : copy ? new Copies(sources).lacking(save.parts()) : save.parts()) {
+    List<Write> parts =
+        save.claim() instanceof Claim.Copied copied
+            ? new Copies(sources).take(copied, save.parts(), head)
+            : save.parts();
+    for (Write part : parts) {
       if (!part.changes().isEmpty()) {
         saved.add(sources.place(part, head));
         head += part.changes().size();
@@ -152,11 +166,11 @@ public final class Ledger {
     var receipt = new Receipt(after, (int) (head - after), save.faults());
     switch (save.claim()) {
       case Claim.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
-      case Claim.Offsets offsets -> sources.advance(offsets, head, wallMillis);
+      case Claim.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
       case Claim.Marked marked -> bookmarks.move(marked, receipt).ifPresent(herald::forgot);
       case Claim.Copied copied ->
           new Copies(sources).advance(copied, save.parts(), head, wallMillis);
-      case Claim.Resolve resolve -> sources.resolve(resolve);
+      case Claim.Resolve resolve -> new Replays(sources, control).resolve(resolve, parts, head);
     }
     return new Outcome.Saved(receipt);
   }
@@ -190,7 +204,9 @@ public final class Ledger {
   }
 
   private Outcome sow(Proposal.Sow sow) {
-    if (seed == null && head == 0) {
+    if (seed == null && !sources.earlier() && control.hasVersions()) {
+      return new Outcome.Refused(Outcome.Reason.NOT_EMPTY, Seed.notEmpty("a table has been published"));
+    } else if (seed == null && head == 0) {
       seed = Seed.of(sow);
     }
     if (seed == null || !seed.id().equals(sow.id())) {
@@ -321,7 +337,7 @@ public final class Ledger {
       wallMillis = in.varint();
       marks = in.list(Decoder::varint);
       writers = Writers.decode(in);
-      sources = Sources.decode(in, format == OLD_FORMAT);
+      sources = Sources.decode(in, format);
       if (format > OLD_FORMAT) {
         seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
         herald = Herald.decode(in);

@@ -15,7 +15,11 @@ public interface ReplicatedState {
    * @param head the position of the last saved change
    * @param wallMillis the leader's wall clock when it proposed the command; it never falls
    */
-  record Context(UUID logId, long index, long head, long wallMillis) {}
+  record Context(UUID logId, long index, long head, long wallMillis, Gate gate) {
+    public Context(UUID logId, long index, long head, long wallMillis) {
+      this(logId, index, head, wallMillis, Gate.OPEN);
+    }
+  }
 
   /** Applies a command, perhaps for the second time, and returns its answer. Must not throw. */
   byte[] apply(byte[] command, Context context);
@@ -26,6 +30,15 @@ public interface ReplicatedState {
   /** See {@link io.tidemark.core.Cursors#lastErasure}. */
   default @Nullable Long lastErasure() {
     return null;
+  }
+
+  default boolean hasVersions() {
+    return false;
+  }
+
+  /** The highest offset of a source in the stamp of any version that is remembered; or -1. */
+  default long stampedThrough(String source) {
+    return -1;
   }
 
   byte[] snapshot();

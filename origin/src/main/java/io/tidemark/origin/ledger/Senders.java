@@ -9,7 +9,8 @@ record Senders(Sources sources, Feeds feeds, Writers writers, Bookmarks bookmark
   Cursors cursors(long head, int fingerprints) {
     List<Cursors.Source> all =
         sources.list().stream().map(source -> source(source.name(), fingerprints > 1)).toList();
-    return new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors());
+    return new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
+        .withSourceless(sources.anySourceless());
   }
 
   Cursors.Source source(String name) {
@@ -21,7 +22,7 @@ record Senders(Sources sources, Feeds feeds, Writers writers, Bookmarks bookmark
   }
 
   void seed(Cursors cursors, long nowMillis) {
-    cursors.sources().forEach(source -> sources.seed(source, nowMillis));
+    sources.seed(cursors, nowMillis);
     cursors.sources().forEach(feeds::seed);
     cursors.bookmarks().forEach(bookmarks::seed);
     cursors.writers().forEach(writer -> writers.seed(writer, nowMillis));

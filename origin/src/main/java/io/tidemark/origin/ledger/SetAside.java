@@ -49,6 +49,14 @@ public final class SetAside {
     sources.forEach(source -> source.kept().forEach(kept -> weigh(kept, 1)));
   }
 
+  /**
+   * A log that takes over from another cannot know the last id that was listed there. Its ids go on
+   * from the time, which is above them all.
+   */
+  void goOnFrom(long nowMillis) {
+    lastId = Math.max(lastId, nowMillis);
+  }
+
   /** A source's records, with these added. */
   List<Kept> with(List<Kept> before, List<Unusable> added) {
     if (added.isEmpty()) {

@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -17,15 +20,64 @@ import org.jspecify.annotations.Nullable;
 final class Sources {
   static final int CAP = 10_000;
 
+  /** The connector's mark on a source that it has lost track of, and that an operator must place. */
+  private static final String ADRIFT = "adrift";
+
   private final Map<String, Source> byName = new TreeMap<>();
 
   /**
    * Each source's highest offset with a change. Under the empty name, the latest position with
-   * none.
+   * none, erasures apart: their list reaches every build without the log.
    */
   private final Map<String, Long> lastChanges = new TreeMap<>();
 
   private final SetAside setAside = new SetAside();
+  private final Map<String, Coverage> coverages = new TreeMap<>();
+
+  /** Whether the table holds changes with no source that only a former log had. */
+  private boolean hadSourceless;
+
+  /** The highest version of a followed cluster that has been published here. */
+  private long followedVersion;
+
+  /** Whether the entry being applied is of an earlier release, and so must go by its rules. */
+  private boolean earlier;
+
+  private boolean seeded;
+
+  void beginEntry(int format, boolean hasSeed) {
+    earlier = format <= Entry.FORMAT_3;
+    seeded = hasSeed;
+  }
+
+  boolean earlier() {
+    return earlier;
+  }
+
+  Coverage coverage(String name) {
+    return coverages.computeIfAbsent(name, _ -> new Coverage());
+  }
+
+  boolean hadSourceless() {
+    return hadSourceless;
+  }
+
+  void hadSourceless(boolean any) {
+    hadSourceless = any;
+  }
+
+  /** Whether the table holds any change that has no source. */
+  boolean anySourceless() {
+    return hadSourceless || lastChanges.containsKey("");
+  }
+
+  long followedVersion() {
+    return followedVersion;
+  }
+
+  void followedVersion(long version) {
+    followedVersion = version;
+  }
 
   /** A refusal, or null if the source stands where the claim says. */
   @Nullable Outcome settle(Claim.Offsets claim) {
@@ -71,6 +123,11 @@ final class Sources {
       return new Outcome.Refused(
           Reason.WRONG_OFFSET, "this log has no such source: were the origins created anew?", -1);
     }
+    if (seeded && !earlier && claim.after() == 0) {
+      // Its offset 0 may have been saved in the former log, after the state that this one took.
+      return new Outcome.Refused(
+          Reason.WRONG_OFFSET, "this log has no such source: go on from \"after\": -1", -1);
+    }
     // Taking any offset for a start would let a second write overtake the first and hide the gap.
     return claim.after() <= 0
         ? null
@@ -103,14 +160,33 @@ final class Sources {
     return dash < 0 ? name : name.substring(0, dash);
   }
 
+  /** Moves a source as its own feed asks. */
+  void feed(Claim.Offsets claim, boolean changed, long head, long nowMillis) {
+    if (!earlier && claim.through() > claim.after()) {
+      Source old = byName.get(claim.source());
+      Coverage coverage = coverage(claim.source());
+      boolean placing = old == null || old.timeline().mark().equals(ADRIFT);
+      if (placing && !changed && claim.setAside() == 0 && claim.notes().unusable().isEmpty()) {
+        coverage.passedUnread(claim.through());
+      } else if (has(Copy.SOURCE)) {
+        coverage.readHere(new Span(claim.after() + 1, claim.through()));
+      }
+      claim.notes().unusable().stream()
+          .filter(record -> record.error().equals(Unusable.EXPIRED))
+          .forEach(record -> coverage.passedUnread(record.last()));
+    }
+    advance(claim, head, nowMillis);
+  }
+
   void advance(Claim.Offsets claim, long head, long nowMillis) {
     Source old = byName.getOrDefault(claim.source(), Source.unused(claim.source()));
     FeedNotes notes = claim.notes();
     Timeline timeline = old.timeline();
     List<SetAside.Kept> kept = setAside.with(old.kept(), notes.unusable());
     if (claim.through() < claim.after()) {
-      timeline = timeline.rewound(new Timeline.Range(claim.through() + 1, claim.after()));
+      timeline = timeline.rewound(new Span(claim.through() + 1, claim.after()));
       kept = setAside.with(kept, List.of(Unusable.truncated(claim.through() + 1, claim.after())));
+      coverage(claim.source()).rewound(claim.through());
     }
     if (notes.mark() != null || claim.through() != claim.after()) {
       timeline = timeline.marked(Objects.requireNonNullElse(notes.mark(), ""));
@@ -145,6 +221,20 @@ final class Sources {
         (_, source) -> source.keeping(setAside.without(source.kept(), Set.copyOf(claim.ids()))));
   }
 
+  List<SetAside.Kept> kept(String name) {
+    Source source = byName.get(name);
+    return source == null ? List.of() : source.kept();
+  }
+
+  void setAside(String name, Unusable record) {
+    byName.computeIfPresent(name, (_, source) -> source.keeping(setAside.with(source.kept(), List.of(record))));
+  }
+
+  boolean isReused(String name, long offset) {
+    Source source = byName.get(name);
+    return source != null && source.timeline().reused().stream().anyMatch(span -> span.contains(offset));
+  }
+
   void redact(Set<Long> ids) {
     byName.replaceAll((_, source) -> source.keeping(setAside.redacted(source.kept(), ids)));
   }
@@ -168,10 +258,12 @@ final class Sources {
     boolean plain = write.source().isEmpty();
     long previous = lastChanges.getOrDefault(write.source(), plain ? 0L : -1L);
     // A rewind or a replay logs a lower offset after a higher, which a build may still lack.
-    lastChanges.merge(
+    if (!plain || earlier || !write.onlyErasures()) {
+ lastChanges.merge(
         write.source(),
         plain ? after + write.changes().size() : write.offsets().getLast(),
         Math::max);
+}
     return new Write(
         write.changes(), write.source(), write.offsets(), write.firstPlace(after) - 1 - previous);
   }
@@ -214,12 +306,24 @@ final class Sources {
         source.retired(),
         source.timeline().mark(),
         feed,
-        SetAside.waiting(source.kept(), whole));
+        SetAside.waiting(source.kept(), whole),
+ earlier ? null : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
+  }
+
+  /** Takes over the sources of a former log, and what it says of changes that have none. */
+  void seed(Cursors from, long nowMillis) {
+    if (!earlier) {
+      hadSourceless = !Objects.equals(from.sourceless(), false);
+      setAside.goOnFrom(nowMillis);
+    }
+    from.sources().forEach(source -> seed(source, nowMillis));
   }
 
   /** Takes a source over from a former log. Its last change is then one that this log lacks. */
-  void seed(Cursors.Source from, long nowMillis) {
+  private void seed(Cursors.Source from, long nowMillis) {
     List<SetAside.Kept> before = byName.getOrDefault(from.name(), Source.unused("")).kept();
+    SourcePast past = Objects.requireNonNullElse(from.past(), SourcePast.NONE);
+    coverages.put(from.name(), Coverage.of(past));
     byName.put(
         from.name(),
         new Source(
@@ -230,7 +334,7 @@ final class Sources {
             from.setAside(),
             from.identity(),
             from.retired(),
-            Timeline.FIRST.marked(from.mark()),
+            new Timeline(from.mark(), past.generation(), past.reused()),
             FieldCounts.NONE,
             setAside.seeded(before, from.waiting())));
     if (from.lastChange() >= 0) {
@@ -251,12 +355,15 @@ final class Sources {
     out.list(
         lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
     setAside.encode(out);
+    out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
+    out.bool(hadSourceless).varint(followedVersion);
   }
 
   /**
-   * @param old whether release 0.1 wrote them
+   * @param format that of the ledger's snapshot
    */
-  static Sources decode(Decoder in, boolean old) {
+  static Sources decode(Decoder in, int format) {
+    boolean old = format == Entry.OLD_FORMAT;
     var sources = new Sources();
     in.list(each -> Source.decode(each, old))
         .forEach(source -> sources.byName.put(source.name(), source));
@@ -265,6 +372,13 @@ final class Sources {
     }
     if (!old) {
       sources.setAside.restore(in, sources.byName.values());
+    }
+    if (format > Entry.FORMAT_3) {
+      for (int left = in.count(); left > 0; left--) {
+        sources.coverages.put(in.string(), Coverage.decode(in));
+      }
+      sources.hadSourceless = in.bool();
+      sources.followedVersion = in.varint();
     }
     return sources;
   }

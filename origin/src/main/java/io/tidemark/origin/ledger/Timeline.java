@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.Span;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.ArrayList;
@@ -14,36 +15,31 @@ import java.util.List;
  *     delayed could fit the same offset a second time
  * @param reused the offsets that have named two records
  */
-public record Timeline(String mark, long generation, List<Range> reused) {
+public record Timeline(String mark, long generation, List<Span> reused) {
   public static final Timeline FIRST = new Timeline("", 0, List.of());
   private static final int RANGES = 16;
-
-  /** Both ends are in it. */
-  public record Range(long from, long through) {}
 
   Timeline marked(String next) {
     return new Timeline(next, generation, reused);
   }
 
   /** Past the limit the two oldest ranges become one, which errs on the side of doubt. */
-  Timeline rewound(Range lost) {
+  Timeline rewound(Span lost) {
     var next = new ArrayList<>(reused);
     next.add(lost);
     if (next.size() > RANGES) {
-      Range a = next.removeFirst();
-      Range b = next.removeFirst();
-      next.addFirst(new Range(Math.min(a.from, b.from), Math.max(a.through, b.through)));
+      next.addFirst(next.removeFirst().joined(next.removeFirst()));
     }
     return new Timeline(mark, generation + 1, List.copyOf(next));
   }
 
   void encode(Encoder out) {
     out.string(mark).varint(generation);
-    out.list(reused, (range, to) -> to.varint(range.from).varint(range.through));
+    out.list(reused, Span::encode);
   }
 
   static Timeline decode(Decoder in) {
     return new Timeline(
-        in.string(), in.varint(), in.list(from -> new Range(from.varint(), from.varint())));
+        in.string(), in.varint(), in.list(Span::decode));
   }
 }

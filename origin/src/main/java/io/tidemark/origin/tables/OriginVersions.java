@@ -1,5 +1,7 @@
 package io.tidemark.origin.tables;
 
+import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.ledger.Premises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Catalog;
@@ -177,9 +179,14 @@ public record OriginVersions(
   }
 
   @Override
-  public CompletableFuture<Published> commit(NewVersion version) {
+  public CompletableFuture<?> trial(Terms terms, Premises premises) {
+    return proposer.propose(new Command.Trial(terms, premises));
+  }
+
+  @Override
+  public CompletableFuture<Published> commit(NewVersion version, @Nullable Premises premises) {
     return proposer
-        .propose(new Command.Commit(version))
+        .propose(new Command.Commit(version, premises))
         .thenApply(_ ->
             history()
                 .withId(version.terms().id())

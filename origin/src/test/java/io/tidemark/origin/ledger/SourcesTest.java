@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
@@ -74,7 +75,7 @@ class SourcesTest {
     assertThat(member.refusal(delayed)).isEqualTo(Reason.WRONG_OFFSET);
     assertThat(member.refusal(move("tags-0", 49, 99, in(1L)))).isNull();
     assertThat(member.refusal(rewind)).isEqualTo(Reason.WRONG_OFFSET);
-    assertThat(source().timeline().reused()).containsExactly(new Timeline.Range(50, 99));
+    assertThat(source().timeline().reused()).containsExactly(new Span(50, 99));
   }
 
   @Test

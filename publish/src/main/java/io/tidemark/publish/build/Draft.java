@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.NewVersion;
@@ -64,7 +65,12 @@ public final class Draft implements AutoCloseable {
     scans.forEach(
         scan -> inputs.add(new Build.Input(new ScannedRows(scan), Stamp.at(scan.position()))));
     var erased = ErasedRows.at(position, site, job);
-    long first = scans.isEmpty() && erased.any() ? site.catalog().logAfter() : plan.seam().first();
+    long logAfter = site.catalog().logAfter();
+    // A seam leaves out erasures that have no source. One that was lifted is in the log alone.
+    boolean lifted =
+        plan.seam().stamp().offsets() != null
+            && erased.anyLiftedAfter(Math.max(logAfter, plan.seam().stamp().at()));
+    long first = lifted || (scans.isEmpty() && erased.any()) ? logAfter : plan.seam().first();
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
     long chain =
         Chains.at(position, site, job)
@@ -99,7 +105,7 @@ public final class Draft implements AutoCloseable {
     }
   }
 
-  long position() {
+  public long position() {
     return position;
   }
 
@@ -158,7 +164,7 @@ public final class Draft implements AutoCloseable {
   }
 
   /** Makes the chunks durable on a majority, and then publishes the version. */
-  public Published commit(Terms terms) throws IOException {
+  public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {
@@ -184,7 +190,8 @@ public final class Draft implements AutoCloseable {
                     deltas,
                     totals().rows(),
                     totals().bytes(),
-                    terms)));
+                    terms),
+ premises));
   }
 
   @Override

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedRows {
   private final @Nullable ErasureList list;
 
+  /** The position of the latest erasure that has been lifted; 0 if there is none. */
+  private final long lastLifted;
+
   private ErasedRows(@Nullable ErasureList list) {
+    lastLifted = list == null ? 0 : list.entries().filter(ErasureList.Entry::lifted).mapToLong(ErasureList.Entry::position).max().orElse(0);
     this.list = list == null || (list.size() == 0 && !seeding(list)) ? null : list;
   }
 
@@ -32,6 +36,10 @@ public final class ErasedRows {
 
   boolean any() {
     return list != null;
+  }
+
+  boolean anyLiftedAfter(long position) {
+    return lastLifted > position;
   }
 
   /** Tells whether a key is erased. For one thread. */

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 /**
  * Where a stamp lies in the log. A plain position is a point; offsets make a ragged stretch.
  *
- * @param first the table reflects every change up to this position
+ * @param first the table reflects every change up to this position, but for erasures that have no source
  * @param last and none after this one
  */
 public record Seam(Stamp stamp, long first, long last) {
@@ -119,10 +119,10 @@ public record Seam(Stamp stamp, long first, long last) {
           logAfter,
           head,
           change -> {
-            if (stamp.lacks(change)) {
-              first = Math.min(first, change.position() - 1);
-            } else {
+            if (!stamp.lacks(change)) {
               last = Math.max(last, change.position());
+            } else if (!change.source().isEmpty() || !change.change().op().isListed()) {
+              first = Math.min(first, change.position() - 1);
             }
           });
       long after = batch.after();

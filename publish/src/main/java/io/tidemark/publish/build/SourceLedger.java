@@ -10,9 +10,6 @@ public interface SourceLedger {
   /** The offset at which each stands. */
   Map<String, Long> offsets();
 
-  /** The offsets of a source that have named two records. */
-  List<Timeline.Range> reused(String source);
-
-  /** Starts a source at an offset, if there is no such source. Completes once that shows here. */
-  CompletableFuture<?> create(String source, long offset);
+  /** Whether this origin was started to take nothing before a restore has brought the sources. */
+  boolean awaitsSeed();
 }

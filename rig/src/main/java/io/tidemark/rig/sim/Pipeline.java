@@ -101,7 +101,7 @@ final class Pipeline {
             versions.replicate(
                 new Shipment("copy-" + terms.id()), all.stream().map(Transfer::manifest).toList()))
         .thenCompose(_ -> versions.preload(number, at.position()))
-        .thenCompose(_ -> versions.commit(version))
+        .thenCompose(_ -> versions.commit(version, null))
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
   }
 

@@ -15,33 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** The ledger's sources, for publishing. */
-record ConsensusSources(Consensus consensus) implements SourceLedger {
-  private static final Duration DEADLINE = Duration.ofSeconds(5);
-
+record ConsensusSources(Consensus consensus, boolean awaitsSeed) implements SourceLedger {
   @Override
   public Map<String, Long> offsets() {
     return consensus.sources().stream().collect(Collectors.toMap(Source::name, Source::offset));
   }
 
-  @Override
-  public List<Timeline.Range> reused(String name) {
-    return consensus.sources().stream()
-        .filter(source -> source.name().equals(name))
-        .flatMap(source -> source.timeline().reused().stream())
-        .toList();
-  }
-
-  @Override
-  public CompletableFuture<?> create(String source, long offset) {
-    var claim = new Claim.Offsets(source, -1, offset, 0, "");
-    return consensus
-        .submit(new Proposal.Save(claim, List.of(), false, List.of()), DEADLINE)
-        .thenCompose(outcome -> {
-          if (outcome instanceof Outcome.Refused refused
-              && refused.reason() != Outcome.Reason.WRONG_OFFSET) {
-            throw new DeclinedException(refused);
-          }
-          return consensus.current();
-        });
-  }
 }

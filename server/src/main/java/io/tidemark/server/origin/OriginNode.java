@@ -138,7 +138,7 @@ public final class OriginNode implements RunningNode {
             origin.feed(),
             origin.tableChunks(),
             origin.tables()::liveView,
-            new ConsensusSources(consensus),
+            new ConsensusSources(consensus, options.awaitRestore()),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
             node.dir().resolve("scratch"));
@@ -166,7 +166,7 @@ public final class OriginNode implements RunningNode {
     new WriteRoutes(consensus, seeds::awaited).addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);
-    new CutRoutes(publisher.site()).register(http);
+    new CutRoutes(publisher.site()).register(http, seeds::awaited);
     new ExportRoutes(publisher.site()).register(http);
     new ErasureRoutes(publisher.site(), consensus::seed).register(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);

@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import java.util.function.Supplier;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -27,13 +28,14 @@ public record CutRoutes(BuildSite site) {
   /** Keeps the names that callers choose apart from those of other holds. */
   private static final String PREFIX = "cut-";
 
-  public void register(HttpServer http) {
-    http.post("/v1/cuts", Permission.PUBLISH, this::take);
+  /** {@code awaited} names the restore that the cluster waits for, or gives null. */
+  public void register(HttpServer http, Supplier<@Nullable String> awaited) {
+    http.post("/v1/cuts", Permission.PUBLISH, request -> take(request, awaited));
     http.get("/v1/cuts", Permission.OBSERVE, _ -> list(cuts()));
     http.delete("/v1/cuts/{cut}", Permission.PUBLISH, this::release);
   }
 
-  private Response take(Request request) {
+  private Response take(Request request, Supplier<@Nullable String> awaited) {
     String name = Objects.requireNonNullElse(request.query("name"), PREFIX + UUID.randomUUID());
     long millis = request.queryLong("lifetime_ms", LIFETIME.toMillis());
     if (!name.matches(PREFIX + "[\\w-]{1,64}")) {
@@ -41,6 +43,11 @@ public record CutRoutes(BuildSite site) {
           "a cut's name is " + PREFIX + " and up to 64 letters, digits or dashes");
     } else if (millis == 0 || millis > LONGEST_LIFETIME.toMillis()) {
       throw ApiException.badRequest("a cut lasts from 1ms to " + LONGEST_LIFETIME.toDays() + "d");
+    }
+    ControlAnswers.await(site.versions().sync());
+    String restore = awaited.get();
+    if (restore != null) {
+      throw new ApiException(409, "seeding", "this cluster is waiting for " + restore);
     }
     Hold cut =
         ControlAnswers.await(

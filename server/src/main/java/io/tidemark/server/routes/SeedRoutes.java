@@ -78,9 +78,6 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
     }
     check(part.cursors());
     sync();
-    if (member.seed() == null && !site.versions().history().all().isEmpty()) {
-      throw new ApiException(409, "not_empty", Seed.notEmpty("a table has been published"));
-    }
     return commit(new Proposal.Sow(id, part.logId(), part.cursors()));
   }
 

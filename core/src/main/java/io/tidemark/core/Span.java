@@ -1,0 +1,25 @@
+package io.tidemark.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** Offsets of one source. Both ends are in it. */
+public record Span(long from, long through) {
+  public boolean contains(long offset) {
+    return from <= offset && offset <= through;
+  }
+
+  /** The least span that has both. */
+  public Span joined(@Nullable Span other) {
+    return other == null
+        ? this
+        : new Span(Math.min(from, other.from), Math.max(through, other.through));
+  }
+
+  public void encode(Encoder out) {
+    out.varint(from).varint(through);
+  }
+
+  public static Span decode(Decoder in) {
+    return new Span(in.varint(), in.varint());
+  }
+}

@@ -1,0 +1,212 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Span;
+import io.tidemark.core.Unusable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Gate} at one point of the log.
+ *
+ * @param moved hears of each source whose cursor has changed
+ */
+record Admission(
+    Sources sources, @Nullable Seed seed, long head, long nowMillis, Consumer<String> moved)
+    implements Gate {
+  private static final String ROLLED_BACK = "rolled_back";
+
+  @Override
+  public @Nullable Refusal judge(Build build) {
+    Refusal refusal = judgeTurn(build);
+    Map<String, Long> offsets = build.offsets();
+    if (refusal != null || offsets == null) {
+      return refusal;
+    }
+    long added = offsets.keySet().stream().filter(name -> !sources.has(name)).count();
+    if (sources.list().size() + added > Sources.CAP) {
+      return new Refusal(
+          "too_many_sources", "the stamp would pass the cap of " + Sources.CAP + " sources");
+    }
+    for (Source source : stampable()) {
+      refusal = refusal != null ? refusal : judge(source, stamp(offsets, source), build.premises());
+    }
+    return refusal != null ? refusal : judgeFormerLog(build.premises());
+  }
+
+  /** A seed's erasures and cursors go with its own table, so no other may come before that. */
+  private @Nullable Refusal judgeTurn(Build build) {
+    boolean first = build.number() == 1;
+    Long followed = build.premises().followed();
+    if (seed == null && first && head == 0 && build.premises().awaitsSeed()) {
+      return seeding("`tidemark restore`, as it was started with --await-restore");
+    } else if (seed != null && !seed.finished() && !build.id().equals(seed.id())) {
+      return seeding("`tidemark restore` or `follow` to finish (run it again if it stopped)");
+    } else if (seed != null && first && !isCopy(build)) {
+      return seeding("the first table of the cluster that it follows: run `tidemark follow`");
+    } else if (followed != null && followed <= sources.followedVersion()) {
+      return new Refusal(
+          "not_newer",
+          "version %d of the followed cluster is not published here, as version %d has been"
+              .formatted(followed, sources.followedVersion()));
+    }
+    return null;
+  }
+
+  private static Refusal seeding(String awaited) {
+    return new Refusal("seeding", "nothing was published: the cluster is waiting for " + awaited);
+  }
+
+  /** Whether it is a table that another cluster has served, and not a job's. */
+  private boolean isCopy(Build build) {
+    String id = build.id();
+    return build.premises().followed() != null
+        || (seed != null && (id.equals(seed.id()) || id.startsWith(seed.id() + "-v")));
+  }
+
+  private @Nullable Refusal judge(Source source, long offset, Premises premises) {
+    String name = "\"" + source.name() + "\"";
+    Coverage coverage = sources.coverage(source.name());
+    boolean wrote = source.offset() != offset || sources.lastChange(source.name()) >= 0;
+    if (offset >= 0 && wrote && premises.unheard().contains(source.name())) {
+      // It may have logged, after the seam, changes that the table holds.
+      return new Refusal(
+          "source_started",
+          "the source %s began to write during this publish: publish again once it has reached offset %d"
+              .formatted(name, offset));
+    }
+    for (Span range : source.timeline().reused()) {
+      if (range.contains(offset) && !premises.forces(Guess.REUSED)) {
+        return new Refusal(
+            "offset_reused",
+            "the source %s lost its offsets %d to %d and used them again, so offset %d names two records. If the build holds the later one, add %s; otherwise build again"
+                .formatted(name, range.from(), range.through(), offset, Guess.REUSED.flag()));
+      }
+    }
+    if (offset > source.offset()) {
+      return new Refusal(
+          "stamp_in_future",
+          "the source %s went back to offset %d during this publish, before the stamp's %d"
+              .formatted(name, source.offset(), offset));
+    } else if (offset < coverage.floor() && !premises.forces(Guess.GAP)) {
+      return new Refusal(
+          "stamp_before_start",
+          "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, so the table would lack those between. Build again from later input, or to go without them add %s"
+              .formatted(offset, name, coverage.floor(), Guess.GAP.flag()));
+    }
+    return judgeReplays(name, coverage, offset, premises);
+  }
+
+  private static @Nullable Refusal judgeReplays(
+      String name, Coverage coverage, long offset, Premises premises) {
+    Span replayed = coverage.replayedWithin(offset);
+    if (replayed == null || premises.followed() != null) {
+      return null;
+    } else if (!premises.forces(Guess.REPLAYED)) {
+      return new Refusal(
+          "replayed_records",
+          "the build has read past what was set aside and replayed at %s of the source %s, so its own reading of that takes the replay's place. If the job uses such records, add %s. If it skips them, add that too, and then send the mended records to the topic"
+              .formatted(
+                  replayed.from() == replayed.through()
+                      ? "offset " + replayed.from()
+                      : "offsets from %d to %d".formatted(replayed.from(), replayed.through()),
+                  name,
+                  Guess.REPLAYED.flag()));
+    }
+    // The new version would take that replay from the log, on top of the job's reading.
+    return coverage.replayedAt() > premises.position()
+        ? new Refusal(
+            "replayed_records",
+            "a record of the source %s was replayed during this publish: publish again"
+                .formatted(name))
+        : null;
+  }
+
+  private @Nullable Refusal judgeFormerLog(Premises premises) {
+    return !sources.hadSourceless() || premises.inThisLog() || premises.forces(Guess.FORMER)
+        ? null
+        : new Refusal(
+            "former_changes",
+            "this cluster was restored or copied from one that may have saved changes with no source. Its log lacks them, and the stamp does not show that the build has them. Have the job read a cut of this cluster, and keep its log_id and position in the stamp. If there were none, or to go without them, add "
+                + Guess.FORMER.flag());
+  }
+
+  @Override
+  public void admit(Build build) {
+    Map<String, Long> offsets = build.offsets();
+    Long followed = build.premises().followed();
+    if (followed != null) {
+      sources.followedVersion(followed);
+    }
+    if (offsets != null) {
+      new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build.number()));
+      if (!isCopy(build) && !build.premises().inThisLog() && build.at() == 0) {
+        sources.hadSourceless(false);
+      }
+    }
+    for (Source source : stampable()) {
+      Coverage coverage = sources.coverage(source.name());
+      if (offsets != null) {
+        coverage.build(stamp(offsets, source));
+        unmark(source);
+        moved.accept(source.name());
+      } else if (followed != null && build.number() > 1) {
+        // The job there may have read any record that is set aside here.
+        coverage.build(source.offset());
+        moved.accept(source.name());
+      }
+    }
+  }
+
+  /** A feed that the table was built from starts where that ends, or it would apply those again. */
+  private void start(String name, long offset, long version) {
+    if (!sources.has(name)) {
+      sources.advance(new Claim.Offsets(name, -1, offset, 0, ""), head, nowMillis);
+      sources.coverage(name).passedUnread(offset);
+      sources.coverage(name).startedBy(version);
+    }
+  }
+
+  /** A rollback must go on, so it leaves what the restored table lacks for {@code check}. */
+  @Override
+  public void restore(long build) {
+    for (Source source : stampable()) {
+      Coverage coverage = sources.coverage(source.name());
+      unmark(source);
+      if (coverage.startedAfter(build)) {
+        String message =
+            "the source was started past these records by a build that held them, and a rollback has restored a table from before. The next build that is stamped past them brings them back";
+        long floor = coverage.floor();
+        sources.setAside(
+            source.name(), new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null));
+        moved.accept(source.name());
+      }
+    }
+  }
+
+  private void unmark(Source source) {
+    List<Long> ids =
+        source.kept().stream()
+            .filter(kept -> kept.record().error().equals(ROLLED_BACK))
+            .map(SetAside.Kept::id)
+            .toList();
+    if (!ids.isEmpty()) {
+      sources.resolve(new Claim.Resolve(source.name(), ids));
+      moved.accept(source.name());
+    }
+  }
+
+  /** No change is ever logged under the source that counts a followed log. */
+  private List<Source> stampable() {
+    return sources.list().stream().filter(source -> !source.name().equals(Copy.SOURCE)).toList();
+  }
+
+  private static long stamp(Map<String, Long> offsets, Source source) {
+    return offsets.getOrDefault(source.name(), PublishRequest.NOTHING);
+  }
+}

@@ -1,0 +1,142 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who accounts for one source's offsets: the log, a build, or a replay. A stamp says only how far a
+ * job has read, so these are what keeps a record from counting twice or not at all.
+ */
+final class Coverage {
+  private static final int MOST_HOLES = 64;
+
+  /** The highest offset that the log passed unread, so that only a build can bring its record. */
+  private long floor = -1;
+
+  /** Whether the latest build was forced in below the floor, so that the table lacks those too. */
+  private boolean waived;
+
+  /** The version whose commit started the source; 0 if none did. */
+  private long startedBy;
+
+  private long built = -1;
+  private @Nullable Span replayed;
+
+  /** A position in the batch of the latest replay. */
+  private long replayedAt;
+
+  /** While this cluster follows another: from the first to the last offset that was read here. */
+  private @Nullable Span readHere;
+
+  /** The latest stretches since then that a copy passed with no change, and nothing here read. */
+  private final List<Span> holes = new ArrayList<>();
+
+  void passedUnread(long offset) {
+    if (offset > floor) {
+      floor = offset;
+      waived = false;
+    }
+  }
+
+  void rewound(long offset) {
+    floor = Math.min(floor, offset);
+  }
+
+  void startedBy(long version) {
+    startedBy = version;
+  }
+
+  /** The offset that a stamp must reach, or -1. */
+  long floor() {
+    return waived ? -1 : floor;
+  }
+
+  /** Whether the source was started past records that this build and the log both lack. */
+  boolean startedAfter(long version) {
+    return startedBy > version && floor() >= 0;
+  }
+
+  long built() {
+    return built;
+  }
+
+  /** Notes a build that holds the source through this offset, and so owns all up to it. */
+  void build(long offset) {
+    waived = offset < floor;
+    built = Math.max(built, offset);
+    Span pending = replayed;
+    if (pending != null && pending.from() <= offset) {
+      replayed = pending.through() <= offset ? null : new Span(offset + 1, pending.through());
+    }
+  }
+
+  void replay(Span offsets, long head) {
+    replayed = offsets.joined(replayed);
+    replayedAt = head;
+  }
+
+  /** The replayed records, if a build with this offset claims any of them. */
+  @Nullable Span replayedWithin(long offset) {
+    return replayed != null && replayed.from() <= offset ? replayed : null;
+  }
+
+  long replayedAt() {
+    return replayedAt;
+  }
+
+  void readHere(Span offsets) {
+    readHere = offsets.joined(readHere);
+  }
+
+  void copyPassed(long from, long through) {
+    if (readHere != null && from <= through) {
+      holes.add(new Span(from, through));
+      if (holes.size() > MOST_HOLES) {
+        holes.removeFirst();
+      }
+    }
+  }
+
+  /** Errs towards yes. */
+  boolean wasReadHere(long offset) {
+    return readHere != null
+        && readHere.contains(offset)
+        && holes.stream().noneMatch(hole -> hole.contains(offset));
+  }
+
+  SourcePast past(Timeline timeline) {
+    return new SourcePast(timeline.generation(), timeline.reused(), floor(), built, replayed);
+  }
+
+  static Coverage of(SourcePast past) {
+    var coverage = new Coverage();
+    coverage.floor = past.floor();
+    coverage.built = past.built();
+    coverage.replayed = past.replayed();
+    return coverage;
+  }
+
+  void encode(Encoder out) {
+    out.varint(floor + 1).bool(waived).varint(startedBy).varint(built + 1);
+    out.optional(replayed, Span::encode).varint(replayedAt);
+    out.optional(readHere, Span::encode).list(holes, Span::encode);
+  }
+
+  static Coverage decode(Decoder in) {
+    var coverage = new Coverage();
+    coverage.floor = in.varint() - 1;
+    coverage.waived = in.bool();
+    coverage.startedBy = in.varint();
+    coverage.built = in.varint() - 1;
+    coverage.replayed = in.optional(Span::decode);
+    coverage.replayedAt = in.varint();
+    coverage.readHere = in.optional(Span::decode);
+    coverage.holes.addAll(in.list(Span::decode));
+    return coverage;
+  }
+}

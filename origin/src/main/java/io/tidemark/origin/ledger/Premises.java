@@ -1,0 +1,46 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a build takes for granted, beyond its stamp. The entry that commits it judges them, so that
+ * nothing can change between the check and the commit.
+ *
+ * @param position to which the build was rolled forward
+ * @param unheard the sources in its stamp that did not exist when the publish began
+ * @param inThisLog whether its stamp's position is known to be a cut of this log
+ * @param awaitsSeed whether the proposer was started to wait for a restore
+ * @param followed its version in the cluster that this one follows; null for any other build
+ */
+public record Premises(
+    long position,
+    Set<String> unheard,
+    boolean inThisLog,
+    Set<Guess> forced,
+    boolean awaitsSeed,
+    @Nullable Long followed) {
+  boolean forces(Guess guess) {
+    return guess.passedBy(forced);
+  }
+
+  public void encode(Encoder out) {
+    out.varint(position).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
+    out.bool(inThisLog).list(new TreeSet<>(forced), (guess, to) -> to.constant(guess));
+    out.bool(awaitsSeed).optional(followed, (version, to) -> to.varint(version));
+  }
+
+  public static Premises decode(Decoder in) {
+    return new Premises(
+        in.varint(),
+        Set.copyOf(in.list(Decoder::string)),
+        in.bool(),
+        Set.copyOf(in.list(each -> each.constant(Guess.values()))),
+        in.bool(),
+        in.optional(Decoder::varint));
+  }
+}

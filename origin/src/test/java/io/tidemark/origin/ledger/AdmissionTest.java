@@ -1,0 +1,383 @@
+package io.tidemark.origin.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.CursorBook;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Unusable;
+import io.tidemark.core.Write;
+import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.ledger.Outcome.Reason;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Versions that commit in a real ledger, beside feeds, replays and seeds. */
+class AdmissionTest {
+  private static final String TAKEN = "";
+
+  private final TestLedger output = new TestLedger();
+  private ControlState control = new ControlState();
+  private Ledger ledger = new Ledger(1, control, output);
+  private int format = 4;
+  private int drafts;
+  private long seq;
+
+  /** Every step goes through an entry's bytes and then a snapshot's. */
+  private Outcome apply(Proposal proposal) {
+    var out = new Encoder();
+    new Entry(TestLedger.LOG, 1_000_000, 5, List.of(proposal), format).encode(out);
+    Outcome outcome =
+        ledger.apply(ledger.index() + 1, Decoder.whole(out.toBytes(), Entry::decode)).getFirst();
+    byte[] snapshot = ledger.snapshot();
+    empty();
+    ledger.restore(snapshot);
+    return outcome;
+  }
+
+  private void empty() {
+    control = new ControlState();
+    ledger = new Ledger(1, control, output);
+  }
+
+  private Reason refusal(Proposal proposal) {
+    return apply(proposal) instanceof Outcome.Refused refused ? refused.reason() : null;
+  }
+
+  /** Gives the code of its refusal. */
+  private String command(Command command) {
+    var in = new Decoder(((Outcome.Answered) apply(new Proposal.Command(command.toBytes()))).answer());
+    in.varint();
+    return in.string();
+  }
+
+  private NewVersion draft(Terms terms, boolean held) {
+    ChunkId manifest = ChunkId.of(new byte[] {(byte) ++drafts});
+    if (held) {
+      command(
+          new Command.TakeHold(
+              "copy-" + drafts, Hold.Kind.REPLICATION, Hold.HEAD, Hold.NO_VERSION, List.of(manifest), 60_000));
+    }
+    var snapshot = new Transfer(manifest, 0, ledger.head(), 1);
+    return new NewVersion(control.control().history().next(), snapshot, List.of(), 1, 1, terms);
+  }
+
+  private static Terms terms(String id, Map<String, Long> offsets) {
+    return new Terms(id, 0, false, true, new Basis(0, offsets, 0, ""));
+  }
+
+  private Premises premises(Guess... forced) {
+    return new Premises(ledger.head(), Set.of(), false, Set.of(forced), false, null);
+  }
+
+  /** A trial must say what the commit then says. */
+  private String publish(Terms terms, Premises premises) {
+    String tried = command(new Command.Trial(terms, premises));
+    assertThat(command(new Command.Commit(draft(terms, true), premises))).isEqualTo(tried);
+    return tried;
+  }
+
+  private String publish(long offset, Guess... forced) {
+    return publish(terms("", Map.of("t", offset)), premises(forced));
+  }
+
+  private static Write change(long offset) {
+    return new Write(List.of(Change.increment("k", "n", 1)), "t", List.of(offset));
+  }
+
+  private Proposal move(long after, long through, List<Write> parts, Unusable... unusable) {
+    var notes = new FeedNotes(null, null, false, FieldCounts.NONE, List.of(unusable));
+    var claim = new Claim.Offsets("t", after, through, unusable.length, "", notes);
+    return new Proposal.Save(claim, parts, false, List.of());
+  }
+
+  private void feed(long through, Unusable... unusable) {
+    assertThat(refusal(move(ledger.offset("t"), through, List.of(change(through)), unusable))).isNull();
+  }
+
+  private void direct(Change change) {
+    var claim = new Claim.Numbered("w", ++seq, 0);
+    apply(new Proposal.Save(claim, List.of(Write.of(List.of(change))), false, List.of()));
+  }
+
+  private static Unusable junk(long offset) {
+    return new Unusable(offset, offset, 1, "bad_change", "", null, new byte[1]);
+  }
+
+  private List<SetAside.Kept> kept() {
+    return ledger.sources().stream().flatMap(source -> source.kept().stream()).toList();
+  }
+
+  private Proposal replay() {
+    SetAside.Kept first = kept().getFirst();
+    var claim = new Claim.Resolve("t", List.of(first.id()));
+    return new Proposal.Save(claim, List.of(change(first.record().offset())), false, List.of());
+  }
+
+  private void sow(String id, Cursors cursors) {
+    var out = new Encoder();
+    cursors.encode(out);
+    empty();
+    var sow = new Proposal.Sow(id, new UUID(7, 7), Decoder.whole(out.toBytes(), Cursors::decode));
+    assertThat(refusal(sow)).isNull();
+  }
+
+  private void restore(Cursors cursors) {
+    sow("restore", cursors);
+    assertThat(publish(terms("restore", null), premises(Guess.values()))).isEqualTo(TAKEN);
+    apply(new Proposal.FinishSeed("restore"));
+  }
+
+  @Test
+  void onlyACommitThatIsTakenStartsASource() {
+    Terms terms = terms("night", Map.of("t", 999L));
+    assertThat(command(new Command.Trial(terms, premises()))).isEqualTo(TAKEN);
+    assertThat(command(new Command.Commit(draft(terms, false), premises()))).isEqualTo("hold_expired");
+    assertThat(ledger.sources()).isEmpty();
+
+    assertThat(publish(terms, premises())).isEqualTo(TAKEN);
+    assertThat(ledger.offset("t")).isEqualTo(999);
+  }
+
+  @Test
+  void aSourceThatStartsOrGoesBackJustBeforeTheCommitRefusesIt() {
+    feed(9);
+    var unheard = new Premises(0, Set.of("t"), false, Set.of(), false, null);
+    assertThat(publish(terms("", Map.of("t", 9L)), unheard)).isEqualTo("source_started");
+
+    apply(move(9, 4, List.of()));
+    assertThat(publish(7)).isEqualTo("offset_reused");
+    assertThat(publish(7, Guess.REUSED)).isEqualTo("stamp_in_future");
+    assertThat(publish(4)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aRollbackToBeforeASourcesStartLeavesItsRecordsSetAsideUntilABuildBringsThem() {
+    publish(terms("", null), premises());
+    publish(999);
+    assertThat(command(new Command.Commit(draft(new Terms("", 1, false, true), true)))).isEqualTo(TAKEN);
+    assertThat(kept()).singleElement().matches(each -> each.record().records() == 1000);
+
+    publish(999);
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void aStampFromBeforeRecordsThatTheLogPassedUnreadIsRefused() {
+    publish(999);
+    feed(1199);
+    assertThat(publish(499)).isEqualTo("stamp_before_start");
+    assertThat(publish(499, Guess.SEAM)).isEqualTo("stamp_before_start");
+    apply(move(1199, 1300, List.of()));
+    assertThat(publish(999)).as("a heartbeat passes nothing unread").isEqualTo(TAKEN);
+
+    apply(move(1300, 1400, List.of(), new Unusable(1301, 1400, 100, Unusable.EXPIRED, "", null, null)));
+    assertThat(publish(1399)).isEqualTo("stamp_before_start");
+    assertThat(publish(1399, Guess.GAP)).isEqualTo(TAKEN);
+    assertThat(publish(1399)).as("the table lacks them already").isEqualTo(TAKEN);
+    assertThat(publish(1400)).isEqualTo(TAKEN);
+    assertThat(publish(1399)).isEqualTo("stamp_before_start");
+  }
+
+  @Test
+  void aSourceThatAnOperatorPlacedHasAFloorToo() {
+    apply(move(-1, 999, List.of()));
+    assertThat(publish(998)).isEqualTo("stamp_before_start");
+    assertThat(publish(999)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aRecordThatABuildHasPassedIsNotReplayed() {
+    feed(2, junk(1));
+    publish(2);
+    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+    assertThat(ledger.head()).isEqualTo(1);
+    assertThat(kept()).hasSize(1);
+  }
+
+  @Test
+  void theFirstBuildThatPassesAReplayMustBeForced() {
+    feed(2, junk(1));
+    assertThat(refusal(replay())).isNull();
+    assertThat(publish(0)).isEqualTo(TAKEN);
+    assertThat(publish(2)).isEqualTo("replayed_records");
+    var overtaken = new Premises(1, Set.of(), false, Set.of(Guess.REPLAYED), false, null);
+    assertThat(publish(terms("", Map.of("t", 2L)), overtaken)).isEqualTo("replayed_records");
+    assertThat(publish(2, Guess.REPLAYED)).isEqualTo(TAKEN);
+    assertThat(publish(2)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void replayingOneRecordOfARangeLeavesTheRest() {
+    feed(600, Unusable.notKept(0, 599, 500));
+    Proposal one = replay();
+    assertThat(refusal(one)).isNull();
+    assertThat(refusal(one)).isEqualTo(Reason.NOT_SET_ASIDE);
+    assertThat(kept()).singleElement().matches(each -> each.record().equals(Unusable.notKept(0, 599, 499)));
+  }
+
+  @Test
+  void nothingButItsOwnTableIsPublishedBeforeARestoreHasFinished() {
+    var awaiting = new Premises(0, Set.of(), false, Set.of(Guess.values()), true, null);
+    assertThat(publish(terms("night", null), awaiting)).isEqualTo("seeding");
+    sow("restore", Cursors.none(5));
+    assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
+    assertThat(publish(terms("restore", null), awaiting)).isEqualTo(TAKEN);
+    assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
+    apply(new Proposal.FinishSeed("restore"));
+    assertThat(publish(terms("night", null), awaiting)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aLogWithATableTakesNoSeed() {
+    publish(terms("", null), premises());
+    assertThat(refusal(new Proposal.Sow("restore", new UUID(7, 7), Cursors.none(5)))).isEqualTo(Reason.NOT_EMPTY);
+  }
+
+  @Test
+  void aStandbyBeginsWithAFollowedTableAndTakesOnlyNewerOnes() {
+    sow("follow", Cursors.none(5));
+    apply(new Proposal.FinishSeed("follow"));
+    assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
+    assertThat(follow("a", 1)).isEqualTo(TAKEN);
+    assertThat(follow("c", 3)).isEqualTo(TAKEN);
+    assertThat(follow("c", 3)).as("a retry").isEqualTo(TAKEN);
+    assertThat(follow("b", 2)).isEqualTo("not_newer");
+    assertThat(follow("d", 3)).isEqualTo("not_newer");
+  }
+
+  private String follow(String id, long version) {
+    return publish(terms(id, null), new Premises(0, Set.of(), false, Set.of(), false, version));
+  }
+
+  @Test
+  void afterARestoreOffsetsAloneDoNotDropTheFormerLogsDirectWrites() {
+    feed(0);
+    direct(Change.delete("k"));
+    restore(ledger.cursors(1));
+    assertThat(publish(0)).isEqualTo("former_changes");
+    var fromACut = new Premises(0, Set.of(), true, Set.of(), false, null);
+    assertThat(publish(terms("", Map.of("t", 0L)), fromACut)).isEqualTo(TAKEN);
+
+    restore(ledger.cursors(1));
+    assertThat(publish(0)).as("after a second restore").isEqualTo("former_changes");
+    assertThat(publish(0, Guess.FORMER)).isEqualTo(TAKEN);
+    assertThat(publish(0)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aFormerLogWithNoDirectWritesButErasuresStopsNoBuildUnlessItCannotSaySo() {
+    feed(0);
+    direct(Change.erase("k"));
+    assertThat(ledger.lastChanges()).doesNotContainKey("");
+    Cursors cursors = ledger.cursors(1);
+    restore(cursors);
+    assertThat(publish(0)).isEqualTo(TAKEN);
+
+    restore(cursors.withSourceless(null));
+    assertThat(publish(0)).isEqualTo("former_changes");
+  }
+
+  @Test
+  void aSubscribersCursorsCarryAllThatLaterStampsAndReplaysNeed() {
+    var book = new CursorBook(ledger.cursors(1));
+    publish(99);
+    feed(110, junk(101));
+    publish(105);
+    feed(120, junk(111));
+    apply(move(120, 115, List.of()));
+    long listed = kept().get(1).id();
+    apply(new Proposal.Save(new Claim.Resolve("t", List.of(listed)), List.of(change(111)), false, List.of()));
+    feed(130);
+    direct(Change.delete("k"));
+    output.batches.stream().map(Batch::contents).forEach(book::apply);
+    assertThat(book.cursors()).isEqualTo(ledger.cursors(1));
+
+    restore(book.cursors());
+    assertThat(ledger.sources().getFirst().timeline().generation()).isEqualTo(1);
+    assertThat(kept().getFirst().id()).isGreaterThan(listed);
+    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+    assertThat(publish(98)).isEqualTo("stamp_before_start");
+    assertThat(publish(118)).isEqualTo("offset_reused");
+    assertThat(publish(130)).isEqualTo("replayed_records");
+    assertThat(publish(130, Guess.REPLAYED)).isEqualTo("former_changes");
+  }
+
+  @Test
+  void aSourceThatARestoredLogLacksStartsFromItsVeryBeginning() {
+    restore(Cursors.none(5));
+    assertThat(apply(move(0, 1, List.of(change(1)))))
+        .matches(outcome -> outcome instanceof Outcome.Refused refused && refused.number() == -1);
+    assertThat(refusal(move(-1, 1, List.of(change(1))))).isNull();
+  }
+
+  @Test
+  void entriesOfTheFormerReleaseGoByItsRulesAndItsStampsStillCount() {
+    format = Entry.FORMAT_3;
+    feed(5, junk(1), junk(2));
+    command(new Command.Commit(draft(terms("", Map.of("t", 5L)), true)));
+    assertThat(refusal(replay())).isNull();
+    apply(move(5, 4, List.of()));
+    direct(Change.erase("k"));
+    assertThat(ledger.lastChanges()).containsEntry("", 3L);
+    assertThat(output.batches.stream().flatMap(batch -> batch.contents().stated().sources().stream()))
+        .isNotEmpty()
+        .allMatch(source -> source.past() == null);
+
+    format = 4;
+    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+  }
+
+  private void copy(Write write, long reach) {
+    long after = Math.max(0, ledger.offset(Copy.SOURCE));
+    var own = new Claim.Offsets(Copy.SOURCE, ledger.offset(Copy.SOURCE), after + 1, 0, "log");
+    var claim = new Claim.Copied(own, List.of(new Copy.Reach("t", "", reach, false)));
+    assertThat(refusal(new Proposal.Save(claim, List.of(write), false, List.of()))).isNull();
+  }
+
+  private void copyReplay(long offset) {
+    copy(new Write(change(offset).changes(), "t", List.of(offset), -1), offset);
+  }
+
+  @Test
+  void aCopyOfTheLatestRecordEndsItsWaitAtTheStandby() {
+    copy(change(0), 0);
+    apply(move(0, 1, List.of(), junk(1)));
+    copy(change(1), 1);
+    assertThat(ledger.head()).isEqualTo(2);
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void aReplayIsCopiedOnlyIfNoConnectorHereCanHaveSavedItsRecord() {
+    copy(change(0), 0);
+    feed(1);
+    copy(change(3), 3);
+    feed(5, junk(4));
+
+    copyReplay(2);
+    copyReplay(4);
+    assertThat(ledger.head()).as("one that the copy passed, and one set aside here").isEqualTo(6);
+    assertThat(kept()).isEmpty();
+
+    copyReplay(1);
+    assertThat(ledger.head()).isEqualTo(6);
+    assertThat(kept()).singleElement().matches(each -> each.record().offset() == 1);
+    assertThat(publish(5)).isEqualTo("replayed_records");
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.Premises;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Draft;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Seam;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a publish asks of the ledger. The commit judges it. A trial of the very same request serves
+ * a dry run, and spares an upload that would be refused.
+ */
+final class Application {
+  private final BuildSite site;
+  private final PublishRequest request;
+  private final Set<String> unheard;
+  private final boolean inThisLog;
+
+  /** {@code standing} has the offsets against which the stamp was checked. */
+  Application(BuildSite site, PublishRequest request, Map<String, Long> standing) {
+    this.site = site;
+    this.request = request;
+    Map<String, Long> offsets = request.offsets();
+    unheard = new TreeSet<>(offsets == null ? Set.of() : offsets.keySet());
+    unheard.removeAll(standing.keySet());
+    for (String source : unheard) {
+      if (source.isEmpty() || source.getBytes(UTF_8).length > Claim.NAME_BYTES) {
+        throw new RefusedException(
+            "bad_source",
+            "a source's name has 1 to %d bytes, so %s is none".formatted(Claim.NAME_BYTES, Seam.quote(source)));
+      }
+    }
+    // A position of 0 is what a stamp has by default, so a cut there shows nothing.
+    inThisLog =
+        request.logId() != null
+            || (request.at() > 0
+                && site.versions().holds().stream()
+                    .anyMatch(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at()));
+  }
+
+  /**
+   * Refuses what the commit would refuse now.
+   *
+   * @param files the digest of the rows; null if it is not known yet
+   */
+  void trial(long position, @Nullable String files, Job job) {
+    var basis = new Basis(request.at(), request.offsets(), 0, "");
+    job.await(site.versions().trial(terms(basis), premises(position)));
+    site.versions().history().withId(request.id()).ifPresent(earlier -> Provenance.checkRetry(earlier, request, files));
+  }
+
+  long commit(Draft draft, Basis basis) throws IOException {
+    Published version = draft.commit(terms(basis), premises(draft.position()));
+    // Another publish may have taken the id meanwhile.
+    Provenance.checkRetry(version, request, basis.files());
+    return version.number();
+  }
+
+  private Terms terms(Basis basis) {
+    return new Terms(request.id(), 0, request.hold(), request.oneWave(), basis);
+  }
+
+  private Premises premises(long position) {
+    return new Premises(position, unheard, inThisLog, request.force(), site.sources().awaitsSeed(), request.followed());
+  }
+}

@@ -59,6 +59,17 @@ class SeamStoriesTest {
   }
 
   @Test
+  void aStampThatCountsTheRowsShowsAMissingLastPart() throws IOException {
+    Path build = Files.createDirectory(dir.resolve("parts"));
+    Files.writeString(build.resolve("part-0.jsonl"), ROW.formatted(100));
+    Files.writeString(build.resolve("_stamp.json"), "{\"offsets\": {\"t\": 99}, \"rows\": 2}");
+    assertThat(origin.run("publish", build, "--force").err()).contains("1 rows, not the 2");
+
+    Files.writeString(build.resolve("part-1.jsonl"), "{\"key\": \"last\"}");
+    assertThat(origin.run("publish", build, "--force").code()).isZero();
+  }
+
+  @Test
   void aBuildFromBeforeTheSourcesStartIsRefused() throws IOException {
     assertThat(publish(50, 49).err()).contains("up to 99 unread", "--force=gap");
     assertThat(origin.rows()).containsExactly(ROW.formatted(100));

@@ -1,5 +1,7 @@
 package io.tidemark.publish;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
@@ -89,6 +91,15 @@ class SeamAuditTest {
   @ValueSource(longs = {0, CUT - 500, CUT - 40, CUT + 40, CUT + 500, HEAD})
   void aWrongStampIsRefusedWithThePositionThatFits(long at) throws IOException {
     assertThat(audit(traffic(this::set), at)).isEqualTo("{position=" + CUT + "}");
+  }
+
+  /** A job that takes 1 off the counter, rightly stamped, sends the very same request. */
+  @Test
+  @ExpectedToFail("a stamp that is one change too late loses that change")
+  void aStampThatIsOneChangeTooLateIsRefused() {
+    origin.write(Change.increment("u1", "seen", 1));
+    assertThatThrownBy(() -> origin.publish(first, TestOrigin.dryRun(Stamp.at(1))))
+        .isInstanceOf(WrongStampException.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli.pipeline;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Partitions;
@@ -61,25 +62,30 @@ final class Attempt {
 
   private final Origins origins;
   private final PublishRequest request;
+  private final UUID series;
   private final TableReader table;
   private final Consumer<IntToLongFunction> checkParts;
   private final AtomicLongArray rows;
   private final AtomicReference<Digest> digest = new AtomicReference<>(Digest.ZERO);
   private final Prints known = new Prints();
   private @Nullable URI server;
-  private @Nullable String name;
   private boolean turnedAway;
 
-  /** {@code checkParts} gets the rows of each file once all are read, and throws to refuse them. */
+  /**
+   * @param series the same for all of a command's attempts, so that an origin ends the one before
+   * @param checkParts gets the rows of each file once all are read, and throws to refuse them
+   */
   Attempt(
       Origins origins,
       PublishRequest request,
+      UUID series,
       TableReader table,
       Consumer<IntToLongFunction> checkParts) {
     this.checkParts = checkParts;
     rows = new AtomicLongArray(request.files().size());
     this.origins = origins;
     this.request = request;
+    this.series = series;
     this.table = table;
   }
 
@@ -114,8 +120,7 @@ final class Attempt {
       } else if (!event.has("upload")) {
         return outcome(event);
       }
-      name = event.path("upload").asString();
-      String path = "/v1/publish/" + name;
+      String path = "/v1/publish/" + event.path("upload").asString();
       Consumer<byte[]> sender =
           slice -> send(reply, Call.post(path + "/rows").body(Call.BINARY, slice));
       var names =
@@ -151,9 +156,7 @@ final class Attempt {
         // No follower can take it just now, so any origin will do.
       }
     }
-    String replaced = before == null ? null : before.name;
-    Call start = replaced == null ? request() : request().query("replaces", replaced);
-    return origins.open(start.retryFor(Collections.min(List.of(left, START_PATIENCE))));
+    return origins.open(request().retryFor(Collections.min(List.of(left, START_PATIENCE))));
   }
 
   /** Fetches the prints of the rows that the origin has, one answer at a time. */
@@ -168,7 +171,7 @@ final class Attempt {
   }
 
   private Call request() {
-    return Call.post("/v1/publish").json(Json.bytes(request)).patience(EVENT_PATIENCE);
+    return Call.post("/v1/publish").query("series", series).json(Json.bytes(request)).patience(EVENT_PATIENCE);
   }
 
   private long allRows() {

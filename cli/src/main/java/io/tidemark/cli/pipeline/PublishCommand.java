@@ -191,8 +191,8 @@ public final class PublishCommand extends Action {
       throw usage(
           "the build has no stamp: copy into its folder the _stamp.json that `tidemark cut --stamp` wrote, or give --stamp PATH, --at P (0 for a first table that reflects no change) or --at-offsets FILE");
     } else if (file == null) {
-      return new StampFile(null, null, at == null ? 0 : at, null, typed);
-    } else if ((beside != null && !beside.equals(file))
+      return new StampFile(null, null, at == null ? 0 : at, null, typed, null);
+    } else if ((beside != null && !beside.placesAs(file))
         || (at != null && at != file.position())
         || (typed != null && !typed.equals(file.offsets()))) {
       throw new Failure(
@@ -204,17 +204,20 @@ public final class PublishCommand extends Action {
                       : ", with offsets",
                   StampFile.NAME));
     }
-    return file;
+    return beside != null && beside.rows() != null ? beside : file;
   }
 
   private PublishRequest request(StampFile stamp, List<TableFile> files) {
+    if (expectRows != null && stamp.rows() != null && !expectRows.equals(stamp.rows())) {
+      throw new Failure("the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
+    }
     return new PublishRequest(
         id,
         stamp.position(),
         stamp.offsets(),
         stamp.logId(),
         files.stream().map(TableFile::placePrefix).toList(),
-        expectRows,
+        expectRows != null ? expectRows : stamp.rows(),
         Set.copyOf(force),
         dryRun,
         hold,

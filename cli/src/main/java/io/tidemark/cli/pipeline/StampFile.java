@@ -30,13 +30,15 @@ import tools.jackson.core.JsonToken;
  * @param cut the name of the cut at that position
  * @param chain the log's chain at that position
  * @param offsets for each source, the last offset in the build
+ * @param rows how many the job wrote
  */
 public record StampFile(
     @Nullable String logId,
     @Nullable String cut,
     long position,
     @Nullable String chain,
-    @Nullable Map<String, Long> offsets) {
+    @Nullable Map<String, Long> offsets,
+    @Nullable Long rows) {
   /** In a folder of parts, a name that starts so is no part. */
   static final String NAME = "_stamp.json";
 
@@ -75,6 +77,11 @@ public record StampFile(
     return found;
   }
 
+  /** Whether both say the same of the log. */
+  boolean placesAs(StampFile other) {
+    return equals(new StampFile(other.logId, other.cut, other.position, other.chain, other.offsets, rows));
+  }
+
   /** Writes it into a folder, which is made if need be. */
   void writeInto(Path folder) throws IOException {
     Path partial = Files.createDirectories(folder).resolve("." + NAME + "." + UUID.randomUUID());
@@ -102,6 +109,7 @@ public record StampFile(
     Long position = null;
     String chain = null;
     Map<String, Long> offsets = null;
+    Long rows = null;
     var seen = new HashSet<String>();
     for (String field; (field = in.nextName()) != null; ) {
       in.nextToken();
@@ -119,6 +127,7 @@ public record StampFile(
         case "cut" -> cut = text(in, field);
         case "chain" -> chain = text(in, field);
         case "position" -> position = ChangeJson.readLong(in, "position");
+        case "rows" -> rows = ChangeJson.readLong(in, "rows");
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
         default -> throw new FormatException("unknown field " + quote(field) + ": " + SHAPE);
@@ -127,7 +136,7 @@ public record StampFile(
     if (position == null ? offsets == null : position < 0) {
       throw new FormatException(SHAPE);
     }
-    return new StampFile(logId, cut, position == null ? 0 : position, chain, offsets);
+    return new StampFile(logId, cut, position == null ? 0 : position, chain, offsets, rows);
   }
 
   private static String text(JsonParser in, String field) {

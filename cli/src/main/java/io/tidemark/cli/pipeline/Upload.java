@@ -1,5 +1,6 @@
 package io.tidemark.cli.pipeline;
 
+import java.util.UUID;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.cli.Failure;
@@ -42,12 +43,14 @@ public final class Upload {
     // The right number of rows says more than the parts' names can.
     boolean whole = request.expectRows() != null || request.forces(Guess.PARTS);
     List<Path> parts = whole ? List.of() : files.stream().map(TableFile::path).toList();
+    UUID series = UUID.randomUUID();
     Attempt before = null;
     for (int number = 1; ; number++) {
       var attempt =
           new Attempt(
               origins,
               request,
+              series,
               new TableReader(files, options),
               rows -> NumberedParts.check(parts, rows));
       try {

@@ -26,7 +26,7 @@ class PipelinesPageTest {
       build-from-warehouse() {
         mkdir "$1"
         printf 'key,boat,seen\\nuser-17,1799000000,1003\\nuser-18,1799000000,\\n' > "$1/part-0.csv"
-        echo '{"next_offsets": {"tags-0": 931, "tags-1": 878}}' > "$1/_stamp.json"
+        echo '{"next_offsets": {"tags-0": 931, "tags-1": 878}, "rows": 2}' > "$1/_stamp.json"
       }
       """;
   private static final String INCREMENT =

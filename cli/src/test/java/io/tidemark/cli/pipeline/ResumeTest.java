@@ -1,5 +1,9 @@
 package io.tidemark.cli.pipeline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -29,17 +33,19 @@ class ResumeTest {
 
   @TempDir Path folder;
 
-  @Test
-  void aPublishWhoseConnectionsBreakGoesOnFromWhereItWas() throws IOException {
+  @ParameterizedTest(name = "the retry's first answer is lost too: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPublishWhoseConnectionsBreakGoesOnFromWhereItWas(boolean losesAnswer) throws IOException {
     var random = new SplittableRandom(1);
     List<String> rows = IntStream.range(0, ROWS).mapToObj(n -> row(n, random)).toList();
     Path table = Files.write(folder.resolve("table.jsonl"), rows);
     try (var origin = new OneOrigin(folder);
-        var link = new BreakingLink(URI.create(origin.url()), PACKED_BYTES * 3 / 4)) {
+        var link = new BreakingLink(URI.create(origin.url()), PACKED_BYTES * 3 / 4, losesAnswer)) {
       Outcome outcome = Outcome.at(link.url(), "publish", table.toString(), "--at", "0", "--wait");
 
       assertThat(outcome.code()).as(outcome.err()).isZero();
       assertThat(outcome.err()).contains("starting again");
+      assertThat(link.losesAnswer).isFalse();
       assertThat(link.sent.get()).isLessThan(PACKED_BYTES * 3 / 2);
       assertThat(origin.rows().stream().sorted().toList())
           .isEqualTo(rows.stream().sorted().toList());
@@ -57,12 +63,17 @@ class ResumeTest {
   /** Drops its callers once, after so many bytes. The server is not told, as after a failover. */
   private static final class BreakingLink implements AutoCloseable {
     final AtomicLong sent = new AtomicLong();
+
+    /** Whether it has yet to drop the caller who is told, after the break, of an upload's name. */
+    final AtomicBoolean losesAnswer;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Queue<Socket> callers = new ConcurrentLinkedQueue<>();
     private final Queue<Socket> onward = new ConcurrentLinkedQueue<>();
     private final long breakAt;
 
-    BreakingLink(URI server, long breakAt) throws IOException {
+    BreakingLink(URI server, long breakAt, boolean losesAnswer) throws IOException {
+      this.losesAnswer = new AtomicBoolean(losesAnswer);
       this.breakAt = breakAt;
       Thread.startVirtualThread(() -> {
         try {
@@ -90,6 +101,10 @@ class ResumeTest {
         for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
           if (up) {
             pass(from, count);
+          } else if (sent.get() >= breakAt
+              && new String(buffer, 0, count, ISO_8859_1).contains("\"upload\"")
+              && losesAnswer.getAndSet(false)) {
+            to.close();
           }
           to.getOutputStream().write(buffer, 0, count);
         }

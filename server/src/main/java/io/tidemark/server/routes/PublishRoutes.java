@@ -67,6 +67,9 @@ public final class PublishRoutes {
       AtomicBoolean withdrawn,
       CompletableFuture<Boolean> ended) {}
 
+  /** One attempt of a command, from before it has an upload. */
+  private record Run(Job job, CompletableFuture<Boolean> ended) {}
+
   private interface Intake {
     void add(Publication publication, byte[] bytes) throws IOException;
   }
@@ -75,6 +78,7 @@ public final class PublishRoutes {
 
   private final BuildSite site;
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
+  private final Map<String, Run> latestBySeries = new ConcurrentHashMap<>();
   private final Interrupted interrupted = new Interrupted(RESUMABLE);
   private final Semaphore room = new Semaphore(OPEN_UPLOADS);
 
@@ -114,7 +118,6 @@ public final class PublishRoutes {
     if (asked == null) {
       throw ApiException.badRequest("the body must be a JSON object");
     }
-    replace(request.query("replaces"));
     ControlAnswers.await(site.versions().sync());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
     if (earlier.isPresent() && !asked.dryRun()) {
@@ -123,13 +126,21 @@ public final class PublishRoutes {
     return Response.streaming(Response.JSON_LINES, out -> serve(asked, request, out));
   }
 
-  /** Stops an attempt whose command has given up on it, which this origin may not have noticed. */
-  private void replace(@Nullable String name) {
-    Upload before = name == null ? null : uploads.get(name);
-    if (before != null) {
-      before.job().cancel();
-      before.ended().completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
+  /**
+   * Stops the attempt before this one, which its command has given up on. The command names the
+   * series, as it may never have heard the name of that attempt's upload.
+   */
+  private Run begin(@Nullable String series) {
+    var run = new Run(new Job(), new CompletableFuture<>());
+    if (series != null) {
+      Run before = latestBySeries.put(series, run);
+      run.ended().thenRun(() -> latestBySeries.remove(series, run));
+      if (before != null) {
+        before.job().cancel();
+        before.ended().completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS).join();
+      }
     }
+    return run;
   }
 
   /** Names the version that has the id, or first asks for the digest that shows a true retry. */
@@ -147,16 +158,19 @@ public final class PublishRoutes {
   }
 
   private void serve(PublishRequest asked, Request request, OutputStream out) throws IOException {
+    Run run = begin(request.query("series"));
     if (!room.tryAcquire()) {
+      run.ended().complete(true);
       throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");
     }
-    var job = new Job();
+    Job job = run.job();
     String name = UUID.randomUUID().toString();
     Publication publication;
     try {
       publication = new Publication(site, asked, job, () -> interrupted.take(asked.files()));
     } catch (IOException | RuntimeException e) {
       room.release();
+      run.ended().complete(true);
       throw Errors.explain(e);
     }
     var upload =
@@ -167,7 +181,7 @@ public final class PublishRoutes {
             new CompletableFuture<>(),
             new AtomicLong(System.nanoTime()),
             new AtomicBoolean(),
-            new CompletableFuture<>());
+            run.ended());
     uploads.put(name, upload);
     job.report("uploading", 0);
     var last = new CompletableFuture<Object>();

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the commands say when a commit's conditions are not met. */
 class SeamStoriesTest {
   private static final String ROW = "{\"key\":\"k\",\"tags\":{\"n\":\"%d\"}}";
-  private static final String ADD = "{\"op\": \"increment\", \"key\": \"k\", \"name\": \"n\", \"by\": %d%s}";
+  private static final String ADD =
+      "{\"op\": \"increment\", \"key\": \"k\", \"name\": \"n\", \"by\": %d%s}";
 
   @TempDir Path dir;
   private OneOrigin origin;
@@ -34,7 +35,8 @@ class SeamStoriesTest {
     Path build = Files.createTempDirectory(dir, "build");
     Files.writeString(build.resolve("part.jsonl"), ROW.formatted(count));
     Files.writeString(build.resolve("_stamp.json"), "{\"offsets\": {\"t\": %d}}".formatted(offset));
-    return origin.run(Stream.concat(Stream.of("publish", build, "--wait"), Stream.of(more)).toArray());
+    return origin.run(
+        Stream.concat(Stream.of("publish", build, "--wait"), Stream.of(more)).toArray());
   }
 
   /** A record that is set aside, and then one that adds 1. */
@@ -44,7 +46,8 @@ class SeamStoriesTest {
         {"source": "t", "after": %d, "through": %d, "changes": [%s],
          "unusable": [{"offset": %d, "error": "malformed", "value": "?"}]}\
         """
-            .formatted(after, after + 2, ADD.formatted(1, ", \"offset\": " + (after + 2)), after + 1));
+            .formatted(
+                after, after + 2, ADD.formatted(1, ", \"offset\": " + (after + 2)), after + 1));
   }
 
   private Outcome replay(long id) throws IOException {

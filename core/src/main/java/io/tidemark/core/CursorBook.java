@@ -33,8 +33,8 @@ public final class CursorBook {
             write.source(),
             known == null ? Cursors.Source.at(write.source(), "", last) : known.movedTo(last));
       } else if (!write.onlyErasures()) {
- sourceless = true;
- }
+        sourceless = true;
+      }
     }
     position = batch.stated().position();
     if (batch.stated().count() > 0) {
@@ -70,6 +70,7 @@ public final class CursorBook {
         List.copyOf(sources.values()),
         List.copyOf(writers.values()),
         List.copyOf(bookmarks.values()),
-        lastErasure, sourceless);
+        lastErasure,
+        sourceless);
   }
 }

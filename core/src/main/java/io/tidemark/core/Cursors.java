@@ -70,7 +70,16 @@ public record Cursors(
       past = SourcePast.NONE.equals(past) ? null : past;
     }
 
-    public Source(String name, String identity, long offset, long lastChange, long setAside, boolean retired, String mark, String feed, List<Unusable> waiting) {
+    public Source(
+        String name,
+        String identity,
+        long offset,
+        long lastChange,
+        long setAside,
+        boolean retired,
+        String mark,
+        String feed,
+        List<Unusable> waiting) {
       this(name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, null);
     }
 
@@ -82,7 +91,8 @@ public record Cursors(
     /** With no copy of any record that it has set aside. */
     public Source redacted() {
       List<Unusable> bare = waiting.stream().map(w -> w.hasCopy() ? w.redacted() : w).toList();
-      return new Source(name, identity, offset, lastChange, setAside, retired, mark, feed, bare, past);
+      return new Source(
+          name, identity, offset, lastChange, setAside, retired, mark, feed, bare, past);
     }
 
     /** After a write whose last change has this offset, unless its batch says otherwise. */
@@ -94,9 +104,9 @@ public record Cursors(
       out.string(name).string(identity).varint(offset + 1).varint(offset - lastChange);
       out.varint(setAside).bool(retired).string(mark).string(feed);
       out.list(waiting, Unusable::encode);
- if (!plain) {
- out.optional(past, SourcePast::encode);
- }
+      if (!plain) {
+        out.optional(past, SourcePast::encode);
+      }
     }
 
     static Source decode(Decoder in, boolean plain) {
@@ -113,7 +123,7 @@ public record Cursors(
           in.string(),
           in.string(),
           in.list(Unusable::decode),
- plain ? null : in.optional(SourcePast::decode));
+          plain ? null : in.optional(SourcePast::decode));
     }
   }
 
@@ -199,7 +209,8 @@ public record Cursors(
               slice(sources, from, most),
               slice(writers, from, most),
               slice(bookmarks, from, most),
- null, sourceless));
+              null,
+              sourceless));
     }
     return parts;
   }

@@ -41,7 +41,8 @@ final class Application {
       if (source.isEmpty() || source.getBytes(UTF_8).length > Claim.NAME_BYTES) {
         throw new RefusedException(
             "bad_source",
-            "a source's name has 1 to %d bytes, so %s is none".formatted(Claim.NAME_BYTES, Seam.quote(source)));
+            "a source's name has 1 to %d bytes, so %s is none"
+                .formatted(Claim.NAME_BYTES, Seam.quote(source)));
       }
     }
     // A position of 0 is what a stamp has by default, so a cut there shows nothing.
@@ -49,7 +50,8 @@ final class Application {
         request.logId() != null
             || (request.at() > 0
                 && site.versions().holds().stream()
-                    .anyMatch(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at()));
+                    .anyMatch(
+                        cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at()));
   }
 
   /**
@@ -60,7 +62,10 @@ final class Application {
   void trial(long position, @Nullable String files, Job job) {
     var basis = new Basis(request.at(), request.offsets(), 0, "");
     job.await(site.versions().trial(terms(basis), premises(position)));
-    site.versions().history().withId(request.id()).ifPresent(earlier -> Provenance.checkRetry(earlier, request, files));
+    site.versions()
+        .history()
+        .withId(request.id())
+        .ifPresent(earlier -> Provenance.checkRetry(earlier, request, files));
   }
 
   long commit(Draft draft, Basis basis) throws IOException {
@@ -75,6 +80,12 @@ final class Application {
   }
 
   private Premises premises(long position) {
-    return new Premises(position, unheard, inThisLog, request.force(), site.sources().awaitsSeed(), request.followed());
+    return new Premises(
+        position,
+        unheard,
+        inThisLog,
+        request.force(),
+        site.sources().awaitsSeed(),
+        request.followed());
   }
 }

@@ -9,7 +9,6 @@ import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
-import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;

@@ -42,9 +42,9 @@ final class MemoryLog implements Log {
       for (int i = 0; i < write.changes().size(); i++) {
         long offset = write.source().isEmpty() ? head() + 1 : write.offsets().get(i);
         changes.add(new Logged(head() + 1, write.source(), offset, write.changes().get(i)));
-if (!write.source().isEmpty() || !write.onlyErasures()) {
-lastChanges.put(write.source(), offset);
-}
+        if (!write.source().isEmpty() || !write.onlyErasures()) {
+          lastChanges.put(write.source(), offset);
+        }
       }
     }
     Batch batch = end.append(0, placed);

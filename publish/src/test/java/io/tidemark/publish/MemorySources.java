@@ -1,10 +1,7 @@
 package io.tidemark.publish;
 
-import io.tidemark.origin.ledger.Timeline;
 import io.tidemark.publish.build.SourceLedger;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** The sources of a {@link MemoryLog}. */
 record MemorySources(Map<String, Long> standing) implements SourceLedger {

@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
@@ -11,6 +10,7 @@ import io.tidemark.publish.build.Logged;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** A table as plain maps, with the operations written out apart from the product's. */
@@ -40,16 +40,21 @@ record Model(Map<String, Map<String, String>> rows) {
     for (String key : log.stream().map(Model::key).distinct().toList()) {
       var row = new HashMap<>(own.row(key));
       row.keySet().removeIf(name -> lastOverwrite(log, key, name).filter(lacks).isPresent());
-      logged.row(key).forEach((name, value) ->
-          lastOverwrite(log, key, name).filter(lacks).ifPresent(_ -> row.put(name, value)));
+      logged
+          .row(key)
+          .forEach((name, value) ->
+              lastOverwrite(log, key, name).filter(lacks).ifPresent(_ -> row.put(name, value)));
       Optional<Change.Op> lackedMaker =
           log.reversed().stream()
-              .filter(at -> key(at).equals(key) && at.change().op().effect() != Change.Op.REMOVE_TAGS)
+              .filter(
+                  at -> key(at).equals(key) && at.change().op().effect() != Change.Op.REMOVE_TAGS)
               .findFirst()
               .filter(lacks)
               .map(at -> at.change().op().effect());
       boolean exists =
-          lackedMaker.map(op -> op != Change.Op.DELETE).orElse(rows.containsKey(key) || !row.isEmpty());
+          lackedMaker
+              .map(op -> op != Change.Op.DELETE)
+              .orElse(rows.containsKey(key) || !row.isEmpty());
       rolled.rows.compute(key, (_, _) -> exists ? row : null);
     }
     return rolled;

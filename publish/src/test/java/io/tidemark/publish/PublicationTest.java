@@ -126,7 +126,8 @@ class PublicationTest {
   }
 
   @Test
-  void aSourceThatBeginsToWriteDuringThePublishIsStillNamedToTheCommitAsUnheardOf() throws IOException {
+  void aSourceThatBeginsToWriteDuringThePublishIsStillNamedToTheCommitAsUnheardOf()
+      throws IOException {
     var stamp = new Stamp(0, Map.of("tags-0", 12L));
     try (var publication =
         new Publication(origin.site, TestOrigin.request(stamp, false, false), new Job())) {

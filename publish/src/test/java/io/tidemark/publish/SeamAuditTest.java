@@ -1,8 +1,7 @@
 package io.tidemark.publish;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.publish.audit.WrongStampException;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traffic and pipelines that could fool the audit either way. */
 class SeamAuditTest {

@@ -163,7 +163,7 @@ class SeamPropertyTest {
         .forEach((key, row) -> {
           for (String name : key.startsWith("u") ? row.keySet() : Set.<String>of()) {
             boolean lasts = Model.lastOverwrite(since, key, name).map(read::test).orElse(true);
-        if (lasts && live.rows().containsKey(key)) {
+            if (lasts && live.rows().containsKey(key)) {
               live.row(key).computeIfPresent(name, (_, value) -> raised(value));
             }
           }

@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import io.tidemark.origin.ledger.Premises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.publish.Guess;
@@ -25,6 +24,7 @@ import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;

@@ -39,7 +39,8 @@ class UnevenLagTest {
   void aWarehouseThatOnlyCopiesIsNeverRefusedAndChangesNothing(long seed) throws IOException {
     random = new SplittableRandom(seed);
     Model first = Model.empty();
-    IntStream.range(0, KEYS).forEach(key -> first.row("u" + key).putAll(Map.of("home", "x".repeat(60), "t0", "1")));
+    IntStream.range(0, KEYS)
+        .forEach(key -> first.row("u" + key).putAll(Map.of("home", "x".repeat(60), "t0", "1")));
     try (var origin = new TestOrigin(scratch)) {
       List<Logged> log = origin.log.changes;
       origin.publish(first, TestOrigin.request(Stamp.at(0), Set.of()));
@@ -48,8 +49,11 @@ class UnevenLagTest {
       for (int night = 2; night <= 4; night++) {
         for (int left = 300; left > 0; left--) {
           String source = SOURCES.get(random.nextInt(sources));
-          List<Change> changes = Stream.generate(this::change).limit(random.nextInt(1, 10)).toList();
-          origin.write(List.of(source.isEmpty() ? Write.of(changes) : origin.log.from(source, changes, random)));
+          List<Change> changes =
+              Stream.generate(this::change).limit(random.nextInt(1, 10)).toList();
+          origin.write(
+              List.of(
+                  source.isEmpty() ? Write.of(changes) : origin.log.from(source, changes, random)));
         }
         // The warehouse has no direct writes, and lags on each topic by up to all that is new.
         var offsets = new HashMap<String, Long>();
@@ -57,7 +61,8 @@ class UnevenLagTest {
           reached.put(source, random.nextLong(reached.getOrDefault(source, -1L), stands + 1));
           offsets.put(source, reached.get(source));
         });
-        Predicate<Logged> read = change -> change.offset() <= offsets.getOrDefault(change.source(), -1L);
+        Predicate<Logged> read =
+            change -> change.offset() <= offsets.getOrDefault(change.source(), -1L);
 
         origin.publish(first.after(log, read), TestOrigin.request(new Stamp(0, offsets), Set.of()));
 

@@ -3,7 +3,10 @@ package io.tidemark.api.publish;
 import java.util.Locale;
 import java.util.Set;
 
-/** A check that a right build can fail, and so has a word for {@code --force=}. Entries store the ordinals. */
+/**
+ * A check that a right build can fail, and so has a word for {@code --force=}. Entries store the
+ * ordinals.
+ */
 public enum Guess {
   /** The rows or bytes differ much from the newest version's. */
   SIZE,

@@ -60,7 +60,8 @@ public record PublishRequest(
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
-    return new PublishRequest(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, chain, version);
+    return new PublishRequest(
+        id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, chain, version);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */

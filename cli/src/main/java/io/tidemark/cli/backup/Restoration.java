@@ -118,6 +118,6 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
     List<Cursors.Source> sources =
         cursors.sources().stream().map(Cursors.Source::redacted).toList();
     return new Cursors(cursors.position(), sources, cursors.writers(), cursors.bookmarks())
-.withSourceless(cursors.sourceless());
+        .withSourceless(cursors.sourceless());
   }
 }

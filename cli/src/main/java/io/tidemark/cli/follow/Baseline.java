@@ -1,6 +1,5 @@
 package io.tidemark.cli.follow;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
@@ -18,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,7 +26,13 @@ import tools.jackson.databind.JsonNode;
  * @param sourceless see {@link Cursors#sourceless}
  * @param cut holds it there
  */
-record Baseline(UUID log, long version, Place place, List<Cursors.Source> sources, @Nullable Boolean sourceless, String cut) {
+record Baseline(
+    UUID log,
+    long version,
+    Place place,
+    List<Cursors.Source> sources,
+    @Nullable Boolean sourceless,
+    String cut) {
   /** A first copy of the largest table takes minutes. A cut that a crash leaves ends by itself. */
   private static final Duration HELD = Duration.ofHours(12);
 
@@ -57,7 +63,8 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
       LogCursors head = Replies.as(LogCursors.class, exact);
       Upstream.requireLog(look.log(), head.logId());
       Place place = Place.ofChain(head.cursors().position(), head.chain());
-      return of(name, look.log(), version, place, head.cursors().sources(), head.cursors().sourceless());
+      return of(
+          name, look.log(), version, place, head.cursors().sources(), head.cursors().sourceless());
     }
     // Before 0.2.0 the sources are listed at no stated position, so the log must bring them level.
     var sources = new TreeMap<String, Cursors.Source>();
@@ -109,7 +116,12 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
 
   /** Keeps only what copies keep current: not a source's feed, mark or unusable records. */
   private static Baseline of(
-      String cut, UUID log, long version, Place place, Collection<Cursors.Source> all, @Nullable Boolean sourceless) {
+      String cut,
+      UUID log,
+      long version,
+      Place place,
+      Collection<Cursors.Source> all,
+      @Nullable Boolean sourceless) {
     return new Baseline(
         log,
         version,
@@ -126,8 +138,10 @@ record Baseline(UUID log, long version, Place place, List<Cursors.Source> source
                     each.retired(),
                     "",
                     "",
-                    List.of(), each.past()))
-            .toList(), sourceless,
+                    List.of(),
+                    each.past()))
+            .toList(),
+        sourceless,
         cut);
   }
 }

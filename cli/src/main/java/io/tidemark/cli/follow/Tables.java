@@ -106,7 +106,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       }
       List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
       String id = Taken.id(state, published, at);
-      upload(PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false), table);
+      upload(
+          PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false)
+              .following(state.version()),
+          table);
     }
   }
 

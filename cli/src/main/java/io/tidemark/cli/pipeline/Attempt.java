@@ -1,6 +1,5 @@
 package io.tidemark.cli.pipeline;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Partitions;
@@ -28,6 +27,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -171,7 +171,10 @@ final class Attempt {
   }
 
   private Call request() {
-    return Call.post("/v1/publish").query("series", series).json(Json.bytes(request)).patience(EVENT_PATIENCE);
+    return Call.post("/v1/publish")
+        .query("series", series)
+        .json(Json.bytes(request))
+        .patience(EVENT_PATIENCE);
   }
 
   private long allRows() {

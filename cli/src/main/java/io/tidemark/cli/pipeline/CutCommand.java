@@ -61,7 +61,8 @@ public final class CutCommand extends Action {
               cut.path("log_id").asString(),
               cut.path("name").asString(),
               cut.path("position").asLong(),
-              cut.path("chain").stringValue(null, null),
+              cut.path("chain").stringValue(null),
+              null,
               null)
           .writeInto(stamp);
     }

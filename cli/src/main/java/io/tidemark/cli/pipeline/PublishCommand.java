@@ -209,7 +209,8 @@ public final class PublishCommand extends Action {
 
   private PublishRequest request(StampFile stamp, List<TableFile> files) {
     if (expectRows != null && stamp.rows() != null && !expectRows.equals(stamp.rows())) {
-      throw new Failure("the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
+      throw new Failure(
+          "the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
     }
     return new PublishRequest(
         id,

@@ -79,7 +79,8 @@ public record StampFile(
 
   /** Whether both say the same of the log. */
   boolean placesAs(StampFile other) {
-    return equals(new StampFile(other.logId, other.cut, other.position, other.chain, other.offsets, rows));
+    return equals(
+        new StampFile(other.logId, other.cut, other.position, other.chain, other.offsets, rows));
   }
 
   /** Writes it into a folder, which is made if need be. */

@@ -1,6 +1,5 @@
 package io.tidemark.cli.pipeline;
 
-import java.util.UUID;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.cli.Failure;
@@ -14,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 

@@ -1,15 +1,15 @@
 package io.tidemark.cli.pipeline;
 
-import io.tidemark.client.http.Call;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.OneOrigin;
+import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;

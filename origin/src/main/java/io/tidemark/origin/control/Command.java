@@ -1,15 +1,15 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.origin.ledger.Premises;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
+import io.tidemark.origin.ledger.Premises;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Control} state. Each is safe to apply twice. */
 public sealed interface Command {

@@ -1,8 +1,8 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.origin.ledger.Premises;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.store.Scan;
 import java.time.Duration;
 import java.util.List;

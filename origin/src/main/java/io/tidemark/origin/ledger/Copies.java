@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import java.util.Collections;
-import io.tidemark.core.Unusable;
-import io.tidemark.core.Span;
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.Span;
+import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,9 @@ record Copies(Sources sources) {
         write.changes().subList(from, to), write.source(), write.offsets().subList(from, to));
   }
 
-  /** The replay of a source's latest record looks like any other write, and so is not among them. */
+  /**
+   * The replay of a source's latest record looks like any other write, and so is not among them.
+   */
   private boolean isReplay(Write write, Claim.Copied claim) {
     return write.gap() < 0
         && !write.offsets().isEmpty()
@@ -114,7 +116,8 @@ record Copies(Sources sources) {
       Coverage coverage = sources.coverage(reach.source());
       long at = sources.offset(reach.source());
       for (Write write : writes) {
-        for (long offset : write.source().equals(reach.source()) ? write.offsets() : List.<Long>of()) {
+        for (long offset :
+            write.source().equals(reach.source()) ? write.offsets() : List.<Long>of()) {
           coverage.copyPassed(at + 1, offset - 1);
           at = Math.max(at, offset);
         }

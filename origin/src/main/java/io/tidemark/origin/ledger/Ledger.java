@@ -122,7 +122,8 @@ public final class Ledger {
                 new Outcome.Answered(
                     index,
                     control.apply(
-                        command.bytes(), new ReplicatedState.Context(id, index, head, wallMillis, gate())));
+                        command.bytes(),
+                        new ReplicatedState.Context(id, index, head, wallMillis, gate())));
           };
     }
     return List.of(outcomes);
@@ -205,7 +206,8 @@ public final class Ledger {
 
   private Outcome sow(Proposal.Sow sow) {
     if (seed == null && !sources.earlier() && control.hasVersions()) {
-      return new Outcome.Refused(Outcome.Reason.NOT_EMPTY, Seed.notEmpty("a table has been published"));
+      return new Outcome.Refused(
+          Outcome.Reason.NOT_EMPTY, Seed.notEmpty("a table has been published"));
     } else if (seed == null && head == 0) {
       seed = Seed.of(sow);
     }

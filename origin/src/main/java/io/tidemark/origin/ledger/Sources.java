@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Sources {
   static final int CAP = 10_000;
 
-  /** The connector's mark on a source that it has lost track of, and that an operator must place. */
+  /**
+   * The connector's mark on a source that it has lost track of, and that an operator must place.
+   */
   private static final String ADRIFT = "adrift";
 
   private final Map<String, Source> byName = new TreeMap<>();
@@ -227,12 +229,14 @@ final class Sources {
   }
 
   void setAside(String name, Unusable record) {
-    byName.computeIfPresent(name, (_, source) -> source.keeping(setAside.with(source.kept(), List.of(record))));
+    byName.computeIfPresent(
+        name, (_, source) -> source.keeping(setAside.with(source.kept(), List.of(record))));
   }
 
   boolean isReused(String name, long offset) {
     Source source = byName.get(name);
-    return source != null && source.timeline().reused().stream().anyMatch(span -> span.contains(offset));
+    return source != null
+        && source.timeline().reused().stream().anyMatch(span -> span.contains(offset));
   }
 
   void redact(Set<Long> ids) {
@@ -259,11 +263,11 @@ final class Sources {
     long previous = lastChanges.getOrDefault(write.source(), plain ? 0L : -1L);
     // A rewind or a replay logs a lower offset after a higher, which a build may still lack.
     if (!plain || earlier || !write.onlyErasures()) {
- lastChanges.merge(
-        write.source(),
-        plain ? after + write.changes().size() : write.offsets().getLast(),
-        Math::max);
-}
+      lastChanges.merge(
+          write.source(),
+          plain ? after + write.changes().size() : write.offsets().getLast(),
+          Math::max);
+    }
     return new Write(
         write.changes(), write.source(), write.offsets(), write.firstPlace(after) - 1 - previous);
   }
@@ -307,7 +311,7 @@ final class Sources {
         source.timeline().mark(),
         feed,
         SetAside.waiting(source.kept(), whole),
- earlier ? null : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
+        earlier ? null : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
   }
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */

@@ -1,8 +1,8 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Span;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Span;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,7 +39,6 @@ public record Timeline(String mark, long generation, List<Span> reused) {
   }
 
   static Timeline decode(Decoder in) {
-    return new Timeline(
-        in.string(), in.varint(), in.list(Span::decode));
+    return new Timeline(in.string(), in.varint(), in.list(Span::decode));
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.origin.tables;
 
-import io.tidemark.origin.control.Terms;
-import io.tidemark.origin.ledger.Premises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Catalog;
@@ -17,9 +15,11 @@ import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
+import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.fleet.Peers;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.replica.ExactState;
 import io.tidemark.store.Scan;
 import java.time.Duration;

@@ -61,7 +61,8 @@ class AdmissionTest {
 
   /** Gives the code of its refusal. */
   private String command(Command command) {
-    var in = new Decoder(((Outcome.Answered) apply(new Proposal.Command(command.toBytes()))).answer());
+    var in =
+        new Decoder(((Outcome.Answered) apply(new Proposal.Command(command.toBytes()))).answer());
     in.varint();
     return in.string();
   }
@@ -71,7 +72,12 @@ class AdmissionTest {
     if (held) {
       command(
           new Command.TakeHold(
-              "copy-" + drafts, Hold.Kind.REPLICATION, Hold.HEAD, Hold.NO_VERSION, List.of(manifest), 60_000));
+              "copy-" + drafts,
+              Hold.Kind.REPLICATION,
+              Hold.HEAD,
+              Hold.NO_VERSION,
+              List.of(manifest),
+              60_000));
     }
     var snapshot = new Transfer(manifest, 0, ledger.head(), 1);
     return new NewVersion(control.control().history().next(), snapshot, List.of(), 1, 1, terms);
@@ -107,7 +113,8 @@ class AdmissionTest {
   }
 
   private void feed(long through, Unusable... unusable) {
-    assertThat(refusal(move(ledger.offset("t"), through, List.of(change(through)), unusable))).isNull();
+    assertThat(refusal(move(ledger.offset("t"), through, List.of(change(through)), unusable)))
+        .isNull();
   }
 
   private void direct(Change change) {
@@ -147,7 +154,8 @@ class AdmissionTest {
   void onlyACommitThatIsTakenStartsASource() {
     Terms terms = terms("night", Map.of("t", 999L));
     assertThat(command(new Command.Trial(terms, premises()))).isEqualTo(TAKEN);
-    assertThat(command(new Command.Commit(draft(terms, false), premises()))).isEqualTo("hold_expired");
+    assertThat(command(new Command.Commit(draft(terms, false), premises())))
+        .isEqualTo("hold_expired");
     assertThat(ledger.sources()).isEmpty();
 
     assertThat(publish(terms, premises())).isEqualTo(TAKEN);
@@ -170,7 +178,8 @@ class AdmissionTest {
   void aRollbackToBeforeASourcesStartLeavesItsRecordsSetAsideUntilABuildBringsThem() {
     publish(terms("", null), premises());
     publish(999);
-    assertThat(command(new Command.Commit(draft(new Terms("", 1, false, true), true)))).isEqualTo(TAKEN);
+    assertThat(command(new Command.Commit(draft(new Terms("", 1, false, true), true))))
+        .isEqualTo(TAKEN);
     assertThat(kept()).singleElement().matches(each -> each.record().records() == 1000);
 
     publish(999);
@@ -186,7 +195,12 @@ class AdmissionTest {
     apply(move(1199, 1300, List.of()));
     assertThat(publish(999)).as("a heartbeat passes nothing unread").isEqualTo(TAKEN);
 
-    apply(move(1300, 1400, List.of(), new Unusable(1301, 1400, 100, Unusable.EXPIRED, "", null, null)));
+    apply(
+        move(
+            1300,
+            1400,
+            List.of(),
+            new Unusable(1301, 1400, 100, Unusable.EXPIRED, "", null, null)));
     assertThat(publish(1399)).isEqualTo("stamp_before_start");
     assertThat(publish(1399, Guess.GAP)).isEqualTo(TAKEN);
     assertThat(publish(1399)).as("the table lacks them already").isEqualTo(TAKEN);
@@ -228,7 +242,9 @@ class AdmissionTest {
     Proposal one = replay();
     assertThat(refusal(one)).isNull();
     assertThat(refusal(one)).isEqualTo(Reason.NOT_SET_ASIDE);
-    assertThat(kept()).singleElement().matches(each -> each.record().equals(Unusable.notKept(0, 599, 499)));
+    assertThat(kept())
+        .singleElement()
+        .matches(each -> each.record().equals(Unusable.notKept(0, 599, 499)));
   }
 
   @Test
@@ -246,7 +262,8 @@ class AdmissionTest {
   @Test
   void aLogWithATableTakesNoSeed() {
     publish(terms("", null), premises());
-    assertThat(refusal(new Proposal.Sow("restore", new UUID(7, 7), Cursors.none(5)))).isEqualTo(Reason.NOT_EMPTY);
+    assertThat(refusal(new Proposal.Sow("restore", new UUID(7, 7), Cursors.none(5))))
+        .isEqualTo(Reason.NOT_EMPTY);
   }
 
   @Test
@@ -302,7 +319,9 @@ class AdmissionTest {
     feed(120, junk(111));
     apply(move(120, 115, List.of()));
     long listed = kept().get(1).id();
-    apply(new Proposal.Save(new Claim.Resolve("t", List.of(listed)), List.of(change(111)), false, List.of()));
+    apply(
+        new Proposal.Save(
+            new Claim.Resolve("t", List.of(listed)), List.of(change(111)), false, List.of()));
     feed(130);
     direct(Change.delete("k"));
     output.batches.stream().map(Batch::contents).forEach(book::apply);
@@ -335,7 +354,8 @@ class AdmissionTest {
     apply(move(5, 4, List.of()));
     direct(Change.erase("k"));
     assertThat(ledger.lastChanges()).containsEntry("", 3L);
-    assertThat(output.batches.stream().flatMap(batch -> batch.contents().stated().sources().stream()))
+    assertThat(
+            output.batches.stream().flatMap(batch -> batch.contents().stated().sources().stream()))
         .isNotEmpty()
         .allMatch(source -> source.past() == null);
 

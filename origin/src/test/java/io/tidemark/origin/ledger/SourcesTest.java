@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Span;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;

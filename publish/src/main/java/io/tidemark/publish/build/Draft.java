@@ -1,11 +1,11 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.ledger.Premises;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -185,13 +185,8 @@ public final class Draft implements AutoCloseable {
         site.versions()
             .commit(
                 new NewVersion(
-                    number,
-                    transfers.getFirst(),
-                    deltas,
-                    totals().rows(),
-                    totals().bytes(),
-                    terms),
- premises));
+                    number, transfers.getFirst(), deltas, totals().rows(), totals().bytes(), terms),
+                premises));
   }
 
   @Override

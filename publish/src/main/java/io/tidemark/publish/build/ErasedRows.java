@@ -19,7 +19,14 @@ public final class ErasedRows {
   private final long lastLifted;
 
   private ErasedRows(@Nullable ErasureList list) {
-    lastLifted = list == null ? 0 : list.entries().filter(ErasureList.Entry::lifted).mapToLong(ErasureList.Entry::position).max().orElse(0);
+    lastLifted =
+        list == null
+            ? 0
+            : list.entries()
+                .filter(ErasureList.Entry::lifted)
+                .mapToLong(ErasureList.Entry::position)
+                .max()
+                .orElse(0);
     this.list = list == null || (list.size() == 0 && !seeding(list)) ? null : list;
   }
 

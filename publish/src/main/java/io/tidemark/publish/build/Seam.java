@@ -13,7 +13,8 @@ import java.util.TreeSet;
 /**
  * Where a stamp lies in the log. A plain position is a point; offsets make a ragged stretch.
  *
- * @param first the table reflects every change up to this position, but for erasures that have no source
+ * @param first the table reflects every change up to this position, but for erasures that have no
+ *     source
  * @param last and none after this one
  */
 public record Seam(Stamp stamp, long first, long last) {

@@ -1,9 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.ledger.Timeline;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** The sources, as a publish that is stamped with offsets needs them. */
 public interface SourceLedger {

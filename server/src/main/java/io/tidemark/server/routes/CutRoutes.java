@@ -1,6 +1,5 @@
 package io.tidemark.server.routes;
 
-import java.util.function.Supplier;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 
@@ -40,7 +41,7 @@ public final class WholeUpload {
     try (var origins = new Origins(List.of(args[0]), null)) {
       for (int i = 0; i < 2 * ROUNDS; i++) {
         var table = new TableReader(files, TableOptions.DEFAULTS);
-        time(new Attempt(origins, request, table, _ -> {}), i % 2 == 1);
+        time(new Attempt(origins, request, UUID.randomUUID(), table, _ -> {}), i % 2 == 1);
       }
     }
   }

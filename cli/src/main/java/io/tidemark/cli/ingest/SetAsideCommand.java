@@ -168,7 +168,7 @@ public final class SetAsideCommand extends Action {
       } catch (RefusedException e) {
         if (e.code().equals("not_set_aside")) {
           return null; // An attempt whose answer was lost has saved it.
-        } else if (e.status() == 400 || e.code().equals("identity_taken")) {
+        } else if (e.status() == 400 || e.code().equals("already_built")) {
           return String.valueOf(e.getMessage());
         }
         throw e;

@@ -32,7 +32,8 @@ public sealed interface Outcome {
     SEEDING(429),
     NOT_EMPTY(409),
     IDENTITY_TAKEN(409),
-    NOT_SET_ASIDE(404);
+    NOT_SET_ASIDE(404),
+    ALREADY_BUILT(409);
 
     private final int status;
 

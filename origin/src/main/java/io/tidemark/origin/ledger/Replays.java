@@ -21,7 +21,7 @@ record Replays(Sources sources, ReplicatedState control) {
     return records(claim).stream().noneMatch(record -> record.offset() <= built)
         ? null
         : new Outcome.Refused(
-            Outcome.Reason.IDENTITY_TAKEN,
+            Outcome.Reason.ALREADY_BUILT,
             "a build has read this source through offset %d. If its job used the record, the table has it; if not, the next build would drop a replay, so send the mended record to the topic. Then dismiss it"
                 .formatted(built));
   }

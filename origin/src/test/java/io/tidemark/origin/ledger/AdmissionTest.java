@@ -219,7 +219,7 @@ class AdmissionTest {
   void aRecordThatABuildHasPassedIsNotReplayed() {
     feed(2, junk(1));
     publish(2);
-    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+    assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
     assertThat(ledger.head()).isEqualTo(1);
     assertThat(kept()).hasSize(1);
   }
@@ -330,7 +330,7 @@ class AdmissionTest {
     restore(book.cursors());
     assertThat(ledger.sources().getFirst().timeline().generation()).isEqualTo(1);
     assertThat(kept().getFirst().id()).isGreaterThan(listed);
-    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+    assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
     assertThat(publish(98)).isEqualTo("stamp_before_start");
     assertThat(publish(118)).isEqualTo("offset_reused");
     assertThat(publish(130)).isEqualTo("replayed_records");
@@ -360,7 +360,7 @@ class AdmissionTest {
         .allMatch(source -> source.past() == null);
 
     format = 4;
-    assertThat(refusal(replay())).isEqualTo(Reason.IDENTITY_TAKEN);
+    assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
   }
 
   private void copy(Write write, long reach) {

@@ -258,6 +258,7 @@ public final class WriteRoutes {
           NOT_EMPTY,
           IDENTITY_TAKEN,
           NOT_SET_ASIDE,
+          ALREADY_BUILT,
           WRITER_EXPIRED,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,

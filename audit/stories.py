@@ -38,7 +38,7 @@ class Sick(Story):
     """Whoever leads gets each sickness in turn."""
 
     def rounds(self) -> None:
-        for kind in ["hang", "slow", "full", "lose_packets", "choke"]:
+        for kind in ["hang", "slow", "stall", "full", "lose_packets", "choke"]:
             time.sleep(WELL_S)
             node, t0 = self.leader(), now()
             self.record.add("fault", fault=kind, node=node.name, publishing=self.pipeline.publishing.is_set())

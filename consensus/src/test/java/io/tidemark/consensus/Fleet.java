@@ -135,6 +135,9 @@ final class Fleet {
     Duration syncTime = Duration.ofMillis(1);
     double loss;
 
+ /** Its disk hangs for 200 ms at a time, and is quick for 20 ms in between. */
+ boolean stalls;
+
     /** How many times faster than its link can send that other traffic joins its one queue. */
     private double overload = 1;
 
@@ -155,7 +158,7 @@ final class Fleet {
           new Env(
               real.clock(),
               real.loop(),
-              task -> real.loop().schedule(syncTime, () -> real.workers().execute(task)),
+              task -> real.loop().schedule(syncTime.plusNanos(stallNanos()), () -> real.workers().execute(task)),
               new Lossy(real),
               real.random());
       Map<String, String> addresses = new HashMap<>();
@@ -164,6 +167,10 @@ final class Fleet {
       var settings = new Settings(name, members, startWithout, snapshotBytes);
       driver = new RaftDriver(env, host.disk().folder("raft"), settings, addresses, this);
       driver.start();
+    }
+
+    private long stallNanos() {
+      return stalls ? Math.max(0, 200_000_000 - sim.nanos() % 220_000_000) : 0;
     }
 
     /** Says whether the frame has to wait for the process to go on. */

@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +29,8 @@ class SicknessTest {
     FULL_DISK("disk refuses writes", origin -> origin.host.disk().full(true)),
     FAILING_DISK("disk refuses writes", origin -> origin.host.disk().broken(true)),
     SLOW_DISK("disk is slow", origin -> origin.syncTime = ofMillis(450)),
-    HUNG_DISK("disk does not answer", origin -> origin.syncTime = Duration.ofDays(1)),
+    STALLING_DISK("disk is slow", origin -> origin.stalls = true),
+ HUNG_DISK("disk does not answer", origin -> origin.syncTime = Duration.ofDays(1)),
     LOSSY_LINK("link", origin -> origin.loss = 0.05),
     // Too little for a leader, and enough for a follower.
     CHOKED_LINK("", origin -> origin.host.linkRate(2_000_000)),
@@ -69,6 +71,12 @@ class SicknessTest {
       assertThat(fleet.leader()).isNotSameAs(sick);
       assertThat(fleet.term()).isEqualTo(term + 1);
     }
+  }
+
+  @Test
+  void aLossyLeaderOfFiveIsReplacedThoughItsLossesComeSlowly() {
+    var fleet = new Fleet(47, 5).settle();
+    endure(fleet, fleet.leader(), Sickness.LOSSY_LINK);
   }
 
   @ParameterizedTest
@@ -122,6 +130,33 @@ class SicknessTest {
       assertThat(worst).isLessThan(250);
       fleet.sim.runFor(ofSeconds(1));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING_DISK", "STALLING_DISK", "LOSSY_LINK"})
+  void aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp(Sickness sickness) {
+    strikeTheThirdLeader(seed, sickness);
+  }
+
+  @Test
+  @ExpectedToFail("a third leader in a row whose link is choked keeps the lead for a minute")
+  void soIsAChokedOne() {
+    strikeTheThirdLeader(1, Sickness.BADLY_CHOKED_LINK);
+  }
+
+  private static void strikeTheThirdLeader(long seed, Sickness sickness) {
+    var fleet = new Fleet(seed, 3).settle();
+    for (int turn = 0; turn < 2; turn++) {
+      Origin choked = fleet.leader();
+      choked.host.linkRate(1_000_000);
+      fleet.sim.runUntil(() -> fleet.leader() != null && fleet.leader() != choked, ofSeconds(5));
+      choked.host.linkRate(0);
+      fleet.sim.runFor(ofSeconds(1));
+    }
+    Origin sick = fleet.leader();
+    sickness.strike.accept(sick);
+    fleet.sim.runFor(ofSeconds(20));
+    assertThat(fleet.leader()).isNotNull().isNotSameAs(sick);
   }
 
   /** To a leader behind a deep queue, both its hand-over and the next leader seem in vain. */

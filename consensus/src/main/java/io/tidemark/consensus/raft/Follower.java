@@ -216,6 +216,6 @@ final class Follower implements Role {
   boolean trustsLeader() {
     boolean late = time.since(lateAt) <= GRUDGE;
     return !isSilent()
-        && !(late && health.mayReplaceLivingLeader() && health.othersAreClean(leader));
+        && !(late && health.mayReplace(leader) && health.othersAreClean(leader));
   }
 }

@@ -119,7 +119,7 @@ final class Leader implements Role {
       tryAnotherHeir(heir);
     } else if (sick
         && sinceHandOver > BETWEEN_HAND_OVERS
-        && health.mayReplaceLivingLeader()
+        && health.mayReplace(self.rank)
         && handOver(health::hasBeenWell)) {
       self.note(Event.HANDED_OVER_WHEN_SICK);
     }

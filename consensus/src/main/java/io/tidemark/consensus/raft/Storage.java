@@ -21,6 +21,9 @@ final class Storage {
   /** No one disk is on the path of a commit, so there is no hurry to blame one. */
   private static final long SLOW_FOR = 3 * SECOND;
 
+  /** How much faster a prompt time is credited. So a disk is slow if it is for two thirds of the time. */
+  private static final int MENDS = 2;
+
   /** One kind of write. */
   private static final class Lane {
     boolean busy;
@@ -51,7 +54,11 @@ final class Storage {
   private long writingThrough;
 
   private long promptUntil;
-  private long slowSince = Time.LONG_AGO;
+  private long begunAt;
+  private long endedAt;
+  private boolean wasSlow;
+
+  /** The time spent in and between slow writes, less what prompt ones have made good. */
   private long slowFor;
 
   Storage(Stored stored, Sizes sizes, Time time, Output out) {
@@ -143,9 +150,7 @@ final class Storage {
     }
     lane.busy = true;
     promptUntil = time.now() + PROMPT + bytes * NANOS_A_BYTE;
-    if (slowSince == Time.LONG_AGO) {
-      slowSince = time.now();
-    }
+    begunAt = time.now();
     return true;
   }
 
@@ -180,11 +185,17 @@ final class Storage {
     lane.busy = false;
     lane.failure = failure;
     if (lane != snapshots) {
-      boolean prompt = time.now() <= promptUntil;
-      slowFor = prompt ? 0 : time.since(slowSince);
-      slowSince = prompt ? Time.LONG_AGO : slowSince;
+      boolean slow = time.now() > promptUntil;
+      slowFor = Math.clamp(slow ? slowForNow() : slowFor - MENDS * time.since(endedAt), 0, SLOW_FOR + SECOND);
+      wasSlow = slow;
+      endedAt = time.now();
     }
     return lane;
+  }
+
+  /** Including the write under way, which is slow. */
+  private long slowForNow() {
+    return slowFor + time.since(wasSlow ? endedAt : begunAt);
   }
 
   /** What is wrong with the disk, or null. */
@@ -199,6 +210,6 @@ final class Storage {
       return "its disk does not answer";
     }
     boolean overdue = busy && time.now() > promptUntil;
-    return (overdue ? time.since(slowSince) : slowFor) > SLOW_FOR ? "its disk is slow" : null;
+    return (overdue ? slowForNow() : slowFor) > SLOW_FOR ? "its disk is slow" : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +48,18 @@ class SafeStartScriptsTest {
     forgetAWrite(s, true);
     s.b.startWithout("a");
     assertThatThrownBy(() -> s.pass(3000)).hasMessageContaining("no majority forgets a commit");
+  }
+
+  /** To the two that run, this is the story above: see the journal on why it cannot be mended. */
+  @Test
+  @ExpectedToFail("with one of three members dead, a second that restarts waits for it")
+  void withOneOfThreeDeadASecondRestartsAndWritesGoOn() {
+    var s = new Script(3);
+    s.a.kill();
+    s.restart(s.b);
+    s.favour(null);
+    s.pass(5000);
+    assertThat(s.leader()).isNotNull();
   }
 
   @Test

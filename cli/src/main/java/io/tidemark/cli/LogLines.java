@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Instant;
@@ -23,6 +25,10 @@ import org.slf4j.spi.SLF4JServiceProvider;
  * user or a peer chose can forge a line. TIDEMARK_LOG sets the level; libraries log one level less.
  */
 public final class LogLines implements SLF4JServiceProvider {
+  private static final int MOST_QUEUED_CHARS = 1 << 20;
+  private static final Duration FLUSH_LIMIT = Duration.ofSeconds(1);
+  private static volatile @Nullable LogQueue queue;
+
   private final Level level =
       Arrays.stream(Level.values())
           .filter(known -> known.name().equalsIgnoreCase(System.getenv("TIDEMARK_LOG")))
@@ -34,6 +40,26 @@ public final class LogLines implements SLF4JServiceProvider {
     System.setProperty("slf4j.provider", LogLines.class.getName());
     System.setProperty("slf4j.internal.verbosity", "WARN");
     System.setProperty("java.util.logging.config.class", FromJavaLogging.class.getName());
+  }
+
+  /**
+   * From now on no thread waits for standard error, but briefly after an error, which may be the
+   * process's last words. For nodes, whose threads must go on when nobody reads their log.
+   */
+  public static synchronized void detach() {
+    if (queue == null) {
+      queue = LogQueue.start(line -> System.err.print(line), MOST_QUEUED_CHARS);
+      Runtime.getRuntime().addShutdownHook(new Thread(LogLines::flush));
+    }
+  }
+
+  /** Waits briefly until all that was logged is written. */
+  public static void flush() {
+    Optional.ofNullable(queue).ifPresent(lines -> lines.flush(FLUSH_LIMIT));
+  }
+
+  static String dropped(long count) {
+    return format(Instant.now(), Level.WARN, "LogLines", count + " lines were dropped, as standard error was not read", null);
   }
 
   /** Made by the JDK if a library turns to {@code java.util.logging}. */
@@ -100,7 +126,16 @@ public final class LogLines implements SLF4JServiceProvider {
     protected void handleNormalizedLoggingCall(
         Level level, Marker marker, String pattern, Object[] arguments, Throwable failure) {
       String message = String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments));
-      System.err.print(format(Instant.now(), level, name, message, failure));
+      String line = format(Instant.now(), level, name, message, failure);
+      LogQueue lines = queue;
+      if (lines == null) {
+        System.err.print(line);
+        return;
+      }
+      lines.add(line);
+      if (level == Level.ERROR) {
+        flush();
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.cli.node;
 
+import io.tidemark.cli.LogLines;
 import io.tidemark.cli.Action;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -107,7 +108,8 @@ abstract class NodeCommand extends Action {
   @Override
   public final Integer call() throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeHost.exit(failure));
-    RunningNode running = start();
+    LogLines.detach();
+ RunningNode running = start();
     Thread waiting = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(running), "tidemark-leave"));
     Node node = running.node();
@@ -137,6 +139,7 @@ abstract class NodeCommand extends Action {
       NodeHost.exit(e);
     }
     LOG.info("stopped");
+ LogLines.flush();
     if (bySignal) {
       Runtime.getRuntime().halt(0); // A clean leave is no failure, whatever asked for it.
     }

@@ -1,12 +1,12 @@
 package io.tidemark.cli;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
@@ -59,7 +59,12 @@ public final class LogLines implements SLF4JServiceProvider {
   }
 
   static String dropped(long count) {
-    return format(Instant.now(), Level.WARN, "LogLines", count + " lines were dropped, as standard error was not read", null);
+    return format(
+        Instant.now(),
+        Level.WARN,
+        "LogLines",
+        count + " lines were dropped, as standard error was not read",
+        null);
   }
 
   /** Made by the JDK if a library turns to {@code java.util.logging}. */

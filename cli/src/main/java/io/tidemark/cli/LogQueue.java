@@ -48,7 +48,9 @@ final class LogQueue {
   synchronized void flush(Duration limit) {
     long end = System.nanoTime() + limit.toNanos();
     try {
-      for (long left; !lines.isEmpty() && (left = end - System.nanoTime()) > 0; ) {
+      for (long left = limit.toNanos();
+          !lines.isEmpty() && left > 0;
+          left = end - System.nanoTime()) {
         TimeUnit.NANOSECONDS.timedWait(this, left);
       }
     } catch (InterruptedException _) {

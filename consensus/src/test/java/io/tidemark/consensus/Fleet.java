@@ -135,8 +135,8 @@ final class Fleet {
     Duration syncTime = Duration.ofMillis(1);
     double loss;
 
- /** Its disk hangs for 200 ms at a time, and is quick for 20 ms in between. */
- boolean stalls;
+    /** Its disk hangs for 200 ms at a time, and is quick for 20 ms in between. */
+    boolean stalls;
 
     /** How many times faster than its link can send that other traffic joins its one queue. */
     private double overload = 1;
@@ -158,7 +158,10 @@ final class Fleet {
           new Env(
               real.clock(),
               real.loop(),
-              task -> real.loop().schedule(syncTime.plusNanos(stallNanos()), () -> real.workers().execute(task)),
+              task ->
+                  real.loop()
+                      .schedule(
+                          syncTime.plusNanos(stallNanos()), () -> real.workers().execute(task)),
               new Lossy(real),
               real.random());
       Map<String, String> addresses = new HashMap<>();

@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a dead or sick member costs a writer, in simulated time, at 2,000 changes a second. */
 class SicknessTest {
@@ -30,7 +30,7 @@ class SicknessTest {
     FAILING_DISK("disk refuses writes", origin -> origin.host.disk().broken(true)),
     SLOW_DISK("disk is slow", origin -> origin.syncTime = ofMillis(450)),
     STALLING_DISK("disk is slow", origin -> origin.stalls = true),
- HUNG_DISK("disk does not answer", origin -> origin.syncTime = Duration.ofDays(1)),
+    HUNG_DISK("disk does not answer", origin -> origin.syncTime = Duration.ofDays(1)),
     LOSSY_LINK("link", origin -> origin.loss = 0.05),
     // Too little for a leader, and enough for a follower.
     CHOKED_LINK("", origin -> origin.host.linkRate(2_000_000)),

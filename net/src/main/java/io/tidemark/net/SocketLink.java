@@ -213,6 +213,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
           fail(objection);
           break;
         } else if (frame == null) {
+          if (reader.heldBytes() > 0) {
+            receiver.onProgress();
+          }
           break;
         }
         receiver.onFrame(frame);

@@ -188,7 +188,7 @@ class TransportTest {
     server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
     assertThat(exchange(new byte[] {'T', 'D', 'M', 'K', 9, 0, 0, 1}))
         .hasSize(24)
-        .startsWith('T', 'D', 'M', 'K', 2);
+        .startsWith('T', 'D', 'M', 'K', 3);
     assertThat(exchange("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEmpty();
     assertThat(
             new Hello(2, Plane.STREAM, false, true, Membership.NONE)

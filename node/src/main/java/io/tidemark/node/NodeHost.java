@@ -8,6 +8,8 @@ import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.slf4j.Logger;
@@ -25,7 +27,7 @@ public final class NodeHost implements AutoCloseable {
 
   public NodeHost(Role role, NodeOptions options) throws IOException {
     try {
-      opened.push(FolderLock.acquire(options.dir()));
+      lock(role, options.dir());
       this.disk = new FileDisk(options.dir());
       this.http = new NodeHttp(role, options);
       opened.push(http);
@@ -43,6 +45,20 @@ public final class NodeHost implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  /** A relay needs nothing that is on its disk, so a broken one is no reason not to start. */
+  private void lock(Role role, Path folder) throws IOException {
+    try {
+      opened.push(FolderLock.acquire(folder));
+    } catch (IOException e) {
+      if (role != Role.RELAY
+          || e instanceof FolderLock.InUseException
+          || !Files.isDirectory(folder)) {
+        throw e;
+      }
+      LOG.warn("going on without a lock on {}: {}", folder, e.toString());
     }
   }
 

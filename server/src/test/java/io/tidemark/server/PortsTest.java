@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -220,7 +221,7 @@ class PortsTest {
             answered.complete(false);
           }
         };
-    byte[] greeting = new Encoder().u8(1).string("z").varint(1).string("z").toBytes();
+    byte[] greeting = new Encoder().u8(2).string("z").varint(1).string("z").toBytes();
     try (var caller = new Transport(null, credentials, answered::completeExceptionally)) {
       Env env = caller.streamEnv();
       env.loop()
@@ -252,6 +253,25 @@ class PortsTest {
     assertThat(answer(port, null, ping)).isEmpty();
     try (var plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
       assertThat(answer(plain, ping)).isNotEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void aRelayStartsOnADiskThatTakesNoLockAndAnOriginDoesNot() throws IOException {
+    var options =
+        NodeOptions.loopback(dir.resolve("broken"), "broken", List.of(origin.node().http()));
+    Files.createDirectories(dir.resolve("broken/lock"));
+    assertThatThrownBy(() -> OriginNode.start(options, OriginOptions.of(Map.of())))
+        .hasMessageContaining("lock");
+    try (var started =
+            RelayNode.start(
+                options.withCredentials(CREDENTIALS.get(Grant.RELAY)),
+                BulkSettings.defaults(),
+                StreamSettings.defaults());
+        var caller =
+            new Origins(
+                List.of(started.node().http()), CREDENTIALS.get(Grant.MONITOR), Grant.NODES)) {
+      caller.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
     }
   }
 

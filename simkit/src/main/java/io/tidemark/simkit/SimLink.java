@@ -180,6 +180,8 @@ final class SimLink implements Link {
           pump();
           if (last) {
             to.deliver(frame);
+          } else if (to.state == State.OPEN && to.receiver != null) {
+            to.receiver.onProgress();
           }
         });
     if (!queue.isEmpty()) {

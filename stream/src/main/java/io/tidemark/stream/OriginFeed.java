@@ -12,6 +12,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.history.HistoryServer;
+import io.tidemark.stream.history.LostLog;
 import io.tidemark.stream.history.Refill;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.BlockingReader;
@@ -215,6 +216,11 @@ public final class OriginFeed extends LocalFeed {
     return log.problem();
   }
 
+  /** A gap that could not be filled, because the peers have it too; null if there is none. */
+  public @Nullable LostLog lost() {
+    return refill.lost();
+  }
+
   /** Sets who gets the reports that reach this origin. It is called on the loop. */
   public void onReports(Consumer<List<Report>> consumer) {
     reports = consumer;
@@ -281,7 +287,7 @@ public final class OriginFeed extends LocalFeed {
     env.every(
         SCRUB_EVERY,
         () -> {
-          if (!closed) {
+          if (!closed && !log.isStalled()) {
             log.scrubNext();
           }
         });

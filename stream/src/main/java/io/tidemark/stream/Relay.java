@@ -167,6 +167,9 @@ public final class Relay {
                 .orElse(live.head()));
     sealer.trim();
     BatchLog log = uplink.log();
+    if (log.isStalled()) {
+      return;
+    }
     long room = log.problem() == null ? settings.diskBytes() : 0;
     if (log.held().after() < catalog.logAfter() || log.bytes() > room) {
       log.trim(catalog.logAfter(), needed, room);

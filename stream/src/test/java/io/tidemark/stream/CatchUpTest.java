@@ -40,6 +40,20 @@ class CatchUpTest {
   }
 
   @Test
+  void aRelayWhoseDiskHangsSaysSoAndServesAChildThatIsFarBehind() {
+    var tree = new Tree(1, 0);
+    tree.origins.changesPerStep = 200;
+    tree.sim.runFor(seconds(10));
+    tree.origins.changesPerStep = 1;
+    tree.relayDisksHang = true;
+    tree.startReader("sub-0");
+    tree.awaitLive();
+
+    tree.sim.runFor(seconds(11));
+    assertThat(tree.relays.get("relay-0").health().reason()).contains("disk does not answer");
+  }
+
+  @Test
   void aBurstPastTheRelaysLinksIsDrainedWithLittleWaste() {
     var tree = new Tree(Seed.fresh(), 2, 20, Tree.SMALL.withSizes(4 << 20, 256 << 10, 1 << 30));
     tree.hosts("relay").forEach(host -> host.linkRate(20_000_000));

@@ -54,6 +54,80 @@ class OriginLogTest {
     assertHoldsTheWholeLog();
   }
 
+  private CompletableFuture<Void> fillAnEmptyDisk() {
+    host.kill();
+    host.disk().wipe();
+    return tree.startOrigin("origin-0")
+        .fill(0, tree.origins.head(), tree.origins.chain(), tree.origins.members());
+  }
+
+  @Test
+  void aSilentPeerCostsACopyOneWait() {
+    tree.origins.paused = true;
+    for (int i = 0; i < 20; i++) {
+      tree.origins.save(1, 200_000);
+    }
+    tree.sim.runFor(seconds(1));
+    tree.sim.host("origin-1").pause();
+    tree.sim.await(fillAnEmptyDisk(), seconds(4));
+    assertHoldsTheWholeLog();
+  }
+
+  @Test
+  void aCopyOverAVerySlowLinkIsNotTimedOut() {
+    tree.origins.paused = true;
+    tree.origins.save(1, 900_000);
+    tree.sim.runFor(seconds(1));
+    host.linkRate(80_000);
+    tree.sim.await(fillAnEmptyDisk(), seconds(400));
+    assertHoldsTheWholeLog();
+  }
+
+  @Test
+  void aCopyGoesOnFromWhereThePeersHaveDroppedTheLog() {
+    tree.sim.runFor(seconds(5));
+    tree.origins.paused = true;
+    host.kill();
+    host.disk().wipe();
+    OriginFeed behind = tree.startOrigin("origin-0");
+    tree.origins.cutOff("origin-0");
+    long dropped = log.get(300).after();
+    tree.origins.dropThrough(dropped);
+    tree.sim.runFor(seconds(1));
+
+    tree.sim.await(
+        behind.fill(0, tree.origins.head(), tree.origins.chain(), tree.origins.members()),
+        seconds(5));
+    assertThat(behind.after()).isBetween(1L, dropped);
+    assertThat(behind.through()).isEqualTo(tree.origins.head());
+  }
+
+  @Test
+  void aGapCountsAsLostOnlyOnceEveryPeerHasSaidThatItHasItToo() {
+    tree.sim.runFor(seconds(5));
+    tree.origins.changesPerStep = 0;
+    tree.sim.host("origin-2").kill();
+    for (String name : List.of("origin-0", "origin-1")) {
+      spoilTheOldestFile(name);
+    }
+    tree.sim.runFor(seconds(30));
+    assertThat(feed().after()).isPositive();
+    assertThat(feed().lost()).isNull();
+
+    spoilTheOldestFile("origin-2");
+    tree.startOrigin("origin-2");
+    tree.sim.runFor(seconds(30));
+    assertThat(feed().lost().after()).isZero();
+    assertThat(feed().lost().through()).isBetween(1L, feed().after());
+    assertThat(feed().lost().peers()).isEqualTo(2);
+  }
+
+  private void spoilTheOldestFile(String origin) {
+    var disk = tree.sim.host(origin).disk();
+    disk.corrupt(
+        disk.paths().stream().filter(path -> path.endsWith(".log")).findFirst().orElseThrow(), 20);
+  }
+
   @Test
   void aFillThatNoPeerCanServeFails() {
     assertThatThrownBy(

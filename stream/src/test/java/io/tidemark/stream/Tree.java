@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -48,6 +49,9 @@ final class Tree {
 
   /** How many connections to parents the subscribers have opened. */
   int dials;
+
+  /** Whatever a relay's stream gives its workers never ends. */
+  boolean relayDisksHang;
 
   private final StreamSettings settings;
 
@@ -120,8 +124,14 @@ final class Tree {
   }
 
   private Env tapped(Env env) {
+    Executor workers =
+        task -> {
+          if (!relayDisksHang) {
+            env.workers().execute(task);
+          }
+        };
     return TappedLink.around(
-        env,
+        new Env(env.clock(), env.loop(), workers, env.network(), env.random()),
         (plane, end) -> {
           boolean child = plane == Plane.STREAM && end == TappedLink.End.ACCEPTED;
           linksAccepted += child ? 1 : 0;

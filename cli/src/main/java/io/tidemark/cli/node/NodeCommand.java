@@ -1,7 +1,7 @@
 package io.tidemark.cli.node;
 
-import io.tidemark.cli.LogLines;
 import io.tidemark.cli.Action;
+import io.tidemark.cli.LogLines;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
@@ -109,7 +109,7 @@ abstract class NodeCommand extends Action {
   public final Integer call() throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeHost.exit(failure));
     LogLines.detach();
- RunningNode running = start();
+    RunningNode running = start();
     Thread waiting = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(running), "tidemark-leave"));
     Node node = running.node();
@@ -139,7 +139,7 @@ abstract class NodeCommand extends Action {
       NodeHost.exit(e);
     }
     LOG.info("stopped");
- LogLines.flush();
+    LogLines.flush();
     if (bySignal) {
       Runtime.getRuntime().halt(0); // A clean leave is no failure, whatever asked for it.
     }

@@ -215,7 +215,6 @@ final class Follower implements Role {
 
   boolean trustsLeader() {
     boolean late = time.since(lateAt) <= GRUDGE;
-    return !isSilent()
-        && !(late && health.mayReplace(leader) && health.othersAreClean(leader));
+    return !isSilent() && !(late && health.mayReplace(leader) && health.othersAreClean(leader));
   }
 }

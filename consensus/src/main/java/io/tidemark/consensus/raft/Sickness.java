@@ -1,6 +1,5 @@
 package io.tidemark.consensus.raft;
 
-import java.util.stream.IntStream;
 import static io.tidemark.consensus.raft.Time.MS;
 import static io.tidemark.consensus.raft.Time.SECOND;
 
@@ -8,6 +7,7 @@ import io.tidemark.consensus.raft.Message.Pulse;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,10 @@ final class Sickness {
   static final long PULSE_EVERY = 20 * MS;
   private static final long GONE = SECOND;
 
-  /** The sum of grades that blames a member with two links, which a loss of 5% one way takes to about 10. Each further link adds one. */
+  /**
+   * The sum of grades that blames a member with two links, which a loss of 5% one way takes to
+   * about 10. Each further link adds one.
+   */
   private static final int POOR = 5;
 
   /** The grade from which a link is not clean. */
@@ -54,7 +57,7 @@ final class Sickness {
   private final long[] strangerAt;
   private final long[] blamedAt;
   private final long[] sickAt;
- private final long[] chokedAt;
+  private final long[] chokedAt;
 
   /** By member, the grades of the links among the others, and the part of them that fades. */
   private final double[] backgrounds;
@@ -79,7 +82,7 @@ final class Sickness {
     Arrays.fill(strangerAt, Time.LONG_AGO);
     this.blamedAt = strangerAt.clone();
     this.sickAt = strangerAt.clone();
- this.chokedAt = strangerAt.clone();
+    this.chokedAt = strangerAt.clone();
     this.backgrounds = new double[self.size];
     this.hiccups = new double[self.size];
     this.grades = new byte[self.size];
@@ -102,9 +105,9 @@ final class Sickness {
         blamedAt[member] = time.now();
       }
       if (isChoked(member)) {
- chokedAt[member] = time.now();
- }
- if (isSick(member)) {
+        chokedAt[member] = time.now();
+      }
+      if (isSick(member)) {
         sickAt[member] = time.now();
       }
     }
@@ -173,7 +176,7 @@ final class Sickness {
     int own = 0;
     int ownLinks = 0;
     int poorLinks = 0;
- int touchedLinks = 0;
+    int touchedLinks = 0;
     int rest = 0;
     int restLinks = 0;
     int restHiccups = 0;
@@ -185,7 +188,7 @@ final class Sickness {
             own += grade;
             ownLinks++;
             poorLinks += grade > 1 ? 1 : 0;
- touchedLinks += grade > 0 ? 1 : 0;
+            touchedLinks += grade > 0 ? 1 : 0;
           } else {
             rest += grade;
             restLinks++;
@@ -203,7 +206,8 @@ final class Sickness {
   }
 
   private boolean isChoked(int member) {
-    return IntStream.range(0, self.size).anyMatch(to -> isHeard(to) && grade(member, to) >= PeerWatch.CHOKED);
+    return IntStream.range(0, self.size)
+        .anyMatch(to -> isHeard(to) && grade(member, to) >= PeerWatch.CHOKED);
   }
 
   private int fewestHiccups() {
@@ -230,8 +234,6 @@ final class Sickness {
     String disk = self.storage.trouble();
     return disk == null && self.isCrowded() ? "it has long been unable to take a snapshot" : disk;
   }
-
-  
 
   /** What is wrong with a member, in words, or null. */
   @Nullable String trouble(int member) {
@@ -339,12 +341,18 @@ final class Sickness {
   }
 
   /**
-   * Once the others have had their turn and done no better, a living leader is left in peace, unless
-   * it is sick while a majority has been well. A choked link is no such case: the others' may be too, and seem well only while they carry little.
+   * Once the others have had their turn and done no better, a living leader is left in peace,
+   * unless it is sick while a majority has been well. A choked link is no such case: the others'
+   * may be too, and seem well only while they carry little.
    */
   boolean mayReplace(int leader) {
     return vainChanges < self.size - 1
         || time.since(changedAt) > TRY_AGAIN
-        || (isSick(leader) && time.since(chokedAt[leader]) > CONVALESCENCE && IntStream.range(0, self.size).filter(member -> isHeard(member) && hasBeenWell(member)).count() >= self.majority);
+        || (isSick(leader)
+            && time.since(chokedAt[leader]) > CONVALESCENCE
+            && IntStream.range(0, self.size)
+                    .filter(member -> isHeard(member) && hasBeenWell(member))
+                    .count()
+                >= self.majority);
   }
 }

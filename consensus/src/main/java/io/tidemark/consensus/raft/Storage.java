@@ -21,7 +21,10 @@ final class Storage {
   /** No one disk is on the path of a commit, so there is no hurry to blame one. */
   private static final long SLOW_FOR = 3 * SECOND;
 
-  /** How much faster a prompt time is credited. So a disk is slow if it is for two thirds of the time. */
+  /**
+   * How much faster a prompt time is credited. So a disk is slow if it is for two thirds of the
+   * time.
+   */
   private static final int MENDS = 2;
 
   /** One kind of write. */
@@ -186,7 +189,9 @@ final class Storage {
     lane.failure = failure;
     if (lane != snapshots) {
       boolean slow = time.now() > promptUntil;
-      slowFor = Math.clamp(slow ? slowForNow() : slowFor - MENDS * time.since(endedAt), 0, SLOW_FOR + SECOND);
+      slowFor =
+          Math.clamp(
+              slow ? slowForNow() : slowFor - MENDS * time.since(endedAt), 0, SLOW_FOR + SECOND);
       wasSlow = slow;
       endedAt = time.now();
     }

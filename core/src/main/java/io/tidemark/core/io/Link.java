@@ -13,6 +13,9 @@ public interface Link {
     /** Throwing {@link MalformedException} closes the link. */
     void onFrame(byte[] frame);
 
+    /** More of a frame has come, and not yet all. */
+    default void onProgress() {}
+
     /** Everything sent so far has left the queue. */
     default void onDrained() {}
 

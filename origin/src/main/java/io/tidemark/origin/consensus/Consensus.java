@@ -22,6 +22,7 @@ import io.tidemark.origin.writes.LeaderClock;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
+import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,8 @@ public final class Consensus {
   private final ConsensusOptions options;
   private final Env env;
   private final TableChecks tables;
+  private final OriginFeed feed;
+  private final ReplicatedState control;
   private final long clockId;
   private final CatchUp catchUp;
   private final Applier applier;
@@ -64,6 +67,7 @@ public final class Consensus {
   private final Router router;
   private final Proofs proofs;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
+  private volatile Predicate<String> isReady = _ -> false;
   private volatile boolean closed;
   private List<?> announced = List.of();
   private @Nullable String knownLeader;
@@ -89,6 +93,8 @@ public final class Consensus {
     this.options = options;
     this.env = loops.raft;
     this.tables = tables;
+    this.feed = feed;
+    this.control = control;
     clockId = env.random().nextLong();
     Map<String, String> others = options.others();
     catchUp =
@@ -122,7 +128,9 @@ public final class Consensus {
             tables,
             applier,
             replication::propose);
-    succession = new Succession(options.self().name(), applier::hasTable, applier::hasRoom);
+    succession =
+        new Succession(
+            options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
     convalescence = new Convalescence(options.self().name(), others.size() + 1);
     router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
     proofs =
@@ -150,8 +158,13 @@ public final class Consensus {
     return options.self().name().equals(name) && !isLeader() ? null : name;
   }
 
-  /** Returns at once. The member then waits for its peers, joins Raft and catches up. */
-  public void start() {
+  /**
+   * Returns at once. The member then waits for its peers, joins Raft and catches up.
+   *
+   * @param ready whether a peer has lately said that it is ready, and so is fit to lead
+   */
+  public void start(Predicate<String> ready) {
+    isReady = ready;
     options
         .startWithout()
         .forEach(name ->
@@ -199,7 +212,8 @@ public final class Consensus {
   }
 
   private void yieldIfUnfit() {
-    Predicate<String> heirs = succession.heirs(isLeader(), queues.lacksTable(), room.isLow());
+    Predicate<String> heirs =
+        succession.heirs(isLeader(), caughtUp(), queues.lacksTable(), room.isLow());
     if (heirs != null) {
       handOver(heirs);
     }
@@ -313,12 +327,33 @@ public final class Consensus {
       return "room on its disk, which is full";
     }
     String peers = replication.status().waitingFor();
-    return peers != null ? peers : catchUp.waitingFor();
+    String loss = loss();
+    return peers != null
+        ? peers
+        : loss != null ? "its log to be put back (" + loss + ")" : catchUp.waitingFor();
+  }
+
+  /** A stretch of the retained log that no origin has, or null. */
+  public @Nullable LostLog lostLog() {
+    LostLog lost = feed.lost();
+    return lost != null
+            && lost.peers() == options.others().size()
+            && lost.through() > control.logAfter()
+        ? lost
+        : null;
+  }
+
+  private @Nullable String loss() {
+    LostLog lost = lostLog();
+    return lost == null
+        ? null
+        : "positions %d to %d are damaged or missing in log/ on every origin"
+            .formatted(lost.after() + 1, lost.through());
   }
 
   /** Trouble with this member's disk or links, in words, or null. */
   public @Nullable String problem() {
-    String sickness = sickness();
+    String sickness = Optional.ofNullable(sickness()).orElseGet(this::loss);
     return sickness == null && room.isLow()
         ? "the disk is nearly full; writes are refused unless a majority of origins has room"
         : sickness;
@@ -387,10 +422,12 @@ public final class Consensus {
     return replication.raft().handOver(heirs);
   }
 
-  /** Hands over and stops. The loops must run until it completes. */
+  /** Hands over, to a ready member if it can, and stops. The loops must run until it completes. */
   public CompletableFuture<Void> close() {
     closed = true;
-    return handOver(_ -> true).thenCompose(_ -> stop());
+    return handOver(isReady)
+        .thenCompose(done -> done ? CompletableFuture.completedFuture(true) : handOver(_ -> true))
+        .thenCompose(_ -> stop());
   }
 
   /** Stops as if the process had died. */

@@ -14,9 +14,11 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.DeciderRunner;
+import io.tidemark.origin.control.GapCloser;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.FleetWatch;
+import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.OriginTables;
@@ -25,6 +27,7 @@ import io.tidemark.origin.tables.SnapshotCutter;
 import io.tidemark.stream.MirroredFeed;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.history.LostLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
@@ -35,9 +38,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All of an origin but its HTTP and its builds. Safe on any thread. */
 public final class Origin {
+  private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
   private static final Duration OFTEN = Duration.ofMillis(100);
   private static final Duration SELDOM = Duration.ofSeconds(1);
   private static final long CLOSE_SECONDS = 3;
@@ -123,12 +129,14 @@ public final class Origin {
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);
-    consensus.start();
+    consensus.start(name ->
+        Optional.ofNullable(peers.standing(name)).filter(OriginStanding::ready).isPresent());
     var steward =
         new DeciderRunner(
             state, proposer, watch, settings.control, consensus::wallMillis, feed::positionAt);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
+    chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
     chores.repeat(OFTEN, "roll back a halted version", asLeader(() -> rollbacks.afterHalt(random)));
     chores.repeat(
         SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
@@ -150,6 +158,21 @@ public final class Origin {
 
   private Supplier<CompletableFuture<?>> asLeader(Supplier<CompletableFuture<?>> chore) {
     return () -> leads() ? chore.get() : NOTHING;
+  }
+
+  /** Unlike the other chores it does not wait to be caught up, which the gap prevents. */
+  private CompletableFuture<?> closeGap() {
+    LostLog lost = consensus.isLeader() ? consensus.lostLog() : null;
+    Optional<Command> step =
+        lost == null
+            ? Optional.empty()
+            : GapCloser.decide(state.control(), lost.through(), consensus.wallMillis());
+    if (step.orElse(null) instanceof Command.Sweep sweep) {
+      LOG.warn(
+          "The log is dropped through position {}: part of it is lost on every origin, and no table needs it",
+          sweep.oldThrough());
+    }
+    return step.isPresent() ? proposer.propose(step.get()) : NOTHING;
   }
 
   private CompletableFuture<?> enrol() {

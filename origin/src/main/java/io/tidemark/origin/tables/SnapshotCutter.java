@@ -12,6 +12,7 @@ import io.tidemark.replica.ExactState;
 import io.tidemark.replica.SnapshotWriter;
 import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
+import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,12 @@ public final class SnapshotCutter {
     if (env.clock().nanos() < restUntilNanos) {
       return CompletableFuture.completedFuture(null);
     }
-    long oldThrough = feed.positionAt(wallMillis - settings.logRetention().toMillis());
+    // Changes that are lost from the log are still in the table, until the next restart.
+    LostLog lost = feed.lost();
+    long oldThrough =
+        Math.max(
+            lost == null ? 0 : lost.through(),
+            feed.positionAt(wallMillis - settings.logRetention().toMillis()));
     for (Published version : versions.history().inService()) {
       boolean served =
           version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING;

@@ -101,9 +101,19 @@ public final class TestCluster implements AutoCloseable {
 
   TestMember start(String name, String... without) throws IOException {
     var member =
-        new TestMember(options(name, without), folder(name), credentials.get(name), faults(name));
+        new TestMember(
+            options(name, without),
+            folder(name),
+            credentials.get(name),
+            faults(name),
+            this::isCaughtUp);
     running.put(name, member);
     return member;
+  }
+
+  private boolean isCaughtUp(String name) {
+    TestMember member = running.get(name);
+    return member != null && member.consensus.caughtUp();
   }
 
   private ConsensusOptions options(String name, String... without) {

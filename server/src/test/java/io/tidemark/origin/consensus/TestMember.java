@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One member on real sockets and files, with a real log and a replicated list of commands. */
@@ -50,7 +51,12 @@ final class TestMember implements AutoCloseable, ReplicatedState, TableChecks {
   private final HttpServer http;
   private final Bulk bulk;
 
-  TestMember(ConsensusOptions options, Path folder, Credentials credentials, Faults faults)
+  TestMember(
+      ConsensusOptions options,
+      Path folder,
+      Credentials credentials,
+      Faults faults,
+      Predicate<String> ready)
       throws IOException {
     Node self = options.self();
     var disk = new FileDisk(folder);
@@ -73,7 +79,7 @@ final class TestMember implements AutoCloseable, ReplicatedState, TableChecks {
             options, loops, faults.on(disk.folder("journal")), highWater, feed, this, this);
     new WriteRoutes(consensus).addTo(http);
     http.start();
-    consensus.start();
+    consensus.start(ready);
     transport.streamEnv().every(Duration.ofMillis(20), () -> announce(options));
   }
 

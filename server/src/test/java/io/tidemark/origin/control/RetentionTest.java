@@ -44,6 +44,35 @@ class RetentionTest {
     assertThat(story.control().retainedManifests()).doesNotContain(first.manifest());
   }
 
+  private void closeGap(long end) {
+    GapCloser.decide(story.control(), end, story.version(1).statusMillis())
+        .ifPresent(step -> {
+          story.apply(step);
+          closeGap(end);
+        });
+  }
+
+  @Test
+  void aGapThatNoOriginCanFillIsDroppedOnceNoTableNeedsIt() {
+    story.refresh();
+    hold("before", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, AGED);
+    story.run(Duration.ofSeconds(5));
+    long gapEnd = story.head;
+    Control needy = story.control();
+    closeGap(gapEnd);
+    assertThat(story.control()).isEqualTo(needy);
+
+    story.run(Duration.ofSeconds(5));
+    freshSnapshot();
+    hold("after", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, AGED);
+    closeGap(gapEnd);
+    assertThat(story.control().logAfter()).isEqualTo(gapEnd);
+    assertThat(story.control().holds().all())
+        .extracting(Hold::name)
+        .contains("after")
+        .doesNotContain("before");
+  }
+
   @Test
   void droppingOldLogSendsTheFleetOneCatalogAMinute() {
     story.run(AGED);

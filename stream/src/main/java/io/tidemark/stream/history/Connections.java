@@ -25,6 +25,7 @@ final class Connections {
   private final Role role;
   private final Map<Node, Connection> connections = new LinkedHashMap<>();
   private long nextId;
+  private long progressNanos = Long.MIN_VALUE;
 
   Connections(Env env, Role role) {
     this.env = env;
@@ -43,6 +44,14 @@ final class Connections {
     }
     connection.open.put(nextId, new Open(question, then));
     connection.link.send(new HistoryRequest(nextId++, role, logId, question).toBytes());
+  }
+
+  /**
+   * When a part of any answer last came. On a slow link the others queue behind it, so it is
+   * progress for all.
+   */
+  long progressNanos() {
+    return progressNanos;
   }
 
   void closeAll() {
@@ -83,6 +92,11 @@ final class Connections {
     }
 
     @Override
+    public void onProgress() {
+      progressNanos = env.clock().nanos();
+    }
+
+    @Override
     public void onClose(String reason) {
       if (!closed) {
         closed = true;
@@ -94,7 +108,8 @@ final class Connections {
     }
 
     void closeIfQuiet() {
-      Duration left = QUIET_LIMIT.minusNanos(env.clock().nanos() - quietSinceNanos);
+      long since = open.isEmpty() ? quietSinceNanos : Math.max(quietSinceNanos, progressNanos);
+      Duration left = QUIET_LIMIT.minusNanos(env.clock().nanos() - since);
       if (!closed && left.isPositive()) {
         env.loop().schedule(left, this::closeIfQuiet);
       } else {

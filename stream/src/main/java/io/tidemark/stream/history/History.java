@@ -24,6 +24,7 @@ import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,11 @@ public final class History {
   private int era;
 
   private long sealedFromNanos;
+
+  /** Through where a peer has said that the origins no longer keep the log. */
+  private long dropped;
+
+  private @Nullable Node lastToAnswer;
 
   /** The sources are those to ask for what this node lacks, best first. */
   public History(
@@ -127,7 +134,7 @@ public final class History {
     if (batches.isEmpty()) {
       batches = cache.read(after, through);
     }
-    if (!batches.isEmpty() || !log.held().hasAfter(after)) {
+    if (!batches.isEmpty() || !log.held().hasAfter(after) || log.isStalled()) {
       return completedFuture(batches);
     }
     return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));
@@ -151,10 +158,30 @@ public final class History {
    */
   public void forget() {
     era++;
+    dropped = 0;
     cache.clear();
     diskReads.clear();
     fetches.clear();
     connections.closeAll();
+  }
+
+  /** The origins keep the log after this position. A peer may know that before this node does. */
+  long logAfter() {
+    return Math.max(dropped, live.logAfter());
+  }
+
+  /**
+   * Where the gap ends that follows this position. It is the position itself unless this node is
+   * sure of one: not while it is behind, or its disk may yet take those batches.
+   */
+  long sureGapEnd(long after) {
+    boolean settled = log.problem() == null && !log.isQueued(after) && !log.held().hasAfter(after);
+    return settled && after < live.head() ? gapEnd(after, live.head()) : after;
+  }
+
+  /** Whether the disk has stopped answering, so that nothing should wait for it. */
+  boolean isDiskStalled() {
+    return log.isStalled();
   }
 
   int era() {
@@ -184,8 +211,7 @@ public final class History {
       return completedFuture(held);
     }
     if (after < live.logAfter() && role != Role.SUBSCRIBER) {
-      return failedFuture(
-          new IOException("the origins have dropped the log through position " + live.logAfter()));
+      return failedFuture(droppedThrough(live.logAfter()));
     }
     Fetch fetch = fetches.get(after);
     if (fetch == null) {
@@ -197,6 +223,10 @@ public final class History {
       return started.result().whenComplete((_, _) -> fetches.remove(after, started));
     }
     return fetch.result().thenApply(batches -> Batches.take(batches, through, Batches.READ_BYTES));
+  }
+
+  private static IOException droppedThrough(long position) {
+    return new IOException("the origins have dropped the log through position " + position);
   }
 
   /** Where what this node holds or is fetching starts again. */
@@ -219,6 +249,10 @@ public final class History {
         .thenCompose(reply -> {
           if (era != askedIn) {
             return failedFuture(new IOException("the log was replaced"));
+          }
+          if (reply.answer() instanceof HistoryResponse.Dropped(long end)) {
+            dropped = Math.max(dropped, end);
+            return failedFuture(droppedThrough(end));
           }
           if (reply.answer() instanceof HistoryResponse.Sealed sealed) {
             return takeSealed(sealed.manifest(), reply.from(), after, through);
@@ -291,6 +325,22 @@ public final class History {
     Catalog catalog = live.catalog();
     UUID logId = catalog == null ? null : catalog.logId();
     return HistoryFetch.run(
-        env, sources, (node, then) -> connections.ask(node, logId, question, then));
+            env,
+            this::bestFirst,
+            (node, then) -> connections.ask(node, logId, question, then),
+            connections::progressNanos)
+        .thenApply(reply -> {
+          lastToAnswer = reply.from();
+          return reply;
+        });
+  }
+
+  /** Nothing else ranks an origin's peers, so a silent one would cost every question a wait. */
+  private List<Node> bestFirst() {
+    return role != Role.ORIGIN
+        ? sources.get()
+        : sources.get().stream()
+            .sorted(Comparator.comparing(node -> !node.equals(lastToAnswer)))
+            .toList();
   }
 }

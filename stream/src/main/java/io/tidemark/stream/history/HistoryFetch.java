@@ -10,13 +10,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * One question, put to a node's sources in turn until one answers. The best source is asked at
  * once, and again whenever another becomes the best, so a frozen parent holds a question up no
  * longer than it holds up the stream. A busy source is waited for rather than passed over, as
- * passing it would spread its load.
+ * passing it would spread its load. An answer that keeps coming is waited for, however slowly.
  */
 final class HistoryFetch {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
@@ -26,21 +27,42 @@ final class HistoryFetch {
   /** An answer that gives what was asked for. */
   record Reply(Node from, HistoryResponse.Answer answer) {}
 
+  /** Every source has a gap there, or there is no source. */
+  static final class MissingEverywhere extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** Where the first source has the log again. */
+    final long through;
+
+    final int sources;
+
+    MissingEverywhere(String message, long through, int sources) {
+      super(message);
+      this.through = through;
+      this.sources = sources;
+    }
+  }
+
   private final Env env;
   private final Supplier<List<Node>> sources;
   private final BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask;
+  private final LongSupplier progressNanos;
   private final CompletableFuture<Reply> result = new CompletableFuture<>();
   private final Set<Node> asked = new HashSet<>();
   private final long startNanos;
   private long askedNanos;
   private int unanswered;
+  private int missing;
+  private long missingThrough = Long.MAX_VALUE;
   private String refusal = "no parent is connected";
 
   private HistoryFetch(
       Env env,
       Supplier<List<Node>> sources,
-      BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask) {
+      BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask,
+      LongSupplier progressNanos) {
     this.env = env;
+    this.progressNanos = progressNanos;
     this.sources = sources;
     this.ask = ask;
     this.startNanos = env.clock().nanos();
@@ -49,8 +71,9 @@ final class HistoryFetch {
   static CompletableFuture<Reply> run(
       Env env,
       Supplier<List<Node>> sources,
-      BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask) {
-    var errand = new HistoryFetch(env, sources, ask);
+      BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask,
+      LongSupplier progressNanos) {
+    var errand = new HistoryFetch(env, sources, ask, progressNanos);
     errand.look();
     return errand.result;
   }
@@ -69,10 +92,14 @@ final class HistoryFetch {
     long now = env.clock().nanos();
     List<Node> nodes = sources.get();
     Node next = nodes.stream().filter(node -> !asked.contains(node)).findFirst().orElse(null);
-    if (now - startNanos > DEADLINE_NANOS) {
+    long movedNanos = Math.max(startNanos, progressNanos.getAsLong());
+    if (now - movedNanos > DEADLINE_NANOS) {
       result.completeExceptionally(new IOException("no source answered in time"));
     } else if (next == null && unanswered == 0) {
-      result.completeExceptionally(new IOException(refusal));
+      result.completeExceptionally(
+          missing == asked.size()
+              ? new MissingEverywhere(refusal, missingThrough, missing)
+              : new IOException(refusal));
     } else if (next != null
         && (unanswered == 0 || next.equals(nodes.getFirst()) || now - askedNanos > HEDGE_NANOS)) {
       asked.add(next);
@@ -97,13 +124,23 @@ final class HistoryFetch {
                       send(node);
                     }
                   });
-      case HistoryResponse.Unavailable unavailable -> {
-        unanswered--;
-        refusal = node.name() + ": " + unavailable.reason();
-        step();
+      case HistoryResponse.Unavailable unavailable -> onRefusal(node, unavailable.reason());
+      case HistoryResponse.Missing gap -> {
+        missing++;
+        missingThrough = Math.min(missingThrough, gap.through());
+        onRefusal(node, "it lacks the log through position " + gap.through());
       }
-      case HistoryResponse.Log _, HistoryResponse.Sealed _, HistoryResponse.Digests _ ->
+      case HistoryResponse.Log _,
+          HistoryResponse.Sealed _,
+          HistoryResponse.Digests _,
+          HistoryResponse.Dropped _ ->
           result.complete(new Reply(node, answer));
     }
+  }
+
+  private void onRefusal(Node node, String reason) {
+    unanswered--;
+    refusal = node.name() + ": " + reason;
+    step();
   }
 }

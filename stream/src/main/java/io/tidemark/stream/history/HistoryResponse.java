@@ -26,6 +26,12 @@ record HistoryResponse(long id, Answer answer) {
 
   record Unavailable(String reason) implements Answer {}
 
+  /** Between origins: the log is no longer kept through this position. */
+  record Dropped(long through) implements Answer {}
+
+  /** Between origins: the sender's own log has a gap, from what was asked through this position. */
+  record Missing(long through) implements Answer {}
+
   byte[] toBytes() {
     var out =
         new Encoder(answer instanceof Log log ? 32 + (int) Batches.weight(log.batches) : 128)
@@ -36,6 +42,8 @@ record HistoryResponse(long id, Answer answer) {
       case Digests digests -> digests.digests.encode(out.u8(2));
       case Busy busy -> out.u8(3).varint(busy.retryMillis);
       case Unavailable unavailable -> out.u8(4).string(unavailable.reason);
+      case Dropped dropped -> out.u8(5).varint(dropped.through);
+      case Missing missing -> out.u8(6).varint(missing.through);
     }
     return out.toBytes();
   }
@@ -52,6 +60,8 @@ record HistoryResponse(long id, Answer answer) {
                   case 2 -> new Digests(ShardDigests.decode(in));
                   case 3 -> new Busy(in.upTo(60_000));
                   case 4 -> new Unavailable(in.string());
+                  case 5 -> new Dropped(in.varint());
+                  case 6 -> new Missing(in.varint());
                   default -> throw new MalformedException("unknown answer");
                 }));
   }
@@ -68,6 +78,10 @@ record HistoryResponse(long id, Answer answer) {
       case Digests given ->
           question instanceof HistoryRequest.Digests asked
               && given.digests.version() == asked.version();
+      case Dropped dropped ->
+          question instanceof HistoryRequest.Log asked && dropped.through > asked.after();
+      case Missing missing ->
+          question instanceof HistoryRequest.Log asked && missing.through > asked.after();
       case Busy _, Unavailable _ -> true;
     };
   }

@@ -141,9 +141,19 @@ public final class HistoryServer {
         .whenComplete((_, _) -> largeAtOnce -= large)
         .thenApply(batches ->
             batches.isEmpty()
-                ? new HistoryResponse.Unavailable(
-                    "it lacks the log after position " + asked.after())
+                ? lack(asked.after(), peer)
                 : new HistoryResponse.Log(Batches.take(batches, asked.through(), maxBytes)));
+  }
+
+  /** Another origin is told why, as it waits for that log before it serves. */
+  private HistoryResponse.Answer lack(long after, boolean peer) {
+    if (peer && after < live.logAfter()) {
+      return new HistoryResponse.Dropped(live.logAfter());
+    }
+    long gapEnd = peer ? history.sureGapEnd(after) : after;
+    return gapEnd > after
+        ? new HistoryResponse.Missing(gapEnd)
+        : new HistoryResponse.Unavailable("it lacks the log after position " + after);
   }
 
   private boolean isSpent() {
@@ -166,6 +176,7 @@ public final class HistoryServer {
     final Link link;
     int open;
     boolean active;
+    long queuedBefore;
 
     Client(Link link) {
       this.link = link;
@@ -211,8 +222,10 @@ public final class HistoryServer {
     }
 
     void closeIfIdle() {
-      if (active) {
+      // An answer that is still leaving counts, however slow the link.
+      if (active || link.queuedBytes() != queuedBefore) {
         active = false;
+        queuedBefore = link.queuedBytes();
         env.loop().schedule(IDLE_LIMIT, this::closeIfIdle);
       } else {
         onClose("idle");

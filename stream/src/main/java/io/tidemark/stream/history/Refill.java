@@ -1,10 +1,12 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Failures;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ public final class Refill {
   private final History history;
   private boolean mending;
   private long previousHead;
+  private volatile @Nullable LostLog lost;
 
   public Refill(Live live, BatchLog log, History history) {
     this.live = live;
@@ -53,8 +56,25 @@ public final class Refill {
     }
   }
 
+  /**
+   * The gap that a fill last found on every source too, while it is still there. Safe on any
+   * thread.
+   */
+  public @Nullable LostLog lost() {
+    LostLog last = lost;
+    return last == null || log.held().hasAfter(last.after()) ? null : last;
+  }
+
+  private void noteIfLost(Stretches.Stretch gap, Throwable failure) {
+    if (failure instanceof HistoryFetch.MissingEverywhere missing
+        && log.problem() == null
+        && !log.isQueued(gap.after())) {
+      lost = new LostLog(gap.after(), Math.min(gap.through(), missing.through), missing.sources);
+    }
+  }
+
   private void step(long after, long through, CompletableFuture<Void> done) {
-    Stretches.Stretch gap = log.held().firstGap(Math.max(after, live.logAfter()), through);
+    Stretches.Stretch gap = log.held().firstGap(Math.max(after, history.logAfter()), through);
     if (gap == null) {
       done.complete(null);
       return;
@@ -69,7 +89,10 @@ public final class Refill {
           return log.flush();
         })
         .whenComplete((_, failure) -> {
-          if (failure != null) {
+          if (failure != null && era == history.era() && history.logAfter() > gap.after()) {
+            step(after, through, done);
+          } else if (failure != null) {
+            noteIfLost(gap, Failures.cause(failure));
             done.completeExceptionally(failure);
           } else if (era != history.era() || !log.held().hasAfter(gap.after())) {
             done.completeExceptionally(

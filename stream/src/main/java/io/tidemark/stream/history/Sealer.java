@@ -10,6 +10,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class Sealer {
   private static final int STRETCHES_KEPT = 32;
   private static final int MOST_AT_ONCE = 2;
   private static final int MOST_HALVINGS = 4;
+  private static final Duration DISK_DEADLINE = Duration.ofSeconds(5);
   private static final Duration RETRY_AFTER = Duration.ofSeconds(30);
 
   private final Env env;
@@ -97,6 +100,9 @@ public final class Sealer {
   }
 
   private @Nullable CompletableFuture<ChunkId> seal(Stretch stretch) {
+    if (history.isDiskStalled()) {
+      return null;
+    }
     if (era != history.era()) {
       era = history.era();
       stretches.clear();
@@ -169,12 +175,23 @@ public final class Sealer {
 
     CompletableFuture<ChunkId> sealAfter(long position) {
       if (position >= to) {
-        return env.offload(this::finish);
+        return onDisk(this::finish);
       }
       return history
           .read(position, to)
-          .thenCompose(batches -> env.offload(() -> add(batches)))
+          .thenCompose(batches -> onDisk(() -> add(batches)))
           .thenCompose(this::sealAfter);
+    }
+
+    /** Fails if the disk hangs, so that the children who wait are answered directly. */
+    <T> CompletableFuture<T> onDisk(Callable<T> work) {
+      CompletableFuture<T> result = env.offload(work);
+      Loop.Timer deadline =
+          env.loop()
+              .schedule(
+                  DISK_DEADLINE,
+                  () -> result.completeExceptionally(new IOException("the disk does not answer")));
+      return result.whenComplete((_, _) -> deadline.cancel());
     }
 
     long add(List<Batch> batches) throws IOException {

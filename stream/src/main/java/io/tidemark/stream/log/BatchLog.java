@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,11 @@ import org.slf4j.LoggerFactory;
 public final class BatchLog {
   private static final Logger LOG = LoggerFactory.getLogger(BatchLog.class);
   private static final Duration WRITE_EVERY = Duration.ofMillis(500);
+  private static final long STALLED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Longer, as a problem wakes an operator. */
+  private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final long WRITE_AT_BYTES = 512 << 10;
   private static final long MOST_WAITING_BYTES = 16 << 20;
   private static final long MOST_WAITING_DURABLE_BYTES = 256 << 20;
@@ -52,6 +58,8 @@ public final class BatchLog {
   private boolean keepFiles;
   private List<Batch> waiting = new ArrayList<>();
   private long waitingBytes;
+  private int jobs;
+  private long movedNanos;
   private boolean timerSet;
   private boolean writerSent;
   private boolean closed;
@@ -85,9 +93,47 @@ public final class BatchLog {
     return segments.bytes();
   }
 
-  /** Why the last write failed; null if it did not. */
+  /** Why the last write failed, or that the disk hangs; null if neither. */
   public @Nullable String problem() {
-    return problem;
+    return stillNanos() > HUNG_NANOS
+        ? "the log cannot be written: the disk does not answer"
+        : problem;
+  }
+
+  /** Whether work has waited for the disk for seconds, and none has ended. */
+  public boolean isStalled() {
+    return stillNanos() > STALLED_NANOS;
+  }
+
+  private synchronized long stillNanos() {
+    return jobs == 0 ? 0 : env.clock().nanos() - movedNanos;
+  }
+
+  private synchronized void onJobSent() {
+    if (jobs++ == 0) {
+      movedNanos = env.clock().nanos();
+    }
+  }
+
+  private synchronized void onJobDone() {
+    jobs--;
+    movedNanos = env.clock().nanos();
+  }
+
+  private <T> CompletableFuture<T> offload(Callable<T> work) {
+    onJobSent();
+    return env.offload(() -> {
+      try {
+        return work.call();
+      } finally {
+        onJobDone();
+      }
+    });
+  }
+
+  /** Whether the batch after this position waits to be written. */
+  public synchronized boolean isQueued(long after) {
+    return waiting.stream().anyMatch(batch -> batch.after() <= after && after < batch.through());
   }
 
   /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
@@ -112,7 +158,7 @@ public final class BatchLog {
 
   /** Some batches after the position; none if it is not written or was damaged. */
   public CompletableFuture<List<Batch>> read(long after, long through) {
-    return env.offload(() -> onDisk(log -> log.read(after, through, Batches.READ_BYTES)));
+    return offload(() -> onDisk(log -> log.read(after, through, Batches.READ_BYTES)));
   }
 
   /** As {@link #read}, on the caller's thread, and including what is queued. */
@@ -137,7 +183,7 @@ public final class BatchLog {
   /** Deletes the oldest segments that end by one position, and by another while over the size. */
   public CompletableFuture<Void> trim(long through, long ifLargeThrough, long largeBytes) {
     // Nothing is written first: on a full disk, this is what makes room.
-    return env.offload(() -> {
+    return offload(() -> {
       synchronized (diskLock) {
         open(segments).trim(through, ifLargeThrough, largeBytes);
       }
@@ -164,7 +210,7 @@ public final class BatchLog {
   }
 
   private CompletableFuture<Void> change(Step step) {
-    return env.offload(() -> {
+    return offload(() -> {
       writeThen(step);
       return null;
     });
@@ -195,6 +241,7 @@ public final class BatchLog {
 
   private synchronized void sendWriter() {
     writerSent = true;
+    onJobSent();
     env.workers()
         .execute(() -> {
           try {
@@ -209,6 +256,7 @@ public final class BatchLog {
 
   private synchronized void onWriterDone() {
     writerSent = false;
+    onJobDone();
     arrangeWrite();
   }
 

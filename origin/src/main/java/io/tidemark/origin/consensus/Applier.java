@@ -248,6 +248,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     };
   }
 
+  @Override
+  public synchronized boolean isNext(Claim claim) {
+    return ledger.wouldTake(claim);
+  }
+
   synchronized long lastSeq(String writer) {
     return ledger.lastSeq(writer);
   }

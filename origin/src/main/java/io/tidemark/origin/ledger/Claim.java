@@ -6,6 +6,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A write's place in a sequence, which lets the ledger tell a retry from a new write. */
@@ -64,6 +65,21 @@ public sealed interface Claim {
    * @param own moves the source that counts that log's positions
    */
   record Copied(Offsets own, List<Copy.Reach> sources) implements Claim {}
+
+  /** Whether the ledger will take this if it takes that one just before. False if unsure. */
+  default boolean comesAfter(Claim before) {
+    return switch (this) {
+      case Numbered c -> before instanceof Numbered b && c.seq == b.seq + 1;
+      case Offsets c ->
+          before instanceof Offsets b
+              && c.after == b.through
+              && b.through >= b.after
+              && c.identity.equals(b.identity)
+              && Objects.equals(c.notes.generation(), b.notes.generation());
+      case Copied c -> before instanceof Copied b && c.own.comesAfter(b.own);
+      case Marked _, Resolve _ -> false;
+    };
+  }
 
   default void encode(Encoder out) {
     switch (this) {

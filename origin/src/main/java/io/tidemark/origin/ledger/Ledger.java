@@ -41,6 +41,9 @@ public final class Ledger {
   /** Not in an entry of release 0.1, which hashed rows another way. */
   private boolean votesCount;
 
+  /** The cap in the latest entry. It is no part of the state. */
+  private int namedWriters;
+
   private Bookmarks bookmarks = new Bookmarks();
   private Writers writers = new Writers();
   private Sources sources = new Sources();
@@ -69,6 +72,7 @@ public final class Ledger {
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.expire(wallMillis);
     sources.beginEntry(entry.format(), seed != null);
+    namedWriters = entry.namedWriters();
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
     List<Proposal> proposals = entry.proposals();
@@ -133,6 +137,11 @@ public final class Ledger {
     return sources.earlier()
         ? Gate.OPEN
         : new Admission(sources, seed, head, wallMillis, herald::described);
+  }
+
+  /** Whether a write with this claim would be saved if it came next. It changes nothing. */
+  public boolean wouldTake(Claim claim) {
+    return settle(claim, new Entry(logId, wallMillis, namedWriters, List.of())) == null;
   }
 
   private @Nullable Outcome settle(Claim claim, Entry entry) {

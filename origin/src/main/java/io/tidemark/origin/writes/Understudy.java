@@ -79,6 +79,11 @@ public final class Understudy implements EntryBatcher.Log, WriterQueues.Applied 
   }
 
   @Override
+  public boolean isNext(Claim claim) {
+    return true;
+  }
+
+  @Override
   public @Nullable String shortOfDisk() {
     return null;
   }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,12 +76,18 @@ public final class WriterQueues {
           Reason.BUSY,
           "this writer's earlier changes are still being applied; send the same write again");
 
+  /** Comes back from the ledger only for a claim that it would have taken. */
+  private static final Outcome.Refused IN_TURN = new Outcome.Refused(Reason.BUSY, "it is in turn");
+
   /** What the queues read of the applied state. */
   public interface Applied {
     long head();
 
     /** Whether the ledger has passed the claim's place, so that it can save nothing. */
     boolean isSpent(Claim claim);
+
+    /** Whether the ledger would take the claim, if nothing came before it. */
+    boolean isNext(Claim claim);
 
     /** Whether {@link #isSpent} may wait for a large entry, which a caller's thread must not. */
     default boolean isBusy() {
@@ -99,6 +104,7 @@ public final class WriterQueues {
     final long atNanos;
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     @Nullable WriteSurvey survey;
+    boolean inTurn;
 
     Waiting(Proposal.Save save, long atNanos) {
       this.atNanos = atNanos;
@@ -110,7 +116,7 @@ public final class WriterQueues {
   private static final class Queue {
     final String writer;
     final Deque<Waiting> waiting = new ArrayDeque<>();
-    final Set<Claim> proposed = new HashSet<>();
+    final LinkedHashSet<Claim> proposed = new LinkedHashSet<>();
     long bytes;
     boolean checking;
 
@@ -289,12 +295,46 @@ public final class WriterQueues {
     if (awaitingWorker.contains(queue)) {
       return false;
     }
+    if (!first.inTurn && !isInTurn(queue, claim)) {
+      askLedger(queue, first);
+      return false;
+    }
     Vetting.Check check = vetting.prepare(first.save, first.survey);
     if (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos()) {
       lookAgain(queue);
       return false;
     }
     return check(queue, check);
+  }
+
+  private boolean isInTurn(Queue queue, Claim claim) {
+    if (queue.proposed.isEmpty()) {
+      return applied.isNext(claim);
+    }
+    return claim.comesAfter(queue.proposed.getLast());
+  }
+
+  /**
+   * Other writers' checks see a write's rows from when it is proposed. So one that the ledger may
+   * refuse is first proposed without them. It may yet be in turn, as this member can be behind.
+   */
+  private void askLedger(Queue queue, Waiting first) {
+    queue.checking = true;
+    proposer
+        .apply(new Proposal.Decline(first.save.claim(), IN_TURN))
+        .whenCompleteAsync(
+            (outcome, failure) -> {
+              queue.checking = false;
+              if (IN_TURN.equals(outcome)) {
+                first.inTurn = true;
+              } else if (failure == null) {
+                take(queue).result.complete(outcome);
+              } else {
+                take(queue).result.completeExceptionally(failure);
+              }
+              advance(queue);
+            },
+            this::onLoop);
   }
 
   private Outcome.@Nullable Refused lackOfDisk(Proposal.Save save) {

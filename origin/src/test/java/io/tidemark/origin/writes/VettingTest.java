@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,8 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private final WriterQueues queues =
       new WriterQueues(this, this, slowChecks::add, this, this, this::propose);
   private Runnable beforeView = () -> {};
-  private long seq;
+  private final Map<String, Long> numbers = new HashMap<>();
+  private final Set<Claim> early = new HashSet<>();
   private long nanos = Duration.ofDays(1).toNanos();
 
   @Override
@@ -90,6 +92,11 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   @Override
   public boolean isSpent(Claim claim) {
     return spent.contains(claim);
+  }
+
+  @Override
+  public boolean isNext(Claim claim) {
+    return !early.contains(claim);
   }
 
   @Override
@@ -167,7 +174,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
 
   private Proposal.Save write(String writer, Change... changes) {
     return new Proposal.Save(
-        new Claim.Numbered(writer, ++seq, 0),
+        new Claim.Numbered(writer, numbers.merge(writer, 1L, Long::sum), 0),
         List.of(Write.of(List.of(changes))),
         false,
         List.of());
@@ -374,6 +381,43 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
 
     assertThat(outcome).isCompletedExceptionally();
     assertThat(proposed).isEmpty();
+  }
+
+  @Test
+  void aWriteThatIsOutOfTurnSwaysNoOtherCheck() {
+    load(set("n", "1"), set("text", "hello"));
+    Proposal.Save stray = write("stray", set("n", "oops"), set("text", "5"));
+    early.add(stray.claim());
+    var answer = queues.submit(stray);
+
+    assertThat(verdicts(write(COUNT), write("other", Change.increment("ann", "text", 1))))
+        .containsExactly(null, Reason.NOT_A_NUMBER);
+    var skipped = new Outcome.Refused(Reason.SKIPPED_NUMBER, "skips a number", 1);
+    proposed.getFirst().outcome.complete(skipped);
+    runAll();
+    assertThat(answer).isCompletedWithValue(skipped);
+  }
+
+  @Test
+  void aWriteThatOnlySeemedOutOfTurnIsSaved() {
+    load();
+    Proposal.Save write = write(COUNT);
+    early.add(write.claim());
+    var answer = queues.submit(write);
+    runAll();
+    proposed.getFirst().outcome.complete(((Proposal.Decline) proposed.getFirst().proposal).refusal());
+    runAll();
+    commit();
+
+    assertThat(answer.join()).isInstanceOf(Outcome.Saved.class);
+    assertThat(log).containsExactly(COUNT);
+  }
+
+  @Test
+  void whileTheTableLoadsAWritersPlainWriteWaitsBehindItsIncrement() {
+    assertThat(verdicts(write(COUNT), write(set("n", "1")))).isEmpty();
+    pass(Duration.ofMillis(50));
+    assertThat(verdictsAfter(0)).containsExactly(Reason.TABLE_BEHIND, null);
   }
 
   @Test

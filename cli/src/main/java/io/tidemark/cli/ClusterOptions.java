@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -31,6 +32,16 @@ public final class ClusterOptions {
       paramLabel = "DIR",
       description = "A folder with ca.crt, tls.crt and tls.key.")
   @Nullable Path credentials;
+
+  @Option(
+      names = "--log-id",
+      paramLabel = "ID",
+      description = "Talk only to origins that hold this log, as `status` names it.")
+  @Nullable UUID logId;
+
+  public @Nullable UUID logId() {
+    return given("--log-id", options -> options.logId);
+  }
 
   /** The origins' URLs. It is wrong usage to have none, or one that cannot be called. */
   public List<String> urls() {
@@ -58,7 +69,7 @@ public final class ClusterOptions {
 
   /** Close it when done. */
   public Origins connect() throws IOException {
-    return new Origins(urls(), credentials());
+    return new Origins(urls(), credentials()).onlyLog(logId());
   }
 
   /**

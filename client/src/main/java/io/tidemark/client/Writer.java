@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * }
  *
  * <p>Any number of threads may share one writer. Writes that succeed are saved in the order of
- * their calls. Every future completes, on a virtual thread of the writer's, in one of three ways:
+ * their calls. Every future completes, each on a virtual thread of its own, in one of three ways:
  *
  * <ul>
  *   <li>{@link Saved}: the write is synced on a majority of origins.
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  *       trusted with none. The write may be saved or not, even a little later, but never in part
  *       and never twice.
  * </ul>
+ *
+ * <p>A writer stays with the log that it first wrote to, and leaves it only for one that was
+ * restored from it. If the origins have lost writes that they had confirmed, it logs that, and
+ * refuses one later write with the code {@code writes_lost}, or else {@link #close} throws.
  *
  * <p>A write that nobody waits for is not lost in silence. If it fails, that is logged, and {@link
  * #close} throws. If the JVM ends with the writer open, it first waits for the writes made so far,
@@ -45,8 +50,8 @@ public final class Writer implements AutoCloseable {
   private final Thread atExit;
 
   private Writer(Builder builder) {
-    origins = new Origins(builder.origins, builder.credentials);
-    pipeline = new Pipeline(new Courier(origins), builder.queueBytes, builder.timeout);
+    origins = new Origins(builder.origins, builder.credentials).onlyLog(builder.logId);
+    pipeline = new Pipeline(Courier.loyal(origins), builder.queueBytes, builder.timeout);
     // It leaves the writer open, since the program's own hooks run beside it and may still write.
     atExit = Thread.ofPlatform().name("tidemark-writer-exit").unstarted(pipeline::flush);
     unlessExiting(() -> Runtime.getRuntime().addShutdownHook(atExit));
@@ -102,7 +107,7 @@ public final class Writer implements AutoCloseable {
    * interrupt does not cut that short, and stays set.
    *
    * @throws UnavailableException if any write has failed whose future was neither waited for, nor
-   *     asked for its outcome, nor given a dependent stage. The writer is closed all the same
+   *     asked for its outcome, nor given a stage that takes failures. The writer is closed all the same
    */
   @Override
   public void close() {
@@ -117,6 +122,7 @@ public final class Writer implements AutoCloseable {
   public static final class Builder {
     private List<String> origins = List.of();
     private @Nullable Credentials credentials;
+    private @Nullable UUID logId;
     private Duration timeout = Duration.ofSeconds(30);
     private long queueBytes = 16 << 20;
 
@@ -141,6 +147,15 @@ public final class Writer implements AutoCloseable {
       } catch (IOException e) {
         throw new UncheckedIOException(e.getMessage(), e);
       }
+    }
+
+    /**
+     * Writes only to origins that hold this log, as {@code tidemark status} names it. By default it
+     * is the one that the addresses name at the first write. A restore makes a new id.
+     */
+    public Builder logId(UUID id) {
+      logId = id;
+      return this;
     }
 
     /** How long a write is retried. The default is 30 seconds. */

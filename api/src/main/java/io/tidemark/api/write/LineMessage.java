@@ -4,6 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an origin sends on a line: the WebSocket that a writer keeps to it, which carries the same
@@ -15,11 +16,21 @@ public sealed interface LineMessage {
   /** The WebSocket subprotocol, which holds the format's number. */
   String PROTOCOL = "tidemark-writes-1";
 
+  /** A flag in the query. A writer of release 0.2.0 sets none, and cannot read a {@link Former}. */
+  String ASKS_FOR_FORMER = "former";
+
+  /** The state of another log that a restore or a follower has started this one from. */
+  record Former(UUID logId, long position) {}
+
   /**
    * Which log the origin holds, and whether it leads. It comes first, at each change of leader, and
    * as a sign of life.
    */
-  record Standing(UUID logId, long term, boolean leads) implements LineMessage {}
+  record Standing(UUID logId, long term, boolean leads, @Nullable Former former) implements LineMessage {
+    public Standing(UUID logId, long term, boolean leads) {
+      this(logId, term, leads, null);
+    }
+  }
 
   /** The status and the body that HTTP would give. Answers come in any order. */
   record Answer(long id, int status, byte[] body) implements LineMessage {}
@@ -38,7 +49,12 @@ public sealed interface LineMessage {
   default byte[] toBytes() {
     var out = new Encoder();
     switch (this) {
-      case Standing m -> out.u8(0).uuid(m.logId).varint(m.term).bool(m.leads);
+      case Standing m -> {
+        out.u8(m.former == null ? 0 : 2).uuid(m.logId).varint(m.term).bool(m.leads);
+        if (m.former != null) {
+          out.uuid(m.former.logId).varint(m.former.position);
+        }
+      }
       case Answer m -> out.u8(1).varint(m.id).varint(m.status).bytes(m.body);
     }
     return out.toBytes();
@@ -51,6 +67,7 @@ public sealed interface LineMessage {
             switch (in.u8()) {
               case 0 -> new Standing(in.uuid(), in.varint(), in.bool());
               case 1 -> new Answer(in.varint(), in.upTo(599), in.bytes());
+              case 2 -> new Standing(in.uuid(), in.varint(), in.bool(), new Former(in.uuid(), in.varint()));
               default -> throw new MalformedException("unknown kind of message on a line");
             });
   }

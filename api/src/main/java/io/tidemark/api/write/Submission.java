@@ -15,6 +15,9 @@ public record Submission(String writer, long seq, List<List<Change>> parts) {
   /** Names the leader's URL in an answer, so that writers can spare the extra hop. */
   public static final String LEADER_HEADER = "Tidemark-Leader";
 
+  /** Names the log that a request is meant for. An origin of another answers 421. */
+  public static final String LOG_HEADER = "Tidemark-Log";
+
   public static final int MAX_PARTS = 8192;
 
   /** How many of a generated writer id's latest numbers the origins can answer a retry for. */

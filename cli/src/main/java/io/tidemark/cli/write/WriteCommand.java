@@ -103,7 +103,7 @@ public final class WriteCommand extends Action {
         byte[] id = real.toString().getBytes(UTF_8);
         new FileFollower(
                 real,
-                new Marker(new Courier(origins), timeout, bookmark("follow/", id)),
+                new Marker(Courier.loyal(origins), timeout, bookmark("follow/", id)),
                 this::progress)
             .run();
       }
@@ -138,7 +138,7 @@ public final class WriteCommand extends Action {
         }
       } else {
         try (Origins origins = cluster.connect()) {
-          var courier = new Courier(origins);
+          var courier = Courier.loyal(origins);
           Function<String, Marker> markers = bookmark -> new Marker(courier, timeout, bookmark);
           var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
@@ -160,6 +160,7 @@ public final class WriteCommand extends Action {
   private Writer writer() {
     var builder = Writer.builder().origins(cluster.urls()).timeout(timeout);
     Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
+    Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
     return builder.connect();
   }
 

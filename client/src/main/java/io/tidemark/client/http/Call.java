@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,9 @@ public record Call(
   }
 
   public Call headers(Map<String, String> extra) {
-    return new Call(method, target, contentType, bytes, patience, retryFor, extra);
+    var all = new HashMap<>(headers);
+    all.putAll(extra);
+    return new Call(method, target, contentType, bytes, patience, retryFor, all);
   }
 
   public Call patience(Duration limit) {

@@ -1,6 +1,7 @@
 package io.tidemark.client.http;
 
 import io.netty.channel.EventLoop;
+import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.net.SocketFailures;
@@ -14,7 +15,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls whichever origin answers, starting with the last that did. No answer, 408, 429 and 5xx move
+ * Calls whichever origin answers, starting with the last that did. No answer, 408, 421, 429 and 5xx move
  * on to the next. Any other error is a {@link RefusedException}, and running out of time, or of
  * origins with which certificates are trusted, is an {@link UnavailableException}. Calls block, and
  * any number of threads may make them.
@@ -38,6 +41,7 @@ public final class Origins implements AutoCloseable {
   private final @Nullable Credentials credentials;
   private final Set<URI> foreign = ConcurrentHashMap.newKeySet();
   private volatile URI preferred;
+  private volatile Map<String, String> logHeader = Map.of();
 
   @FunctionalInterface
   private interface Reader<T> {
@@ -70,6 +74,12 @@ public final class Origins implements AutoCloseable {
       throw new IllegalArgumentException("the URL of an origin is needed");
     }
     return parsed;
+  }
+
+  /** Has every later call refused by an origin of another log, unless this is null. */
+  public Origins onlyLog(@Nullable UUID logId) {
+    logHeader = logId == null ? Map.of() : Map.of(Submission.LOG_HEADER, logId.toString());
+    return this;
   }
 
   public List<URI> urls() {
@@ -139,7 +149,7 @@ public final class Origins implements AutoCloseable {
           continue;
         }
         try {
-          Reply reply = Exchange.send(caller, server, call, only == null && urls.size() > 1);
+          Reply reply = Exchange.send(caller, server, call.headers(logHeader), only == null && urls.size() > 1);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
             return reader.read(reply);
@@ -193,7 +203,7 @@ public final class Origins implements AutoCloseable {
 
   /** Whether the same call is worth another try. */
   public static boolean isPassing(RefusedException error) {
-    return error.status() >= 500 || error.status() == 408 || error.status() == 429;
+    return error.status() >= 500 || error.status() == 408 || error.status() == 421 || error.status() == 429;
   }
 
   private static long retryAfterMillis(Reply reply) {

@@ -1,10 +1,13 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.LineMessage;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 
 /** A way to the origins for calls that are harmless to send twice. Safe on any thread. */
 public interface Carrier {
@@ -19,6 +22,9 @@ public interface Carrier {
    *     on trust
    */
   CompletableFuture<byte[]> send(Call call, long deadlineNanos, Runnable onDoubt);
+
+  /** Names who is told, before anything is sent there, that calls have left a log for its heir. */
+  default void onNewLog(BiConsumer<UUID, LineMessage.Former> listener) {}
 
   /** As {@link #send}, but waits for the answer, and throws the failure. */
   default byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {

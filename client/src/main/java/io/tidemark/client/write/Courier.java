@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +45,23 @@ public final class Courier implements Carrier {
   private long usualNanos = FIRST_USUAL.toNanos();
   private @Nullable Future<?> idleLook;
   private boolean looking;
+  private volatile BiConsumer<UUID, LineMessage.Former> onNewLog = (_, _) -> {};
 
+  /** One that never leaves its log for one that was not restored from it. */
+  public static Courier loyal(Origins origins) {
+    return new Courier(origins, true);
+  }
+
+  /** For a sender whose own cursor keeps it from writing into a log that does not know it. */
   public Courier(Origins origins) {
+    this(origins, false);
+  }
+
+  private Courier(Origins origins, boolean loyal) {
     this.origins = origins;
     var events = new Events();
     this.lines = origins.urls().stream().map(url -> new Line(url, origins, events)).toList();
-    this.route = new Route(lines);
+    this.route = new Route(lines, new Allegiance(lines.size(), loyal, (from, former) -> onNewLog.accept(from, former)));
     origins.loop().terminationFuture().addListener(_ -> failAll(stopped()));
   }
 
@@ -61,6 +74,11 @@ public final class Courier implements Carrier {
       errand.fail(stopped());
     }
     return errand.result;
+  }
+
+  @Override
+  public void onNewLog(BiConsumer<UUID, LineMessage.Former> listener) {
+    onNewLog = listener;
   }
 
   private void start(PendingCall errand) {

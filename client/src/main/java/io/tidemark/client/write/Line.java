@@ -114,6 +114,7 @@ final class Line {
     dialling = true;
     Call call =
         Call.get(LineMessage.PATH)
+            .query(LineMessage.ASKS_FOR_FORMER, true)
             .headers(WebSockets.asking(LineMessage.PROTOCOL))
             .patience(Duration.ofNanos(SILENCE_NANOS))
             .retryFor(Duration.ZERO);

@@ -31,10 +31,12 @@ final class Outbox {
   private static final int USUAL_IN_FLIGHT = 3;
 
   private final long capacityBytes;
+  private final long spanNanos;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasRoom = lock.newCondition();
   private final Condition hasWrites = lock.newCondition();
   private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+  private final ArrayDeque<Thread> blocked = new ArrayDeque<>();
   private final Set<List<Pending>> inFlight = Collections.newSetFromMap(new IdentityHashMap<>());
   private long heldBytes;
   private long queuedBytes;
@@ -42,18 +44,24 @@ final class Outbox {
   private boolean woken;
   private boolean closed;
 
-  Outbox(long capacityBytes) {
+  /**
+   * @param spanNanos how far apart the deadlines in one request may be, which is tried until the
+   *     last of them
+   */
+  Outbox(long capacityBytes, long spanNanos) {
+    this.spanNanos = spanNanos;
     this.capacityBytes = capacityBytes;
   }
 
-  /** Waits for room until the write's deadline, and says whether it was taken. */
+  /**
+   * Waits for room until the write's deadline, and says whether it was taken. Callers take turns, so
+   * no write waits behind one with a later deadline, and small ones do not starve a large one.
+   */
   boolean put(Pending write) throws InterruptedException {
     lock.lock();
     try {
-      while (!closed && heldBytes > 0 && heldBytes + write.bytes() > capacityBytes) {
-        if (hasRoom.awaitNanos(write.deadlineNanos() - System.nanoTime()) <= 0) {
-          return false;
-        }
+      if ((!blocked.isEmpty() || !fits(write)) && !awaitTurn(write)) {
+        return false;
       }
       if (closed) {
         throw new IllegalStateException("the writer is closed");
@@ -67,6 +75,26 @@ final class Outbox {
       return true;
     } finally {
       lock.unlock();
+    }
+  }
+
+  private boolean fits(Pending write) {
+    return heldBytes == 0 || heldBytes + write.bytes() <= capacityBytes;
+  }
+
+  private boolean awaitTurn(Pending write) throws InterruptedException {
+    Thread caller = Thread.currentThread();
+    blocked.add(caller);
+    try {
+      while (!closed && !(caller.equals(blocked.peek()) && fits(write))) {
+        if (hasRoom.awaitNanos(write.deadlineNanos() - System.nanoTime()) <= 0) {
+          return false;
+        }
+      }
+      return true;
+    } finally {
+      blocked.remove(caller);
+      hasRoom.signalAll();
     }
   }
 
@@ -111,6 +139,7 @@ final class Outbox {
       while (!queue.isEmpty()
           && (taken.isEmpty()
               || (bytes + queue.getFirst().bytes() <= REQUEST_BYTES
+                  && queue.getFirst().deadlineNanos() - taken.getFirst().deadlineNanos() <= spanNanos
                   && taken.size() < Submission.MAX_PARTS))) {
         taken.add(queue.remove());
         bytes += taken.getLast().bytes();

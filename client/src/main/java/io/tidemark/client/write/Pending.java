@@ -1,5 +1,6 @@
 package io.tidemark.client.write;
 
+import io.tidemark.client.Saved;
 import io.tidemark.core.Change;
 import java.util.List;
 
@@ -8,4 +9,4 @@ import java.util.List;
  *
  * @param deadlineNanos by {@link System#nanoTime}
  */
-record Pending(List<Change> changes, long bytes, long deadlineNanos, Answer result) {}
+record Pending(List<Change> changes, long bytes, long deadlineNanos, Answer<Saved> result) {}

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,20 @@ public final class Pipeline {
   /** What a write costs in memory beyond its changes. */
   private static final int WRITE_OVERHEAD_BYTES = 64;
 
+  /** A write is answered at most this share of the timeout late. */
+  private static final int SPANS_PER_TIMEOUT = 50;
+
+  /** A request whose callers are still being told. */
+  private record Telling(List<Pending> writes, CountDownLatch left) {}
+
   private final Carrier carrier;
   private final Outbox outbox;
   private final Duration timeout;
   private final UnheardFailures unheard = new UnheardFailures();
+  private final Losses losses = new Losses();
   private final Semaphore room = new Semaphore(IN_FLIGHT);
 
-  /** The requests whose callers are still being told. */
-  private final Map<Long, CompletableFuture<?>> answering = new ConcurrentHashMap<>();
+  private final Map<Long, Telling> answering = new ConcurrentHashMap<>();
 
   /** The requests of an expired session, by the order in which they were sent. */
   private final Map<Long, List<Pending>> expired = new ConcurrentHashMap<>();
@@ -40,11 +47,14 @@ public final class Pipeline {
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-writer").daemon().unstarted(this::run);
   private @Nullable Session session;
+  private volatile Losses.Confirmed atSessionStart = losses.confirmed();
+  private boolean sessionSpent;
   private long requests;
 
   public Pipeline(Carrier carrier, long queueBytes, Duration timeout) {
     this.carrier = carrier;
-    this.outbox = new Outbox(queueBytes);
+    this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT);
+    carrier.onNewLog(losses::moved);
     this.timeout = timeout;
     thread.start();
   }
@@ -56,7 +66,12 @@ public final class Pipeline {
             changes,
             bytes + WRITE_OVERHEAD_BYTES,
             System.nanoTime() + timeout.toNanos(),
-            new Answer(unheard));
+            new Answer<>(unheard));
+    RefusedException loss = losses.take();
+    if (loss != null) {
+      turnAway(write, loss);
+      return write.result();
+    }
     try {
       if (!outbox.put(write)) {
         turnAway(write, "the writer's queue stayed full");
@@ -68,8 +83,11 @@ public final class Pipeline {
     return write.result();
   }
 
-  private void turnAway(Pending write, String why) {
-    RefusedException refusal = RefusedException.ofChange(429, "busy", why, 0);
+  private static void turnAway(Pending write, String why) {
+    turnAway(write, RefusedException.ofChange(429, "busy", why, 0));
+  }
+
+  private static void turnAway(Pending write, RefusedException refusal) {
     write.result().willFail(refusal);
     write.result().completeExceptionally(refusal);
   }
@@ -78,7 +96,7 @@ public final class Pipeline {
     while (outbox.awaitWork()) {
       room.acquireUninterruptibly();
       List<Pending> writes = outbox.take();
-      if (writes.isEmpty() || (session != null && session.hasEnded())) {
+      if (writes.isEmpty() || (session != null && session.hasEnded() && !sessionSpent)) {
         restart(writes);
       } else {
         send(writes);
@@ -92,35 +110,47 @@ public final class Pipeline {
     outbox.putBack(taken);
     new TreeMap<>(expired).reversed().values().forEach(outbox::putBack);
     expired.clear();
-    session = session == null || session.hasEnded() ? null : session;
+    sessionSpent = session != null && session.hasEnded();
     room.release(IN_FLIGHT);
   }
 
   private void send(List<Pending> writes) {
     long order = ++requests;
+    Losses.Confirmed before = losses.confirmed();
     CompletableFuture<Receipt> receipt;
     try {
       long deadlineNanos = writes.getLast().deadlineNanos();
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
-      session = session != null ? session : new Session(carrier, deadlineNanos);
-      receipt = session.send(writes);
+      receipt = session(deadlineNanos).send(writes);
     } catch (RuntimeException e) {
       receipt = CompletableFuture.failedFuture(e);
     }
-    var told = new CompletableFuture<Void>();
-    answering.put(order, told);
     receipt.whenCompleteAsync(
         (answer, failure) -> {
+          if (failure == null) {
+            losses.saved(before, answer.after(), answer.count());
+          }
           finish(order, writes, answer, failure == null ? null : Failures.cause(failure));
-          answering.remove(order);
-          told.complete(null);
         },
         Thread::startVirtualThread);
   }
 
-  /** Callers' callbacks run last, so that a slow one holds up no later write. */
+  private Session session(long deadlineNanos) {
+    if (session == null || sessionSpent) {
+      var next = new Session(carrier, deadlineNanos, () -> losses.wentBack(atSessionStart));
+      if (session != null && session.wasLostBefore(next)) {
+        losses.wentBack(atSessionStart);
+      }
+      atSessionStart = losses.confirmed();
+      session = next;
+      sessionSpent = false;
+    }
+    return session;
+  }
+
+  /** Each future completes on a thread of its own, so that its callbacks hold up no other. */
   private void finish(
       long order, List<Pending> writes, Receipt receipt, @Nullable Throwable failure) {
     if (failure instanceof Session.Expired) {
@@ -143,32 +173,60 @@ public final class Pipeline {
         writes.get(part).result().willFail(failures[part]);
       }
     }
+    var telling = new Telling(writes, new CountDownLatch(writes.size()));
+    answering.put(order, telling);
     room.release();
     outbox.release(writes);
     long position = failure == null ? receipt.after() : 0;
     for (int part = 0; part < failures.length; part++) {
       Pending write = writes.get(part);
-      if (failures[part] != null) {
-        write.result().completeExceptionally(failures[part]);
-      } else {
-        write.result().complete(new Saved(position + 1, position + write.changes().size()));
-        position += write.changes().size();
-      }
+      Throwable failed = failures[part];
+      var saved = new Saved(position + 1, position + write.changes().size());
+      position = failed == null ? saved.last() : position;
+      Thread.startVirtualThread(() -> {
+        if (failed == null) {
+          write.result().complete(saved);
+        } else {
+          write.result().completeExceptionally(failed);
+        }
+        telling.left.countDown();
+        if (telling.left.getCount() == 0) {
+          answering.remove(order);
+        }
+      });
     }
   }
 
   /**
    * Waits, even on an interrupted thread, until the writes so far are answered.
    *
-   * @throws UnavailableException if any has ever failed whose future nobody has looked at
+   * @throws UnavailableException if any has ever failed whose future nobody has looked at, or if
+   *     saved ones were lost and no write has been refused to say so
    */
   public void flush() {
     outbox.awaitAnswers(System.nanoTime() + timeout.toNanos());
     // The limit is for a callback that blocks, or that is itself closing the writer.
-    CompletableFuture.allOf(answering.values().toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, 1, TimeUnit.SECONDS)
-        .join();
+    long limitNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+    boolean interrupted = false;
+    for (Telling telling : List.copyOf(answering.values())) {
+      while (telling.left.getCount() > 0
+          && (System.nanoTime() - limitNanos < 0
+              || !telling.writes.stream().allMatch(write -> write.result().isDone()))) {
+        try {
+          var _ = telling.left.await(10, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
     unheard.throwIfAny();
+    RefusedException loss = losses.take();
+    if (loss != null) {
+      throw new UnavailableException(String.valueOf(loss.getMessage()), loss);
+    }
   }
 
   /** Takes no more writes, and then does as {@link #flush}. */

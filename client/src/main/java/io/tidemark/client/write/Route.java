@@ -35,9 +35,9 @@ final class Route {
   private final Map<Line, Failure> failures = new HashMap<>();
   private @Nullable Line current;
 
-  Route(List<Line> lines) {
+  Route(List<Line> lines, Allegiance allegiance) {
     this.lines = lines;
-    this.allegiance = new Allegiance(lines.size());
+    this.allegiance = allegiance;
   }
 
   /** The latest choice. */
@@ -57,12 +57,12 @@ final class Route {
   /** Null if no line is open to the right log. */
   @Nullable Line choose(long nowNanos) {
     var open = new ArrayList<Line>(lines.size());
-    var logs = new ArrayList<UUID>(lines.size());
+    var logs = new ArrayList<LineMessage.Standing>(lines.size());
     int failed = 0;
     for (Line line : lines) {
       if (line.standing() != null) {
         open.add(line);
-        logs.add(standing(line).logId());
+        logs.add(standing(line));
       } else if (line.problem() != null) {
         failed++;
       }

@@ -7,9 +7,13 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
@@ -27,15 +31,30 @@ final class Session {
     private static final long serialVersionUID = 1L;
   }
 
+  /** The origins forget an id after 24 idle hours, or once this many newer ones are in use. */
+  private static final long IDS_KEPT = 20_000;
+
+  private static final Duration SURELY_KEPT = Duration.ofHours(23);
+
+  private static final Pattern ID = Pattern.compile("(.*/)(\\d{1,18})");
+
   private final Carrier carrier;
+  private final Runnable onWentBack;
   private final String writer;
   private final ArrayDeque<Request> latest = new ArrayDeque<>();
   private long seq;
   private volatile boolean ended;
+  private volatile long savedMillis;
+  private volatile boolean expired;
   private volatile boolean disordered;
 
-  /** Blocks until the origins have given an id. */
-  Session(Carrier carrier, long deadlineNanos) {
+  /**
+   * Blocks until the origins have given an id.
+   *
+   * @param onWentBack run if they turn out not to know a request that they have confirmed
+   */
+  Session(Carrier carrier, long deadlineNanos, Runnable onWentBack) {
+    this.onWentBack = onWentBack;
     this.carrier = carrier;
     byte[] answer = carrier.deliver(Call.post("/v1/writers"), deadlineNanos, () -> {});
     try (var in = new JsonFactory().createParser(ObjectReadContext.empty(), answer)) {
@@ -47,6 +66,18 @@ final class Session {
 
   boolean hasEnded() {
     return ended;
+  }
+
+  /** Whether the same log has given the next id, and cannot have forgotten this one by its rules. */
+  boolean wasLostBefore(Session next) {
+    Matcher own = ID.matcher(writer);
+    Matcher later = ID.matcher(next.writer);
+    return expired
+        && System.currentTimeMillis() - savedMillis < SURELY_KEPT.toMillis()
+        && own.matches()
+        && later.matches()
+        && own.group(1).equals(later.group(1))
+        && Long.parseLong(later.group(2)) - Long.parseLong(own.group(2)) < IDS_KEPT;
   }
 
   /** Sends the writes under the next number. For one calling thread. */
@@ -79,18 +110,27 @@ final class Session {
 
     void attempt(Call call, long deadlineNanos, @Nullable Request before) {
       CompletableFuture<?> turn = before == null ? null : before.nextMove();
+      boolean due = before == null || before.receipt.state() == Future.State.SUCCESS;
       CompletableFuture<byte[]> answer = carrier.send(call, deadlineNanos, () -> doubtful = true);
       moved();
       answer
           .thenApply(bytes -> Decoder.whole(bytes, Receipt::decode))
           .whenComplete((given, failure) -> {
             if (failure == null) {
+              savedMillis = System.currentTimeMillis();
               receipt.complete(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;
               turn.thenRun(() -> attempt(call, deadlineNanos, before));
               return;
             } else {
+              if (Failures.cause(failure) instanceof RefusedException refusal) {
+                expired |= refusal.code().equals("writer_expired");
+                // Only origins that went back have the number before unused, or give an id twice.
+                if ((due && isSkip(refusal)) || refusal.code().equals("reused_number")) {
+                  onWentBack.run();
+                }
+              }
               ended = true;
               receipt.completeExceptionally(explain(Failures.cause(failure)));
             }

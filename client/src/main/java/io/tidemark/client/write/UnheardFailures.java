@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts the writes that failed and whose futures nobody has looked at. Safe on any thread. */
+/**
+ * Logs every write that fails, and counts those whose futures nobody has looked at. Safe on any
+ * thread.
+ */
 final class UnheardFailures {
   private static final Logger log = LoggerFactory.getLogger(UnheardFailures.class);
 
@@ -18,13 +21,12 @@ final class UnheardFailures {
 
   private long count;
   private @Nullable Throwable latest;
-  private boolean logDue;
+  private long unlogged;
 
-  synchronized void add(Throwable failure) {
-    count++;
+  synchronized void add(Throwable failure, boolean unheard) {
+    count += unheard ? 1 : 0;
     latest = failure;
-    if (!logDue) {
-      logDue = true;
+    if (unlogged++ == 0) {
       LATER.execute(this::log);
     }
   }
@@ -36,16 +38,19 @@ final class UnheardFailures {
 
   /** A server may not close its writer for months, and must not wait for that to learn of them. */
   private synchronized void log() {
-    logDue = false;
-    if (count > 0) {
+    if (unlogged > 0 && count > 0) {
       log.error("{}", summary());
+    } else if (unlogged > 0) {
+      log.warn("Writes that failed: {}; the latest: {}", unlogged, String.valueOf(latest));
     }
+    unlogged = 0;
   }
 
   synchronized void throwIfAny() {
     if (count > 0) {
       throw new UnavailableException(summary(), latest);
     }
+    log();
   }
 
   private String summary() {

@@ -11,10 +11,10 @@ class OutboxTest {
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void withNoAnswersSmallRequestsStillLeaveAndSpanAnElection() throws InterruptedException {
-    var outbox = new Outbox(1 << 20);
+    var outbox = new Outbox(1 << 20, 0);
     long start = System.nanoTime();
     for (int request = 0; request < 8; request++) {
-      outbox.put(new Pending(List.of(), 100, Long.MAX_VALUE, new Answer(new UnheardFailures())));
+      outbox.put(new Pending(List.of(), 100, Long.MAX_VALUE, new Answer<>(new UnheardFailures())));
       assertThat(outbox.awaitWork()).isTrue();
       assertThat(outbox.take()).hasSize(1);
     }

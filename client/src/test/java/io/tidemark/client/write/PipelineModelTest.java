@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,69 @@ class PipelineModelTest {
       }
     }
     return failed;
+  }
+
+  @Test
+  void aStageThatTakesNoFailureOrAWaitThatEndedEarlyIsNotLooking() {
+    var gate = new CompletableFuture<Void>();
+    var origins = new UnreliableOrigins(1, Set.of());
+    Carrier held = (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    var pipeline = new Pipeline(held, 1 << 20, TIMEOUT);
+    List<Change> bad = List.of(Change.increment("k", "word", 1));
+    var _ = pipeline.submit(bad, 1).thenAccept(_ -> {}).thenRun(() -> {});
+    assertThatThrownBy(() -> pipeline.submit(bad, 1).get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    var _ = pipeline.submit(bad, 1).thenAccept(_ -> {}).exceptionally(_ -> null);
+    var joined = pipeline.submit(bad, 1).thenApply(Saved::last);
+    var all = CompletableFuture.allOf(pipeline.submit(bad, 1).thenApply(Saved::last));
+    gate.complete(null);
+
+    assertThatThrownBy(joined::join).hasCauseInstanceOf(RefusedException.class);
+    assertThatThrownBy(all::join).hasCauseInstanceOf(RefusedException.class);
+    assertThatThrownBy(pipeline::close).hasMessageStartingWith("2 writes failed");
+  }
+
+  @Test
+  void aCallbackThatBlocksKeepsNoOtherFutureOpen() throws Exception {
+    var gate = new CompletableFuture<Void>();
+    var origins = new UnreliableOrigins(1, Set.of());
+    Carrier held = (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    var pipeline = new Pipeline(held, 1 << 20, TIMEOUT);
+    var blocker = new CompletableFuture<Void>();
+    for (int i = 0; i < 100; i++) {
+      var _ = pipeline.submit(List.of(Change.delete("blocks")), 1).thenRun(blocker::join);
+    }
+    var own = pipeline.submit(List.of(Change.delete("own")), 1);
+    gate.complete(null);
+
+    assertThat(own.get(20, TimeUnit.SECONDS).last()).isEqualTo(101);
+    blocker.complete(null);
+    pipeline.close();
+  }
+
+  @Test
+  void noWriteIsTriedForMuchLongerThanItsTimeout() throws Exception {
+    var pause = Duration.ofSeconds(1);
+    var deadlines = new LinkedBlockingQueue<Long>();
+    var outage = new CompletableFuture<byte[]>();
+    var origins = new UnreliableOrigins(1, Set.of());
+    Carrier held =
+        (call, deadline, onDoubt) -> {
+          deadlines.add(deadline);
+          return outage.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+        };
+    var pipeline = new Pipeline(held, 1 << 20, pause.multipliedBy(10));
+    var _ = pipeline.submit(List.of(Change.delete("first")), 1);
+    deadlines.take();
+    var early = pipeline.submit(List.of(Change.delete("early")), 1);
+    long dueNanos = System.nanoTime() + pause.multipliedBy(10).toNanos();
+    Thread.sleep(pause);
+    var _ = pipeline.submit(List.of(Change.delete("late")), 1);
+    outage.complete(new byte[0]);
+    early.join();
+
+    deadlines.take();
+    assertThat(deadlines.take() - dueNanos).isLessThan(pause.toNanos() / 2);
+    pipeline.close();
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.tidemark.net.tls.Permission;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Address address;
   private volatile boolean started;
+  private volatile Consumer<Request> precondition = _ -> {};
 
   /** Plain HTTP on a free loopback port. */
   public HttpServer() throws IOException {
@@ -79,6 +81,11 @@ public final class HttpServer implements AutoCloseable {
     var lines = new OpenLines(service, limits, memory);
     get(LineMessage.PATH, permission, lines::accept);
     return lines;
+  }
+
+  /** Runs before every handler, and may refuse the request. */
+  public void require(Consumer<Request> check) {
+    precondition = check;
   }
 
   public void start() {
@@ -137,6 +144,7 @@ public final class HttpServer implements AutoCloseable {
         Peer caller = peer;
         request.admittedWhile(() -> caller.holdsAny(route.permission().holders()));
       }
+      precondition.accept(request);
       return route.handler().handle(request);
     }
   }

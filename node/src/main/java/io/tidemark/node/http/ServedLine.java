@@ -58,6 +58,7 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final HttpLimits limits;
   private final MemoryBudget budget;
   private final BooleanSupplier admitted;
+  private final boolean tellsFormer;
   private CompletableFuture<?> handedOver = CompletableFuture.completedFuture(null);
   private @Nullable Call arriving;
   private long heardNanos = System.nanoTime();
@@ -69,7 +70,9 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
       LineService service,
       HttpLimits limits,
       MemoryBudget budget,
-      BooleanSupplier admitted) {
+      BooleanSupplier admitted,
+      boolean tellsFormer) {
+    this.tellsFormer = tellsFormer;
     this.channel = channel;
     this.service = service;
     this.limits = limits;
@@ -194,7 +197,9 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void sendStanding() {
     announcedNanos = System.nanoTime();
-    WebSockets.send(channel, service.standing().toBytes());
+    LineMessage.Standing now = service.standing();
+    var told = tellsFormer ? now : new LineMessage.Standing(now.logId(), now.term(), now.leads());
+    WebSockets.send(channel, told.toBytes());
   }
 
   /** Returns false if the server has closed. */

@@ -14,16 +14,19 @@ import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
+import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.ledger.Seed;
 import io.tidemark.origin.ledger.Source;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,6 +72,7 @@ public final class WriteRoutes {
   }
 
   public void addTo(HttpServer server) {
+    server.require(this::requireOwnLog);
     kinds.forEach((path, kind) ->
         server.post(
             path,
@@ -84,6 +88,18 @@ public final class WriteRoutes {
     new SetAsideRoutes(this).addTo(server);
   }
 
+  /** An address can pass to another cluster, so any request may say which log it is meant for. */
+  private void requireOwnLog(Request request) {
+    String meant = request.header(Submission.LOG_HEADER);
+    UUID own = member.logId();
+    if (meant != null && own == null) {
+      throw ApiException.unavailable("this origin has no log yet; try another");
+    } else if (meant != null && !meant.equalsIgnoreCase(String.valueOf(own))) {
+      throw new ApiException(
+          421, "wrong_log", "it belongs to another cluster, with log %s and not %s".formatted(own, meant));
+    }
+  }
+
   private final class OnLines implements LineService {
     @Override
     public void requireReady() {
@@ -92,8 +108,9 @@ public final class WriteRoutes {
 
     @Override
     public LineMessage.Standing standing() {
+      Seed seed = member.seed();
       return new LineMessage.Standing(
-          Objects.requireNonNull(member.logId()), member.term(), member.isLeader());
+          Objects.requireNonNull(member.logId()), member.term(), member.isLeader(), seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()));
     }
 
     @Override

@@ -1,5 +1,11 @@
 package io.tidemark.origin.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Objects;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.core.Cursors;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.tidemark.origin.consensus.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -225,20 +231,88 @@ class WriterTest {
 
   @Test
   @Execution(CONCURRENT)
-  void anIdThatTheOriginsNoLongerKnowIsReplacedAndTheOrderKept() throws Exception {
+  void anotherClusterAtItsOnlyAddressIsNeverWrittenTo() throws Exception {
+    try (var cluster = TestCluster.started(root, 1);
+        var writer = Writer.builder().origins(cluster.urls()).timeout(Duration.ofSeconds(1)).connect()) {
+      soon().until(() -> isSaved(writer, "old"));
+      UUID old = logId(cluster);
+      createAnew(cluster);
+
+      soon().untilAsserted(() ->
+          assertThatThrownBy(writer.write(Change.delete("astray"))::join).hasMessageContaining("belongs to another cluster"));
+      try (var origins = new Origins(cluster.urls(), null)) {
+        Call write = Call.post("/v1/changes").json(TestCluster.deletes("w", 1, "plain").replace('\'', '"').getBytes(UTF_8));
+        assertThatThrownBy(() -> origins.onlyLog(old).call(write.retryFor(Duration.ZERO))).hasMessageContaining("belongs to another cluster");
+        assertThat(cluster.member("a").keys()).isEmpty();
+        origins.onlyLog(logId(cluster)).call(write);
+      }
+      cluster.awaitLog(List.of("plain"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Execution(CONCURRENT)
+  void aRestoredLogIsWrittenToInOrderAndALossIsToldOnce(boolean whole) throws Exception {
     try (var cluster = TestCluster.started(root, 1);
         var writer = cluster.writer()) {
-      writer.write(Change.delete("old")).join();
+      writer.write(Change.delete("old"), Change.delete("older")).join();
+      UUID old = logId(cluster);
+      createAnew(cluster);
+      Consensus restored = cluster.member("a").consensus;
+      var keys = IntStream.range(0, 500).mapToObj(i -> "k" + i).toList();
+      var futures = keys.stream().map(key -> writer.write(Change.delete(key))).toList();
+      restored.submit(new Proposal.Sow("seed", old, Cursors.none(whole ? 2 : 1)), Duration.ofMinutes(1)).join();
+      restored.submit(new Proposal.FinishSeed("seed"), Duration.ofMinutes(1)).join();
+
+      futures.forEach(CompletableFuture::join);
+      cluster.awaitLog(keys);
+      if (!whole) {
+        assertLossIsTold(writer);
+      }
+      writer.write(Change.delete("after")).join();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Execution(CONCURRENT)
+  void originsThatWentBackAreToldOnceThoughTheirLogHasGrownSince(boolean knowsId) throws Exception {
+    try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
+        var writer = cluster.writer()) {
+      cluster.write("a", "other", 1, "kept").positions();
+      if (knowsId) {
+        writer.write(Change.delete("kept")).join();
+      }
+      cluster.stop("a");
+      TestCluster.copy(cluster.folder("a"), root.resolve("copy"));
+      cluster.startAll();
+      writer.write(Change.delete("lost")).join();
       cluster.stop("a");
       cluster.wipe("a");
+      TestCluster.copy(root.resolve("copy"), cluster.folder("a"));
       cluster.startAll();
+      cluster.write("a", "other", 2, "x", "y", "z").positions();
 
-      var keys = IntStream.range(0, 500).mapToObj(i -> "k" + i).toList();
-      keys.stream()
-          .map(key -> writer.write(Change.delete(key)))
-          .toList()
-          .forEach(CompletableFuture::join);
-      cluster.awaitLog(keys);
+      var _ = isSaved(writer, "first");
+      assertLossIsTold(writer);
+      writer.write(Change.delete("after")).join();
     }
+  }
+
+  private static void assertLossIsTold(Writer writer) {
+    assertThatThrownBy(writer.write(Change.delete("refused"))::join)
+        .cause()
+        .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.code()).isEqualTo("writes_lost"));
+  }
+
+  private static UUID logId(TestCluster cluster) {
+    return Objects.requireNonNull(cluster.member("a").consensus.logId());
+  }
+
+  private static void createAnew(TestCluster cluster) throws IOException {
+    cluster.stop("a");
+    cluster.wipe("a");
+    cluster.startAll();
   }
 }

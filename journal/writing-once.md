@@ -1,5 +1,8 @@
 # Losing nothing and doubling nothing on the way in
 
+Later changes: [rotated files](bugs/follow-guessed-which-files-were-done.md), [bookmarks](bugs/bookmark-jumped-over-lines.md), [reruns](bugs/rerun-of-write-doubled-increments.md)
+and [unawaited writes](bugs/failed-write-went-unseen.md).
+
 The log saves each numbered write once. Two ordinary accidents got round that, before a write had its number.
 
 | Accident | Seen before the change |

@@ -107,7 +107,8 @@ public final class Writer implements AutoCloseable {
    * interrupt does not cut that short, and stays set.
    *
    * @throws UnavailableException if any write has failed whose future was neither waited for, nor
-   *     asked for its outcome, nor given a stage that takes failures. The writer is closed all the same
+   *     asked for its outcome, nor given a stage that takes failures. The writer is closed all the
+   *     same
    */
   @Override
   public void close() {

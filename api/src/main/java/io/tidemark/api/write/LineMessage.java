@@ -26,7 +26,8 @@ public sealed interface LineMessage {
    * Which log the origin holds, and whether it leads. It comes first, at each change of leader, and
    * as a sign of life.
    */
-  record Standing(UUID logId, long term, boolean leads, @Nullable Former former) implements LineMessage {
+  record Standing(UUID logId, long term, boolean leads, @Nullable Former former)
+      implements LineMessage {
     public Standing(UUID logId, long term, boolean leads) {
       this(logId, term, leads, null);
     }
@@ -67,7 +68,9 @@ public sealed interface LineMessage {
             switch (in.u8()) {
               case 0 -> new Standing(in.uuid(), in.varint(), in.bool());
               case 1 -> new Answer(in.varint(), in.upTo(599), in.bytes());
-              case 2 -> new Standing(in.uuid(), in.varint(), in.bool(), new Former(in.uuid(), in.varint()));
+              case 2 ->
+                  new Standing(
+                      in.uuid(), in.varint(), in.bool(), new Former(in.uuid(), in.varint()));
               default -> throw new MalformedException("unknown kind of message on a line");
             });
   }

@@ -25,10 +25,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls whichever origin answers, starting with the last that did. No answer, 408, 421, 429 and 5xx move
- * on to the next. Any other error is a {@link RefusedException}, and running out of time, or of
- * origins with which certificates are trusted, is an {@link UnavailableException}. Calls block, and
- * any number of threads may make them.
+ * Calls whichever origin answers, starting with the last that did. No answer, 408, 421, 429 and 5xx
+ * move on to the next. Any other error is a {@link RefusedException}, and running out of time, or
+ * of origins with which certificates are trusted, is an {@link UnavailableException}. Calls block,
+ * and any number of threads may make them.
  */
 public final class Origins implements AutoCloseable {
 
@@ -149,7 +149,9 @@ public final class Origins implements AutoCloseable {
           continue;
         }
         try {
-          Reply reply = Exchange.send(caller, server, call.headers(logHeader), only == null && urls.size() > 1);
+          Reply reply =
+              Exchange.send(
+                  caller, server, call.headers(logHeader), only == null && urls.size() > 1);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
             return reader.read(reply);
@@ -203,7 +205,10 @@ public final class Origins implements AutoCloseable {
 
   /** Whether the same call is worth another try. */
   public static boolean isPassing(RefusedException error) {
-    return error.status() >= 500 || error.status() == 408 || error.status() == 421 || error.status() == 429;
+    return error.status() >= 500
+        || error.status() == 408
+        || error.status() == 421
+        || error.status() == 429;
   }
 
   private static long retryAfterMillis(Reply reply) {

@@ -80,7 +80,10 @@ final class Allegiance {
       int votes = Collections.frequency(named, other);
       if (log == null && (2 * votes > addresses || (heardOut && votes == named.size()))) {
         log = other;
-      } else if (votes == addresses && log != null && !other.equals(log) && (former != null || !loyal)) {
+      } else if (votes == addresses
+          && log != null
+          && !other.equals(log)
+          && (former != null || !loyal)) {
         if (former != null) {
           onHeir.accept(log, former);
         }

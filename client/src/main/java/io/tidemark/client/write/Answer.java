@@ -140,13 +140,15 @@ final class Answer<T> extends CompletableFuture<T> {
   }
 
   @Override
-  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action) {
+  public <U> CompletableFuture<U> handleAsync(
+      BiFunction<? super T, Throwable, ? extends U> action) {
     hear();
     return super.handleAsync(action);
   }
 
   @Override
-  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
+  public <U> CompletableFuture<U> handleAsync(
+      BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
     hear();
     return super.handleAsync(action, executor);
   }
@@ -164,7 +166,8 @@ final class Answer<T> extends CompletableFuture<T> {
   }
 
   @Override
-  public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+  public CompletableFuture<T> whenCompleteAsync(
+      BiConsumer<? super T, ? super Throwable> action, Executor executor) {
     hear();
     return super.whenCompleteAsync(action, executor);
   }
@@ -182,25 +185,29 @@ final class Answer<T> extends CompletableFuture<T> {
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
+  public CompletableFuture<T> exceptionallyAsync(
+      Function<Throwable, ? extends T> action, Executor executor) {
     hear();
     return super.exceptionallyAsync(action, executor);
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> action) {
+  public CompletableFuture<T> exceptionallyCompose(
+      Function<Throwable, ? extends CompletionStage<T>> action) {
     hear();
     return super.exceptionallyCompose(action);
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action) {
+  public CompletableFuture<T> exceptionallyComposeAsync(
+      Function<Throwable, ? extends CompletionStage<T>> action) {
     hear();
     return super.exceptionallyComposeAsync(action);
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
+  public CompletableFuture<T> exceptionallyComposeAsync(
+      Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
     hear();
     return super.exceptionallyComposeAsync(action, executor);
   }

@@ -61,7 +61,10 @@ public final class Courier implements Carrier {
     this.origins = origins;
     var events = new Events();
     this.lines = origins.urls().stream().map(url -> new Line(url, origins, events)).toList();
-    this.route = new Route(lines, new Allegiance(lines.size(), loyal, (from, former) -> onNewLog.accept(from, former)));
+    this.route =
+        new Route(
+            lines,
+            new Allegiance(lines.size(), loyal, (from, former) -> onNewLog.accept(from, former)));
     origins.loop().terminationFuture().addListener(_ -> failAll(stopped()));
   }
 

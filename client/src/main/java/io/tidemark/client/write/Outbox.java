@@ -54,8 +54,8 @@ final class Outbox {
   }
 
   /**
-   * Waits for room until the write's deadline, and says whether it was taken. Callers take turns, so
-   * no write waits behind one with a later deadline, and small ones do not starve a large one.
+   * Waits for room until the write's deadline, and says whether it was taken. Callers take turns,
+   * so no write waits behind one with a later deadline, and small ones do not starve a large one.
    */
   boolean put(Pending write) throws InterruptedException {
     lock.lock();
@@ -139,7 +139,8 @@ final class Outbox {
       while (!queue.isEmpty()
           && (taken.isEmpty()
               || (bytes + queue.getFirst().bytes() <= REQUEST_BYTES
-                  && queue.getFirst().deadlineNanos() - taken.getFirst().deadlineNanos() <= spanNanos
+                  && queue.getFirst().deadlineNanos() - taken.getFirst().deadlineNanos()
+                      <= spanNanos
                   && taken.size() < Submission.MAX_PARTS))) {
         taken.add(queue.remove());
         bytes += taken.getLast().bytes();

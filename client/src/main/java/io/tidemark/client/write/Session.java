@@ -68,7 +68,9 @@ final class Session {
     return ended;
   }
 
-  /** Whether the same log has given the next id, and cannot have forgotten this one by its rules. */
+  /**
+   * Whether the same log has given the next id, and cannot have forgotten this one by its rules.
+   */
   boolean wasLostBefore(Session next) {
     Matcher own = ID.matcher(writer);
     Matcher later = ID.matcher(next.writer);

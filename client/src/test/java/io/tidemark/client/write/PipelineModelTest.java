@@ -132,11 +132,13 @@ class PipelineModelTest {
   void aStageThatTakesNoFailureOrAWaitThatEndedEarlyIsNotLooking() {
     var gate = new CompletableFuture<Void>();
     var origins = new UnreliableOrigins(1, Set.of());
-    Carrier held = (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    Carrier held =
+        (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
     var pipeline = new Pipeline(held, 1 << 20, TIMEOUT);
     List<Change> bad = List.of(Change.increment("k", "word", 1));
     var _ = pipeline.submit(bad, 1).thenAccept(_ -> {}).thenRun(() -> {});
-    assertThatThrownBy(() -> pipeline.submit(bad, 1).get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> pipeline.submit(bad, 1).get(1, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
     var _ = pipeline.submit(bad, 1).thenAccept(_ -> {}).exceptionally(_ -> null);
     var joined = pipeline.submit(bad, 1).thenApply(Saved::last);
     var all = CompletableFuture.allOf(pipeline.submit(bad, 1).thenApply(Saved::last));
@@ -151,7 +153,8 @@ class PipelineModelTest {
   void aCallbackThatBlocksKeepsNoOtherFutureOpen() throws Exception {
     var gate = new CompletableFuture<Void>();
     var origins = new UnreliableOrigins(1, Set.of());
-    Carrier held = (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    Carrier held =
+        (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
     var pipeline = new Pipeline(held, 1 << 20, TIMEOUT);
     var blocker = new CompletableFuture<Void>();
     for (int i = 0; i < 100; i++) {

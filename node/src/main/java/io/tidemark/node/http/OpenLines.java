@@ -49,7 +49,8 @@ public final class OpenLines {
     return Response.SWITCHED;
   }
 
-  private void upgrade(HttpRequest head, HttpConnection connection, BooleanSupplier admitted, boolean tellsFormer) {
+  private void upgrade(
+      HttpRequest head, HttpConnection connection, BooleanSupplier admitted, boolean tellsFormer) {
     Channel channel = connection.channel();
     connection.letGo();
     var whole = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());

@@ -405,7 +405,10 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     early.add(write.claim());
     var answer = queues.submit(write);
     runAll();
-    proposed.getFirst().outcome.complete(((Proposal.Decline) proposed.getFirst().proposal).refusal());
+    proposed
+        .getFirst()
+        .outcome
+        .complete(((Proposal.Decline) proposed.getFirst().proposal).refusal());
     runAll();
     commit();
 

@@ -96,7 +96,9 @@ public final class WriteRoutes {
       throw ApiException.unavailable("this origin has no log yet; try another");
     } else if (meant != null && !meant.equalsIgnoreCase(String.valueOf(own))) {
       throw new ApiException(
-          421, "wrong_log", "it belongs to another cluster, with log %s and not %s".formatted(own, meant));
+          421,
+          "wrong_log",
+          "it belongs to another cluster, with log %s and not %s".formatted(own, meant));
     }
   }
 
@@ -110,7 +112,10 @@ public final class WriteRoutes {
     public LineMessage.Standing standing() {
       Seed seed = member.seed();
       return new LineMessage.Standing(
-          Objects.requireNonNull(member.logId()), member.term(), member.isLeader(), seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()));
+          Objects.requireNonNull(member.logId()),
+          member.term(),
+          member.isLeader(),
+          seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()));
     }
 
     @Override

@@ -1,12 +1,7 @@
 package io.tidemark.origin.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Objects;
-import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.core.Cursors;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.tidemark.origin.consensus.TestCluster.soon;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -20,11 +15,13 @@ import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Limits;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.ledger.Proposal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -33,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +39,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterTest {
   @TempDir Path root;
@@ -233,16 +233,22 @@ class WriterTest {
   @Execution(CONCURRENT)
   void anotherClusterAtItsOnlyAddressIsNeverWrittenTo() throws Exception {
     try (var cluster = TestCluster.started(root, 1);
-        var writer = Writer.builder().origins(cluster.urls()).timeout(Duration.ofSeconds(1)).connect()) {
+        var writer =
+            Writer.builder().origins(cluster.urls()).timeout(Duration.ofSeconds(1)).connect()) {
       soon().until(() -> isSaved(writer, "old"));
       UUID old = logId(cluster);
       createAnew(cluster);
 
-      soon().untilAsserted(() ->
-          assertThatThrownBy(writer.write(Change.delete("astray"))::join).hasMessageContaining("belongs to another cluster"));
+      soon()
+          .untilAsserted(() ->
+              assertThatThrownBy(writer.write(Change.delete("astray"))::join)
+                  .hasMessageContaining("belongs to another cluster"));
       try (var origins = new Origins(cluster.urls(), null)) {
-        Call write = Call.post("/v1/changes").json(TestCluster.deletes("w", 1, "plain").replace('\'', '"').getBytes(UTF_8));
-        assertThatThrownBy(() -> origins.onlyLog(old).call(write.retryFor(Duration.ZERO))).hasMessageContaining("belongs to another cluster");
+        Call write =
+            Call.post("/v1/changes")
+                .json(TestCluster.deletes("w", 1, "plain").replace('\'', '"').getBytes(UTF_8));
+        assertThatThrownBy(() -> origins.onlyLog(old).call(write.retryFor(Duration.ZERO)))
+            .hasMessageContaining("belongs to another cluster");
         assertThat(cluster.member("a").keys()).isEmpty();
         origins.onlyLog(logId(cluster)).call(write);
       }
@@ -262,7 +268,9 @@ class WriterTest {
       Consensus restored = cluster.member("a").consensus;
       var keys = IntStream.range(0, 500).mapToObj(i -> "k" + i).toList();
       var futures = keys.stream().map(key -> writer.write(Change.delete(key))).toList();
-      restored.submit(new Proposal.Sow("seed", old, Cursors.none(whole ? 2 : 1)), Duration.ofMinutes(1)).join();
+      restored
+          .submit(new Proposal.Sow("seed", old, Cursors.none(whole ? 2 : 1)), Duration.ofMinutes(1))
+          .join();
       restored.submit(new Proposal.FinishSeed("seed"), Duration.ofMinutes(1)).join();
 
       futures.forEach(CompletableFuture::join);
@@ -303,7 +311,8 @@ class WriterTest {
   private static void assertLossIsTold(Writer writer) {
     assertThatThrownBy(writer.write(Change.delete("refused"))::join)
         .cause()
-        .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.code()).isEqualTo("writes_lost"));
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.code()).isEqualTo("writes_lost"));
   }
 
   private static UUID logId(TestCluster cluster) {

@@ -136,7 +136,7 @@ class DashboardTest {
     for (int relay = 1; relay <= 50; relay++) {
       story.add("relay-" + relay, Role.RELAY);
     }
-    story.actors.get("sub-7").outfit = new Outfit("0.3.0", new Validity(0, 4_102_444_800L));
+    story.actors.get("sub-7").outfit = new Outfit("9.0.0", new Validity(0, 4_102_444_800L));
     var timeline = new FreshnessHistory(story.observer());
     story.refresh();
     story.publish();
@@ -155,7 +155,7 @@ class DashboardTest {
     try (var _ = serve(story, timeline, Map.of("auto", "1799000000", "seen", "4"))) {
       shows("verdict", "WARNING");
       shows("tiles", "99.44%");
-      shows("tiles", "1 on 0.3.0");
+      shows("tiles", "1 on 9.0.0");
       shows("tiles", "2100-01-01");
       shows("rollout", "Version 2 is rolling");
       shows("chart", "now");

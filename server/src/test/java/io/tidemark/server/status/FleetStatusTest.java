@@ -80,10 +80,10 @@ class FleetStatusTest {
     long now = story.wallMillis() / 1000;
     long day = Duration.ofDays(1).toSeconds();
     story.actors.get("sub-0").outfit = Outfit.own(new Validity(now - 350 * day, now + 15 * day));
-    story.actors.get("sub-1").outfit = new Outfit("0.3.0", new Validity(now - day, now + 2 * day));
+    story.actors.get("sub-1").outfit = new Outfit("9.0.0", new Validity(now - day, now + 2 * day));
     story.run(Duration.ofSeconds(1));
     assertThat(status().verdict()).isEqualTo(Level.OK);
-    assertThat(status().releases()).isEqualTo(Map.of(Outfit.RELEASE, 3, "0.3.0", 1));
+    assertThat(status().releases()).isEqualTo(Map.of(Outfit.RELEASE, 3, "9.0.0", 1));
     assertThat(status().firstExpiry().node()).isEqualTo("sub-1");
 
     story.actors.get("sub-2").outfit = Outfit.own(new Validity(now - 350 * day, now + 13 * day));

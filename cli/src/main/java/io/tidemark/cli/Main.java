@@ -150,7 +150,7 @@ public final class Main {
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
-            .setDefaultValueProvider(new EnvironmentDefaults(environment))
+            .setDefaultValueProvider(new EnvironmentDefaults(environment, List.of(args)))
             .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
             .registerConverter(Address.class, Quantities.converter(Address::parse))
             .setExecutionStrategy(parsed -> {

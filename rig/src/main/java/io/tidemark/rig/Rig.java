@@ -20,6 +20,7 @@ import io.tidemark.rig.workload.TableCommand;
 import io.tidemark.rig.writes.WritesCommand;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine;
@@ -71,7 +72,7 @@ public final class Rig {
     var cluster = new HashMap<>(environment);
     cluster.keySet().retainAll(Set.of("TIDEMARK_ORIGIN", "TIDEMARK_CREDENTIALS"));
     return new CommandLine(command)
-        .setDefaultValueProvider(new EnvironmentDefaults(cluster))
+        .setDefaultValueProvider(new EnvironmentDefaults(cluster, List.of()))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Address.class, Address::parse)
         .registerConverter(Duration.class, Quantities::duration);

@@ -25,6 +25,9 @@ final class Answers {
   /** It takes no write, but a client that finds only replicas refuses to connect. */
   private static final String ROLE = "master";
 
+  /** All that a command can change about its connection. */
+  record Settings(long limitMillis, int protocol) {}
+
   private final Subscriber subscriber;
   private final ReplyBuffer out;
   private final StalenessLimit limit = new StalenessLimit();
@@ -77,7 +80,7 @@ final class Answers {
       case SELECT ->
           okIf(RedisCommand.text(words.get(1)).equals("0"), "ERR DB index is out of range");
       case CLIENT -> {
-        takeName(words);
+        takeName(words, 1);
         okIf(RedisCommand.text(words.get(1)).matches("SETNAME|SETINFO"), "ERR unknown subcommand");
       }
       case COMMAND -> out.array(0);
@@ -133,12 +136,26 @@ final class Answers {
     }
   }
 
-  /** Both CLIENT and HELLO may end with {@code SETNAME name}. */
-  private void takeName(List<byte[]> words) {
-    if (words.size() > 2 && RedisCommand.text(words.get(words.size() - 2)).equals("SETNAME")) {
-      limit.setFromName(words.getLast());
-      withinLimit = false;
+  /** Takes the word after {@code SETNAME}, which in HELLO may come before or after AUTH's two. */
+  private void takeName(List<byte[]> words, int from) {
+    for (int at = from; at + 1 < words.size(); at += 2) {
+      String option = RedisCommand.text(words.get(at));
+      if (option.equals("SETNAME")) {
+        limit.setFromName(words.get(at + 1));
+        withinLimit = false;
+      } else if (option.equals("AUTH")) {
+        at++;
+      }
     }
+  }
+
+  Settings settings() {
+    return new Settings(limit.millis(), out.protocol());
+  }
+
+  void restore(Settings before) {
+    limit.restore(before.limitMillis);
+    out.protocol(before.protocol);
   }
 
   /** Closes the view, so that the next command reads the newest state. */
@@ -259,7 +276,7 @@ final class Answers {
   }
 
   private void hello(List<byte[]> words) {
-    takeName(words);
+    takeName(words, 2);
     if (words.size() > 1) {
       String version = RedisCommand.text(words.get(1));
       require(version.matches("[23]"), "NOPROTO unsupported protocol version");

@@ -29,16 +29,17 @@ final class RedisSession {
   /** Replies to a command, and tells whether the connection stays open. */
   boolean handle(List<byte[]> words) {
     int start = out.size();
+    Answers.Settings before = answers.settings();
     try {
       RedisCommand command = RedisCommand.of(words);
       dispatch(command, words);
       return command != RedisCommand.QUIT;
     } catch (Refusal e) {
-      refuse(start, "", e);
+      refuse(start, before, "", e);
     } catch (NotReadyException e) {
-      refuse(start, "LOADING ", e);
+      refuse(start, before, "LOADING ", e);
     } catch (DivergedException | ViewExpiredException e) {
-      refuse(start, "TRYAGAIN ", e);
+      refuse(start, before, "TRYAGAIN ", e);
     } finally {
       answers.release();
     }
@@ -50,8 +51,9 @@ final class RedisSession {
     return transaction == null ? 0 : Math.min(queuedBytes, Requests.MAX_BYTES);
   }
 
-  private void refuse(int start, String code, RuntimeException reason) {
+  private void refuse(int start, Answers.Settings before, String code, RuntimeException reason) {
     spoiled = true;
+    answers.restore(before);
     out.truncate(start);
     out.error(code + reason.getMessage());
   }

@@ -15,6 +15,15 @@ final class StalenessLimit {
 
   private long millis = NONE;
 
+  long millis() {
+    return millis;
+  }
+
+  /** Puts back what {@link #millis()} gave. */
+  void restore(long before) {
+    millis = before;
+  }
+
   /** Takes a number of milliseconds, or {@code OFF}. */
   void set(String text) {
     if (!text.matches("(?i)OFF|\\d{1,15}")) {

@@ -159,6 +159,38 @@ class RedisServerTest {
   }
 
   @Test
+  void aTransactionThatFailsLeavesTheLimitAndTheProtocolAsTheyWere() throws IOException {
+    publish();
+    table.staleness(Duration.ofSeconds(9));
+    assertThat(
+            raw(
+                String.join(
+                    "\r\n",
+                    "TM.MAXSTALENESS 1000",
+                    "MULTI",
+                    "HELLO 3",
+                    "TM.MAXSTALENESS 5000",
+                    "HGET b seen",
+                    "EXEC",
+                    "TM.MAXSTALENESS",
+                    "CONFIG GET x",
+                    "QUIT",
+                    "")))
+        .contains("-STALE")
+        .endsWith(":1000\r\n*0\r\n+OK\r\n");
+  }
+
+  @Test
+  void helloTakesTheLimitFromANameBeforeOrAfterALogin() throws IOException {
+    for (String options :
+        List.of(
+            "SETNAME max-staleness-ms=7 AUTH u p", "AUTH setname p SETNAME max-staleness-ms=7")) {
+      assertThat(raw("HELLO 2 " + options + "\r\nTM.MAXSTALENESS\r\nQUIT\r\n"))
+          .endsWith(":7\r\n+OK\r\n");
+    }
+  }
+
+  @Test
   void aLongPipelineIsAnsweredInFullAtItsReadersPace() {
     publish();
     try (var redis = new Jedis("127.0.0.1", port);

@@ -167,3 +167,19 @@ write(
     dictionary_pagesize_limit=100,
     write_batch_size=4,
 )
+
+# Two for the folder of other tools' files. No present tool marks a map as MAP_KEY_VALUE, so the footer is edited:
+# after the name and the count of children come the converted type, 1 for MAP, and then the logical type.
+write("../inputs/column-called-index", {"key": ["u1"], "index": [7]})
+write(
+    "../inputs/map-key-value",
+    {"key": ["u1", "u2"], "tags": pa.array([[("a", "1"), ("b", "2")], []], pa.map_(pa.string(), pa.string()))},
+)
+with open("../inputs/map-key-value.parquet", "r+b") as file:
+    whole = file.read()
+    modern, old = b"tags\x15\x02\x15\x02\x4c\x2c\x00\x00", b"tags\x15\x02\x15\x04"
+    assert whole.count(modern) == 1
+    footer = int.from_bytes(whole[-8:-4], "little") - len(modern) + len(old)
+    file.seek(0)
+    file.write(whole[:-8].replace(modern, old) + footer.to_bytes(4, "little") + b"PAR1")
+    file.truncate()

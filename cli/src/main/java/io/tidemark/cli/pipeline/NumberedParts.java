@@ -19,12 +19,19 @@ import java.util.regex.Pattern;
  * so a gap alone proves nothing; but among parts that are evenly filled, none is empty.
  */
 final class NumberedParts {
+  private static final String ENDS_IN_DATE = ".*(?<![0-9a-f])20\\d\\d+([-_T]\\d\\d?)+(\\..*)?$";
+
+  /** As DuckDB, BigQuery and scripts number them: any name that ends in a number, but no date. */
+  private static final Pattern ANY_NUMBER =
+      Pattern.compile("(?!" + ENDS_IN_DATE + ")(?<series>[^.]*?)(?<number>\\d{1,18})(\\..*)?");
+
   /** As Spark, Hadoop, Dask, Arrow, Hive and Beam number them. */
   private static final List<Pattern> NAMES =
       List.of(
           Pattern.compile("(?<series>.*)-(?<number>\\d{1,9})-of-(?<count>\\d{1,9})(\\D.*)?"),
           Pattern.compile("(?<series>part[-_.]?([mr]-)?)(?<number>\\d{1,9})(\\D.*)?"),
-          Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"));
+          Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"),
+          ANY_NUMBER);
 
   /** With fewer rows to a part, chance may leave one empty. */
   private static final int LEAST_MEAN_ROWS = 20;
@@ -33,8 +40,9 @@ final class NumberedParts {
    * The parts that belong together.
    *
    * @param count how many their names say that there are; 0 if they do not
+   * @param known whether a tool is known to name its parts so
    */
-  private record Series(Path folder, String name, long count) {}
+  private record Series(Path folder, String name, long count, boolean known) {}
 
   private NumberedParts() {}
 
@@ -49,7 +57,11 @@ final class NumberedParts {
           long count =
               name.namedGroups().containsKey("count") ? Long.parseLong(name.group("count")) : 0;
           all.computeIfAbsent(
-                  new Series(file.resolveSibling(""), name.group("series"), count),
+                  new Series(
+                      file.resolveSibling(""),
+                      name.group("series"),
+                      count,
+                      !pattern.equals(ANY_NUMBER)),
                   _ -> new TreeMap<>())
               .merge(Long.valueOf(name.group("number")), rows.applyAsLong(i), Long::sum);
           break;
@@ -65,11 +77,15 @@ final class NumberedParts {
           series,
           "holds %d of the %d parts that their names count".formatted(rows.size(), series.count()));
     }
+    if (!series.known() && rows.firstKey() > 1) {
+      return;
+    }
     // Hadoop and Spark, which leave this mark, count from 0. Other tools may count from 1.
-    boolean fromZero = rows.firstKey() == 1 && Files.exists(series.folder().resolve("_SUCCESS"));
+    boolean fromZero =
+        series.known() && rows.firstKey() == 1 && Files.exists(series.folder().resolve("_SUCCESS"));
     long first = fromZero ? 0 : rows.firstKey();
     long gaps = rows.lastKey() - first + 1 - rows.size();
-    if (gaps > 0 && gaps <= Math.max(1, rows.size() / 3) && even(rows)) {
+    if (gaps > 0 && gaps <= Math.max(1, rows.size() / 3) && even(withoutShortLast(rows))) {
       long number = first;
       while (rows.containsKey(number)) {
         number++;
@@ -79,6 +95,11 @@ final class NumberedParts {
           "lacks part number %d, and the others are too evenly filled for it to have been empty"
               .formatted(number));
     }
+  }
+
+  /** A tool that fills one part after another leaves the last short, or empty. */
+  private static Map<Long, Long> withoutShortLast(NavigableMap<Long, Long> rows) {
+    return even(rows) || rows.size() <= 3 ? rows : rows.headMap(rows.lastKey());
   }
 
   private static boolean even(Map<Long, Long> rows) {

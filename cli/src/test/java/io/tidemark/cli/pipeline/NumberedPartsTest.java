@@ -14,6 +14,8 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders as a shuffle fills them, with no file for an empty partition. */
 class NumberedPartsTest {
@@ -76,12 +78,33 @@ class NumberedPartsTest {
         .hasMessageContaining("2 of the 3 parts");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "data_%d.parquet",
+        "tags-%05d.jsonl.lz4",
+        "9f3a77c1e0b24d5c8a6f01b2c3d4e5f6-%d.parquet",
+        "export%012d",
+        "2027-01-07-part%d.csv"
+      })
+  void aMiddlePartIsMissedUnderAnyNameThatEndsInItsNumber(String name) {
+    List<Path> parts =
+        Stream.of(0, 1, 2, 3, 5, 6).map(n -> folder.resolve(name.formatted(n))).toList();
+    for (long lastRows : List.of(1_000L, 0L)) {
+      assertThatThrownBy(() -> NumberedParts.check(parts, i -> i == 5 ? lastRows : 1_000))
+          .hasMessageContaining("part number 4,");
+    }
+  }
+
   @Test
   void otherSeriesAndOtherNumbersAreLeftAlone() {
     assertThatCode(
             () -> {
               check("part-1.csv", "part-2.csv", "part-3.csv");
               check("2027-01-01.csv", "2027-01-02.csv", "2027-01-04.csv");
+              check("20270101.csv", "20270102.csv", "20270104.csv");
+              check("t_2027_01.csv", "t_2027_02.csv", "t_2027_04.csv");
+              check("zone-11.csv", "zone-12.csv", "zone-14.csv");
               check("a/part-0.csv", "a/part-1.csv", "b/part-3.csv", "b/part-4.csv");
             })
         .doesNotThrowAnyException();

@@ -149,7 +149,7 @@ final class ParquetGroup {
     } else {
       for (int i = 1; i < columns.size(); i++) {
         ParquetColumn tag = columns.get(i);
-        if (!tag.isEmpty()) {
+        if (layout.keepsEmpty() ? !tag.isNull() : !tag.isEmpty()) {
           rows.names.add(names.get(i), 0, names.get(i).length);
           tag.addTo(rows.values);
         }

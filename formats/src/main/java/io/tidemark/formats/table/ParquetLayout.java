@@ -1,10 +1,16 @@
 package io.tidemark.formats.table;
 
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
+import io.tidemark.formats.Json;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Where a Parquet file's schema keeps each row's key and tags. */
 final class ParquetLayout {
@@ -12,10 +18,15 @@ final class ParquetLayout {
   private static final Pattern FRAME_INDEX =
       Pattern.compile("__index_level_\\d+__|__null_dask_index__");
 
+  /** What fastparquet calls them. A column of the data may have such a name too. */
+  private static final Pattern PLAIN_FRAME_INDEX = Pattern.compile("index|level_\\d+");
+
   private final SchemaNode keyColumn;
+  private final boolean keepsEmpty;
   private final ParquetTags tags;
 
-  ParquetLayout(List<SchemaNode> columns, TableOptions options) {
+  ParquetLayout(List<SchemaNode> columns, FileMetaData footer, TableOptions options) {
+    Map<String, String> notes = footer.keyValueMetadata();
     List<String> names = columns.stream().map(SchemaNode::name).toList();
     keyColumn =
         columns.get(TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key"));
@@ -28,14 +39,48 @@ final class ParquetLayout {
         nested == null
             ? null
             : columns.get(TableOptions.indexOf(nested, names, "check --tags-column"));
+    keepsEmpty = tagsColumn != null;
     tags =
         tagsColumn == null
-            ? ParquetTags.flat(columns.stream().filter(this::isTag).toList())
+            ? ParquetTags.flat(
+                columns.stream().filter(column -> isTag(column.name(), notes)).toList())
             : ParquetTags.nested(tagsColumn, options.nameField());
+    if (String.valueOf(footer.createdBy()).startsWith("Polars")) {
+      leaves().forEach(ParquetLayout::refuseWideIntegers);
+    }
   }
 
-  private boolean isTag(SchemaNode column) {
-    return !column.name().equals(keyColumn.name()) && !FRAME_INDEX.matcher(column.name()).matches();
+  /** Polars has no binary type of a fixed length, and stores its 128-bit integers as one. */
+  private static void refuseWideIntegers(SchemaNode.PrimitiveNode leaf) {
+    if (leaf.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY && leaf.logicalType() == null) {
+      throw new FormatException(
+          "the column %s holds 128-bit integers, which Parquet has no type for: cast it to text"
+              .formatted(TableOptions.quote(leaf.name())));
+    }
+  }
+
+  private boolean isTag(String column, Map<String, String> notes) {
+    return !column.equals(keyColumn.name())
+        && !FRAME_INDEX.matcher(column).matches()
+        && !(PLAIN_FRAME_INDEX.matcher(column).matches() && isFastparquetIndex(column, notes));
+  }
+
+  private static boolean isFastparquetIndex(String column, Map<String, String> notes) {
+    try {
+      JsonNode frame = Json.mapper().readTree(notes.getOrDefault("pandas", "{}"));
+      return frame.at("/creator/library").asString("").equals("fastparquet")
+          && frame
+              .path("index_columns")
+              .valueStream()
+              .anyMatch(each -> each.asString("").equals(column));
+    } catch (JacksonException e) {
+      throw new FormatException("the pandas entry of its footer is not JSON", e);
+    }
+  }
+
+  /** Whether an empty value is a tag. In a column of its own it is none, as in CSV. */
+  boolean keepsEmpty() {
+    return keepsEmpty;
   }
 
   /** The key's column, and then those of {@link ParquetTags#leaves}. */

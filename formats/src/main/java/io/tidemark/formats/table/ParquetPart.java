@@ -41,7 +41,7 @@ final class ParquetPart implements Part {
     this.progress = progress;
     try (ParquetFileReader file = open()) {
       schema = file.getFileSchema();
-      layout = new ParquetLayout(schema.getRootNode().children(), options);
+      layout = new ParquetLayout(schema.getRootNode().children(), file.getFileMetaData(), options);
       file.getFileMetaData().rowGroups().stream()
           .filter(group -> group.numRows() > 0)
           .forEach(groups::add);

@@ -2,6 +2,7 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.metadata.ConvertedType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
@@ -40,6 +41,9 @@ record ParquetTags(List<SchemaNode> leaves, boolean listed) {
           list(name, bare, nameField);
       case SchemaNode.GroupNode list when list.getListElement() != null ->
           list(name, list.getListElement(), nameField);
+      // Some writers put the mark of a map's pairs on the map itself.
+      case SchemaNode.GroupNode map when map.convertedType() == ConvertedType.MAP_KEY_VALUE ->
+          nested(asMap(map), nameField);
       // A map with no values is a set of names.
       case SchemaNode.GroupNode map when map.getMapKey() != null ->
           checked(
@@ -50,6 +54,17 @@ record ParquetTags(List<SchemaNode> leaves, boolean listed) {
       case SchemaNode.GroupNode struct when struct.isStruct() -> flat(struct.children());
       default -> throw shapeless(name);
     };
+  }
+
+  private static SchemaNode asMap(SchemaNode.GroupNode group) {
+    return new SchemaNode.GroupNode(
+        group.name(),
+        group.repetitionType(),
+        ConvertedType.MAP,
+        group.logicalType(),
+        group.children(),
+        group.maxDefinitionLevel(),
+        group.maxRepetitionLevel());
   }
 
   private static ParquetTags list(String name, SchemaNode element, @Nullable String nameField) {

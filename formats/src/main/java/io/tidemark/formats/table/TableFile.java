@@ -147,13 +147,18 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
     return new TableFile(path, format, packing(path, packing), Files.size(path));
   }
 
-  /** The first bytes know best: pandas gives the ending .gz to Parquet with gzip inside. */
+  /**
+   * The first bytes know best: pandas gives the ending .gz to Parquet with gzip inside, and a
+   * download may unpack a file and keep its name. One with hardly any bytes was cut off.
+   */
   private static Packing packing(Path path, Packing byName) throws IOException {
     try (InputStream in = Files.newInputStream(path)) {
       return switch (HexFormat.of().formatHex(in.readNBytes(4))) {
         case "50415231" -> Packing.PLAIN;
         case "28b52ffd" -> Packing.ZSTD;
-        case String start -> start.startsWith("1f8b") ? Packing.GZIP : byName;
+        case String start when start.startsWith("1f8b") -> Packing.GZIP;
+        case String skippable when skippable.matches("5.2a4d18") -> Packing.ZSTD;
+        case String start -> start.length() < 8 ? byName : Packing.PLAIN;
       };
     }
   }

@@ -67,6 +67,10 @@ class OtherToolsFilesTest {
           list-of-strings.parquet      | key     | segments | {u1={auto=, travel=}, u2={}}
           map-no-value.parquet         | key     | tags     | {u1={auto=, travel=}, u2={}, u3={sport=}}
           bare-repeated.parquet        | key     | tags     | {u1={auto=1, travel=2}, u2={}, u3={sport=3}}
+          map-key-value.parquet        | key     | tags     | {u1={a=1, b=2}, u2={}}
+          duckdb-struct.parquet        | key     | tags     | {user-1={auto=1799000000, opted_out=}, user-2={auto=1799000001}}
+          fastparquet-index.parquet    | key     |          | {u0={auto=1}, u1={auto=2}, u3={auto=4}}
+          column-called-index.parquet  | key     |          | {u1={index=7}}
           brotli.parquet               | key     |          | {u1={a=1}}
           spark-null-tags.json         | key     |          | {u2={}}
           spark-map-entries.json       | key     |          | {u1={a=1}}
@@ -75,6 +79,18 @@ class OtherToolsFilesTest {
           """)
   void aFileGivesItsRows(String file, String key, String tags, String rows) throws IOException {
     assertThat(read(INPUTS.resolve(file), new TableOptions(key, tags))).isEqualTo(rows);
+  }
+
+  @Test
+  void wideIntegersAreNotTakenForBytes() {
+    assertThatThrownBy(() -> read(INPUTS.resolve("polars-int128.parquet"), TableOptions.DEFAULTS))
+        .hasMessageContaining("\"key\" holds 128-bit integers");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.csv.gz", "t.csv.zst"})
+  void aFileThatWasUnpackedAndKeptItsNameIsRead(String name) throws IOException {
+    assertThat(read(name, "key,a\nu1,2\n".getBytes(UTF_8))).isEqualTo("{u1={a=2}}");
   }
 
   @Test

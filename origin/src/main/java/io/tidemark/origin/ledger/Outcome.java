@@ -4,6 +4,7 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import java.util.List;
 import java.util.Locale;
 
 /** How a proposal ended. */
@@ -61,17 +62,30 @@ public sealed interface Outcome {
    * A refusal.
    *
    * @param number the change at fault, the writer's next number or the source's offset
+   * @param faults for a source's write, the first change at fault in each of its records
    */
-  record Refused(Reason reason, String message, long number) implements Outcome {
+  record Refused(Reason reason, String message, long number, List<Receipt.Fault> faults)
+      implements Outcome {
+    public Refused(Reason reason, String message, long number) {
+      this(reason, message, number, List.of());
+    }
+
     public Refused(Reason reason, String message) {
       this(reason, message, 0);
     }
 
     void encodeFields(Encoder out) {
       out.constant(reason).string(message).varint(number);
+      out.list(faults, Receipt.Fault::encode);
     }
 
     static Refused decodeFields(Decoder in) {
+      Refused head = decodeWithoutFaults(in);
+      return new Refused(head.reason, head.message, head.number, in.list(Receipt.Fault::decode));
+    }
+
+    /** As entries before format 4 hold it. */
+    static Refused decodeWithoutFaults(Decoder in) {
       return new Refused(in.constant(Reason.values()), in.string(), in.varint());
     }
   }

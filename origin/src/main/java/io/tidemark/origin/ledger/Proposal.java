@@ -85,6 +85,9 @@ public sealed interface Proposal {
         }
       }
     }
+    if (this instanceof Decline decline) {
+      bytes += 8 * decline.refusal.faults().size();
+    }
     if (this instanceof Sow sow) {
       var out = new Encoder();
       sow.cursors.encode(out);
@@ -100,7 +103,7 @@ public sealed interface Proposal {
         out.list(p.parts, Write::encode).bool(p.separate).list(p.faults, Receipt.Fault::encode);
       }
       case Decline p -> {
-        p.claim.encode(out.u8(1));
+        p.claim.encode(out.u8(90));
         p.refusal.encodeFields(out);
       }
       case OpenWriter _ -> out.u8(2);
@@ -125,7 +128,8 @@ public sealed interface Proposal {
       case 0 ->
           new Save(
               Claim.decode(in), in.list(Write::decode), in.bool(), in.list(Receipt.Fault::decode));
-      case 1 -> new Decline(Claim.decode(in), Outcome.Refused.decodeFields(in));
+      case 1 -> new Decline(Claim.decode(in), Outcome.Refused.decodeWithoutFaults(in));
+      case 90 -> new Decline(Claim.decode(in), Outcome.Refused.decodeFields(in));
       case 2 -> new OpenWriter();
       case 3 ->
           new Beat(Node.decode(in), in.i64(), in.i64(), in.bool(), in.list(StateDigest::decode));

@@ -8,6 +8,7 @@ import io.tidemark.core.RowDraft;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Write;
+import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -39,6 +40,9 @@ final class RowCheck implements AutoCloseable {
 
   /** Looking a tag up takes about as long as reading this much of a row. */
   private static final int LOOKUP_BYTES = 512;
+
+  /** This many fit in the megabyte that a client reads of a refusal. */
+  private static final int NAMED_FAULTS = 5_000;
 
   /**
    * A row that could go wrong.
@@ -127,23 +131,47 @@ final class RowCheck implements AutoCloseable {
     var trials = HashMap.<RowWrite, Trial>newHashMap(risks.size());
     risks.forEach(risk -> trials.put(risk.own, trial(risk)));
     var undo = new ArrayDeque<Runnable>();
+    if (save.claim() instanceof Claim.Offsets) {
+      return judgeRecords(trials, undo);
+    }
     int first = 0;
     var kept = new ArrayList<Write>();
     var faults = new ArrayList<Receipt.Fault>();
     for (int part = 0; part < save.parts().size(); part++) {
-      Receipt.Fault fault = attempt(part, first, trials, undo);
-      first += save.parts().get(part).changes().size();
+      int size = save.parts().get(part).changes().size();
+      Receipt.Fault fault = attempt(part, first, 0, size, trials, undo);
+      first += size;
       if (fault == null) {
         kept.add(save.parts().get(part));
       } else if (save.separate()) {
         faults.add(fault);
       } else {
-        Reason reason = Reason.valueOf(fault.outcome().name());
-        return new Proposal.Decline(
-            save.claim(), new Outcome.Refused(reason, fault.message(), fault.change()));
+        return decline(fault, List.of());
       }
     }
     return faults.isEmpty() ? save : new Proposal.Save(save.claim(), kept, true, faults);
+  }
+
+  /** Names each record at fault, so that the feed can set them all aside at once. */
+  private Proposal judgeRecords(Map<RowWrite, Trial> trials, Deque<Runnable> undo) {
+    List<Long> offsets = save.parts().getFirst().offsets();
+    var faults = new ArrayList<Receipt.Fault>();
+    for (int from = 0, to = 1; to <= offsets.size() && faults.size() < NAMED_FAULTS; to++) {
+      if (to == offsets.size() || !offsets.get(to).equals(offsets.get(from))) {
+        Receipt.Fault fault = attempt(0, 0, from, to, trials, undo);
+        if (fault != null) {
+          faults.add(fault);
+        }
+        from = to;
+      }
+    }
+    return faults.isEmpty() ? save : decline(faults.getFirst(), faults);
+  }
+
+  private Proposal decline(Receipt.Fault first, List<Receipt.Fault> all) {
+    Reason reason = Reason.valueOf(first.outcome().name());
+    return new Proposal.Decline(
+        save.claim(), new Outcome.Refused(reason, first.message(), first.change(), all));
   }
 
   private boolean passes(Risk risk) {
@@ -204,15 +232,16 @@ final class RowCheck implements AutoCloseable {
   }
 
   /**
-   * A part's first fault, after which the trials are as before it; or null if it has none.
+   * The first fault among some of a part's changes, after which the trials are as before them; or
+   * null if they have none.
    *
    * @param first how many changes come before the part
    */
   private Receipt.@Nullable Fault attempt(
-      int part, int first, Map<RowWrite, Trial> trials, Deque<Runnable> undo) {
+      int part, int first, int from, int to, Map<RowWrite, Trial> trials, Deque<Runnable> undo) {
     List<Change> changes = save.parts().get(part).changes();
     undo.clear();
-    for (int i = 0; i < changes.size(); i++) {
+    for (int i = from; i < to; i++) {
       Trial trial = trials.get(grouped.ofChange().get(first + i));
       if (trial == null || !trial.concerns(changes.get(i))) {
         continue;

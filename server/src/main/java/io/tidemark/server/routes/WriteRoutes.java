@@ -265,6 +265,16 @@ public final class WriteRoutes {
     throw error((Outcome.Refused) outcome);
   }
 
+  private static ApiException withFaults(ApiException error, List<Receipt.Fault> faults) {
+    var named =
+        faults.stream()
+            .map(each ->
+                Json.object(
+                    "change", each.change(), "error", each.code(), "message", each.message()))
+            .toList();
+    return named.isEmpty() ? error : error.with("faults", named);
+  }
+
   /** The refusal as HTTP gives it. */
   public static ApiException error(Outcome.Refused refused) {
     Outcome.Reason reason = refused.reason();
@@ -273,7 +283,8 @@ public final class WriteRoutes {
       case SKIPPED_NUMBER, REUSED_NUMBER, NUMBER_TOO_OLD ->
           error.with("next_seq", refused.number());
       case WRONG_OFFSET -> error.with("offset", refused.number());
-      case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE -> error.with("change", refused.number());
+      case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE ->
+          withFaults(error.with("change", refused.number()), refused.faults());
       case BUSY, TABLE_BEHIND, DISK_FULL, SEEDING -> error.header("Retry-After", "1");
       case WRONG_IDENTITY,
           NO_SUCH_SOURCE,

@@ -48,7 +48,7 @@ therefore name the source's `generation` too. A write that names one also needs 
 stops a running connector at origins that were created anew. A log id in each write would do that as well, but would
 also stop it at a restored cluster, where going on is right.
 
-Not covered: the consumer reports no parting if an older epoch ends exactly at our offset.
+The consumer reports no parting if an older epoch ends exactly at our offset, so the connector [asks for itself](bugs/kafka-truncation-at-saved-offset.md).
 
 ## Where to start
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the connector starts a source that the origins do not have, and when it refuses to. */
 class KafkaFirstStartTest extends WithKafka {
@@ -27,6 +30,66 @@ class KafkaFirstStartTest extends WithKafka {
     assertThat(increments(origin.log(), "twice")).containsExactly(1L);
     assertThat(second.err()).contains("already feeds the source twice-0");
     assertThat(renamed.err()).contains("was saved as twice-0 through offset 0", "--start-after");
+  }
+
+  @Test
+  void aRetiredSourceThatAnotherHasOvertakenAsksWhereToGoOn(@TempDir Path own) throws Exception {
+    try (var producer = producer("back", 1, Map.of())) {
+      producer.send(new ProducerRecord<>("back", increment("back", "n", 1))).get();
+      assertThat(ingestToEnd("back").code()).isZero();
+      succeed("sources", "retire", "back-0");
+      Path first = Files.writeString(own.resolve("first"), "{\"forth-0\": 0}");
+      assertThat(ingestInto(origin, "back", "--source", "forth", "--start-after", first).code())
+          .isZero();
+      producer.send(new ProducerRecord<>("back", increment("back", "n", 2))).get();
+      assertThat(ingestToEnd("back", "--source", "forth").code()).isZero();
+      succeed("sources", "retire", "forth-0");
+      producer.send(new ProducerRecord<>("back", increment("back", "n", 3))).get();
+    }
+
+    assertThat(ingestToEnd("back").err()).contains("as forth-0 through offset 1", "--start-after");
+
+    Path second = Files.writeString(own.resolve("second"), "{\"back-0\": 1}");
+    assertThat(ingestInto(origin, "back", "--start-after", second).code()).isZero();
+    assertThat(ingestToEnd("back").code()).isZero();
+    succeed("sources", "retire", "back-0");
+    assertThat(ingestToEnd("back").code()).as("nothing has overtaken it now").isZero();
+    assertThat(increments(origin.log(), "back")).containsExactly(1L, 2L, 3L);
+  }
+
+  private static void sendWithAClockAhead(String topic, Duration ahead) throws Exception {
+    try (var producer = producer(topic, 1, Map.of())) {
+      long millis = Instant.now().plus(ahead).toEpochMilli();
+      producer.send(new ProducerRecord<>(topic, 0, millis, null, increment("k", "n", 3)));
+    }
+  }
+
+  @Test
+  void aFirstStartDoesNotTrustTheTimesOfAProducerWhoseClockIsAhead(@TempDir Path own)
+      throws Exception {
+    sendWithAClockAhead("ahead", Duration.ofMinutes(50));
+    try (var beside = new OneOrigin(own, "{\"key\": \"k\", \"tags\": {\"n\": \"3\"}}")) {
+      assertThat(ingestInto(beside, "ahead").err()).contains("clock is ahead", "--start-after");
+      assertThat(beside.head()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("once its time has passed, the record looks like one sent after the publish")
+  void aFirstStartSeesThatAnOldRecordCameFromAClockThatWasAhead(@TempDir Path own)
+      throws Exception {
+    try (var beside = new OneOrigin(own)) {
+      Path table =
+          Files.writeString(own.resolve("t.jsonl"), "{\"key\": \"k\", \"tags\": {\"n\": 3}}");
+      Duration ahead = Duration.ofSeconds(20);
+      sendWithAClockAhead("was-ahead", ahead);
+      beside.run("publish", table, "--at", 0);
+      Thread.sleep(ahead);
+
+      ingestInto(beside, "was-ahead");
+
+      assertThat(beside.head()).isZero();
+    }
   }
 
   @Test

@@ -142,6 +142,34 @@ class KafkaNightsTest {
   }
 
   @Test
+  void anOlderLeadersLogThatEndsJustAtTheSavedOffsetIsNoticed() throws Exception {
+    create("returned", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    loseFifty();
+    produce(0, 101, 150);
+    assertThat(ingest("--until-end").code()).isZero();
+    electUncleanly(2, 1);
+    produce(0, 151, 160);
+
+    assertThat(ingest("--until-end").code()).isZero();
+
+    assertThat(increments()).containsExactlyInAnyOrderElementsOf(upTo(160));
+    assertThat(origin.run("set-aside").out()).contains("offsets 50 to 99  truncated");
+  }
+
+  @Test
+  void aConnectorThatIsStartedInAnOutageWaits() throws Exception {
+    create("early", Map.of(0, List.of(0)));
+    produce(0, 1, 10);
+    try (var gate = new Gate()) {
+      Process connector = connect(gate.before(origin.url()));
+      patiently().until(() -> !connector.isAlive() || Files.readString(log()).contains("waiting"));
+      gate.open();
+      awaitIncrements(10);
+    }
+  }
+
+  @Test
   void aSourceWithNoMarkGoesOnExactlyOnceAndLearnsOne() throws Exception {
     create("upgraded", Map.of(0, List.of(1, 2)));
     produceAHundredOfWhichOneBrokerHasFifty();
@@ -356,8 +384,12 @@ class KafkaNightsTest {
 
   /** An unclean election of the broker that missed the last fifty. */
   private void loseFifty() {
-    stop(1);
-    start(2);
+    electUncleanly(1, 2);
+  }
+
+  private void electUncleanly(int from, int to) {
+    stop(from);
+    start(to);
     patiently()
         .ignoreExceptions()
         .until(() -> {
@@ -367,7 +399,7 @@ class KafkaNightsTest {
                 .all()
                 .get();
           }
-          return partition(0).leader().id() == 2;
+          return partition(0).leader().id() == to;
         });
   }
 

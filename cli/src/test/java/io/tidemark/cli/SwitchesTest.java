@@ -1,9 +1,9 @@
 package io.tidemark.cli;
 
-import java.time.Duration;
-import io.tidemark.net.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.net.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

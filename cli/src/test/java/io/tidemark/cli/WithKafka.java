@@ -32,7 +32,7 @@ abstract class WithKafka {
 
   @BeforeAll
   static void start() throws Exception {
-    kafka = Launcher.kafka();
+    kafka = Launcher.kafka(1, Map.of("log.cleaner.backoff.ms", "200"));
     admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
     origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {\"city\": \"Oslo\"}}\n");
   }

@@ -3,6 +3,7 @@ package io.tidemark.cli.ingest;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,13 +25,25 @@ final class Advance {
     unusable.add(each);
   }
 
-  /** Takes out the record that holds the change with this index. */
-  ConsumerRecord<byte[], byte[]> removeRecordOf(int change) {
-    int index = 0;
-    for (int before = 0; (before += usable.get(index).parsed.changes().size()) <= change; ) {
-      index++;
+  /** Takes out the records that hold the changes with these rising indices, one each. */
+  List<ConsumerRecord<byte[], byte[]>> removeRecordsOf(List<Integer> changes) {
+    var removed = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    List<Usable> all = List.copyOf(usable);
+    usable.clear();
+    int end = 0;
+    for (Usable each : all) {
+      end += each.parsed.changes().size();
+      if (removed.size() < changes.size() && changes.get(removed.size()) < end) {
+        removed.add(each.record);
+      } else {
+        usable.add(each);
+      }
     }
-    return usable.remove(index).record;
+    return removed;
+  }
+
+  int records() {
+    return usable.size();
   }
 
   long changes() {
@@ -56,6 +69,8 @@ final class Advance {
     out.writeObjectPropertyStart("passed_over");
     passedOver().forEach((field, count) -> out.writeNumberProperty(field, count.longValue()));
     out.writeEndObject().writeArrayPropertyStart("unusable");
+    // They get their ids, and are replayed, in this order.
+    unusable.sort(Comparator.comparingLong(UnusableRecord::offset));
     for (UnusableRecord each : unusable) {
       each.forOrigins().writeFields(out.writeStartObject());
       out.writeEndObject();

@@ -10,81 +10,96 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The consumer's loop. A partition is paused until it has been located, and goes back to that state
- * whenever its place is in doubt. The loop never waits for one partition's broker.
+ * whenever its place is in doubt, as after each change of its leader. The loop never waits for one
+ * partition's broker.
  */
-final class Connector implements ConsumerRebalanceListener {
+final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final Duration POLL = Duration.ofMillis(50);
-  private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration CONTACT = Duration.ofSeconds(2);
 
+  /** How many fresh findings of a partition's leader the consumer may disagree with. */
+  private static final int DISPUTES = 5;
+
   private final Consumer<byte[], byte[]> consumer;
+  private final Unintercepted unintercepted = new Unintercepted();
   private final TopicFeed feed;
   private final Locator locator;
   private final GroupOffsets groupOffsets;
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
 
-  /** Those whose position Kafka refused just after it was located. */
-  private final Set<TopicPartition> doubted = new HashSet<>();
+  /** The leaders that have answered since their partitions' last writes. */
+  private final Map<TopicPartition, Leader> alive = new ConcurrentHashMap<>();
 
-  /** Those whose broker has answered since their last write. */
-  private final Set<TopicPartition> alive = ConcurrentHashMap.newKeySet();
+  /** How often in a row the consumer has taken another broker for a partition's leader. */
+  private final Map<TopicPartition, Integer> disputes = new HashMap<>();
 
-  private final Every locateDue = new Every(RETRY);
+  private final Every locateDue = new Every(Outage.RETRY);
   private final Every growthDue = new Every(Duration.ofMillis(500));
-  private final Every goalDue = new Every(RETRY);
+  private final Every goalDue = new Every(Outage.RETRY);
   private final Every contactDue = new Every(CONTACT);
   private List<Integer> offline = List.of();
   private int partitionsSeen;
   private boolean joined;
   private boolean inTrouble;
-  private volatile boolean stopped;
 
-  Connector(Consumer<byte[], byte[]> consumer, TopicFeed feed, Locator locator) {
-    this.consumer = consumer;
+  Connector(Properties properties, TopicFeed feed, Locator locator) {
+    var bytes = new ByteArrayDeserializer();
+    this.consumer = new KafkaConsumer<>(unintercepted.tapped(properties), bytes, bytes);
     this.feed = feed;
     this.locator = locator;
     this.groupOffsets = new GroupOffsets(consumer);
   }
 
-  /** Returns once stopped, or once the goal is saved. */
-  void run(@Nullable Goal goal) {
+  /**
+   * Returns true once stopped, or once the goal is saved. Returns false if the consumer clings to a
+   * deposed leader, which answers it as if there were no news; only a new consumer mends that.
+   */
+  boolean run(@Nullable Goal goal, BooleanSupplier stopped) {
     consumer.subscribe(List.of(feed.topic().name()), this);
-    while (!stopped) {
+    while (!stopped.getAsBoolean()) {
       try {
         step();
         if (goal != null && goalDue.now() && isSettled() && goal.isSaved()) {
           break;
+        } else if (disputes.containsValue(DISPUTES)) {
+          return false;
         }
       } catch (UnavailableException | RetriableException e) {
         retrying(e);
         forget(List.copyOf(active.keySet()));
         // Untrusted certificates fail at once, and would keep this loop spinning.
-        LockSupport.parkNanos(RETRY.toNanos());
+        LockSupport.parkNanos(Outage.RETRY.toNanos());
       }
     }
     groupOffsets.finish();
+    return true;
   }
 
   private void step() {
@@ -95,12 +110,13 @@ final class Connector implements ConsumerRebalanceListener {
     }
     if (growthDue.now()) {
       followGrowth();
+      compareLeaders();
     }
     try {
-      save(consumer.poll(POLL));
+      save(unintercepted.mend(consumer.poll(POLL)));
     } catch (OffsetOutOfRangeException e) {
       feed.topic().confirm();
-      e.offsetOutOfRangePartitions().forEach((id, offset) -> refused(id, offset, e));
+      forget(e.partitions());
     } finally {
       groupOffsets.report();
     }
@@ -115,10 +131,10 @@ final class Connector implements ConsumerRebalanceListener {
     paused.retainAll(Set.copyOf(feed.topic().confirm().online()));
     if (!paused.isEmpty()) {
       Map<String, SourceStanding> standings = feed.standings();
-      for (TopicPartition id : paused) {
-        boolean inDoubt = doubted.remove(id);
-        locating.put(id, aside(() -> locator.locate(id, standings, inDoubt)));
-      }
+      feed.topic()
+          .leadersOf(paused)
+          .forEach((id, leader) ->
+              locating.put(id, aside(() -> locator.locate(Topic.await(leader), standings))));
     }
   }
 
@@ -134,7 +150,7 @@ final class Connector implements ConsumerRebalanceListener {
         consumer.seek(id, located.position());
         consumer.resume(List.of(id));
         active.put(id, located.partition());
-        alive.add(id);
+        alive.put(id, located.partition().leader());
         stands(id, located.partition());
       }
     }
@@ -175,10 +191,27 @@ final class Connector implements ConsumerRebalanceListener {
       offline = without;
     }
     feed.topic()
-        .ends(active.keySet().stream().filter(online::contains).toList())
-        .forEach((id, end) -> {
-          var _ = end.thenRun(() -> alive.add(id));
+        .leadersOf(active.keySet())
+        .forEach((id, leader) -> {
+          var _ = leader.thenAccept(present -> alive.put(id, present));
         });
+  }
+
+  /** Either the consumer has heard of a new leader first, or it has yet to. */
+  private void compareLeaders() {
+    if (active.isEmpty()) {
+      return;
+    }
+    for (PartitionInfo believed : consumer.partitionsFor(feed.topic().name(), CONTACT)) {
+      var id = new TopicPartition(believed.topic(), believed.partition());
+      Partition partition = active.get(id);
+      if (partition != null && partition.leader().is(believed.leader())) {
+        disputes.remove(id);
+      } else if (partition != null) {
+        disputes.merge(id, 1, Integer::sum);
+        forget(List.of(id));
+      }
+    }
   }
 
   /** Saves the partitions side by side, so that the leader can commit them together. */
@@ -187,12 +220,16 @@ final class Connector implements ConsumerRebalanceListener {
       feed.topic().confirm();
     }
     var writes = new HashMap<TopicPartition, CompletableFuture<Boolean>>();
-    active.forEach((id, partition) -> {
-      OffsetAndMetadata next = records.nextOffsets().get(id);
-      if (alive.remove(id) || next != null) {
-        writes.put(id, aside(() -> partition.save(records.records(id), next)));
-      }
-    });
+    Map.copyOf(active)
+        .forEach((id, partition) -> {
+          OffsetAndMetadata next = records.nextOffsets().get(id);
+          Leader present = alive.remove(id);
+          if (present != null && present.epoch() > partition.leader().epoch()) {
+            forget(List.of(id));
+          } else if (present != null || next != null) {
+            writes.put(id, aside(() -> partition.save(records.records(id), next)));
+          }
+        });
     CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .join();
@@ -206,31 +243,6 @@ final class Connector implements ConsumerRebalanceListener {
         inTrouble = false;
       }
     });
-  }
-
-  /** Kafka has truncated or dropped the offset at which the consumer stood. */
-  private void refused(TopicPartition id, long position, OffsetOutOfRangeException refusal) {
-    Partition partition = active.get(id);
-    if (partition == null) {
-      return;
-    }
-    forget(List.of(id));
-    if (!(refusal instanceof LogTruncationException truncation)) {
-      if (!partition.moved()) {
-        doubted.add(id);
-      }
-    } else if (position == partition.offset() + 1) {
-      OffsetAndMetadata parting = truncation.divergentOffsets().get(id);
-      outcome(
-          aside(() -> {
-            if (parting == null || parting.leaderEpoch().isEmpty()) {
-              partition.markAdrift();
-            } else {
-              partition.rewind(parting.leaderEpoch().get(), parting.offset());
-            }
-            return true;
-          }));
-    }
   }
 
   private void stands(TopicPartition id, Partition partition) {
@@ -302,12 +314,11 @@ final class Connector implements ConsumerRebalanceListener {
     joined = false;
     active.keySet().removeAll(gone);
     locating.keySet().removeAll(gone);
-    doubted.removeAll(gone);
     groupOffsets.drop(gone);
   }
 
-  /** Safe on any thread. */
-  void stop() {
-    stopped = true;
+  @Override
+  public void close() {
+    consumer.close(CloseOptions.timeout(CONTACT));
   }
 }

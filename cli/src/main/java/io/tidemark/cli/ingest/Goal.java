@@ -4,17 +4,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/** Where a one-off load stops: at each partition's end when it was first heard from. */
+/**
+ * Where a one-off load stops: at each partition's end when it was first heard from. Records behind
+ * an open transaction count, so the load waits for that to end.
+ */
 final class Goal {
   private final TopicFeed feed;
   private final List<TopicPartition> partitions;
-  private final Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> ends =
-      new HashMap<>();
+  private final Map<TopicPartition, CompletableFuture<Long>> ends = new HashMap<>();
 
   Goal(TopicFeed feed) {
     this.feed = feed;
@@ -24,7 +23,10 @@ final class Goal {
   }
 
   private void ask(List<TopicPartition> ids) {
-    ends.putAll(feed.topic().offsets(ids, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED));
+    feed.topic()
+        .leadersOf(ids)
+        .forEach((id, leader) ->
+            ends.put(id, leader.thenApplyAsync(Leader::end, Thread::startVirtualThread)));
   }
 
   boolean isSaved() {
@@ -42,7 +44,7 @@ final class Goal {
           SourceStanding standing = standings.get(feed.source(end.getKey()));
           return standing != null
               && end.getValue().state() == CompletableFuture.State.SUCCESS
-              && standing.offset() >= end.getValue().resultNow().offset() - 1;
+              && standing.offset() >= end.getValue().resultNow() - 1;
         });
   }
 }

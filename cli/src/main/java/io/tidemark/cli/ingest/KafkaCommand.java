@@ -16,12 +16,13 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
       "  tidemark ingest kafka --bootstrap-server kafka-1:9093 --topic tags --config sasl.properties"
     })
 public final class KafkaCommand extends Action {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaCommand.class);
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(5);
 
   @Mixin ClusterOptions cluster;
@@ -76,6 +78,8 @@ public final class KafkaCommand extends Action {
   @Option(names = "--until-end", description = "Exit once the topic's present end is saved.")
   boolean untilEnd;
 
+  private volatile boolean stopped;
+
   @Override
   public Integer call() throws IOException {
     if (placing.start != null && placing.file != null) {
@@ -87,11 +91,17 @@ public final class KafkaCommand extends Action {
     try (Origins origins = cluster.connect();
         var tally = new Tally(setAsideFile)) {
       Admin admin = Admin.create(properties);
-      try {
-        String name = Objects.requireNonNullElse(source, topic);
+      try (var brokers = new Brokers(properties)) {
+        Supplier<Topic> find = () -> Topic.find(admin, brokers, topic);
         var feed =
             new TopicFeed(
-                name, Topic.find(admin, topic), origins, new Courier(origins), tombstones, tally);
+                Objects.requireNonNullElse(source, topic),
+                placing.given() ? find.get() : Outage.outlast(find),
+                origins,
+                new Courier(origins),
+                tombstones,
+                skipExpired,
+                tally);
         return placing.given() ? place(feed, groupId) : ingest(feed, groupId, properties, finished);
       } finally {
         admin.close(Duration.ZERO); // Questions to a dead broker are not worth waiting for.
@@ -119,17 +129,19 @@ public final class KafkaCommand extends Action {
   private int ingest(
       TopicFeed feed, String groupId, Properties properties, CompletableFuture<Void> finished)
       throws IOException {
-    var locator = new Locator(feed, groupId, skipExpired);
-    locator.survey();
-    try (var consumer =
-        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      var connector = new Connector(consumer, feed, locator);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(connector, finished)));
-      if (untilEnd) {
-        connector.run(new Goal(feed));
-      } else {
-        try (var _ = Prover.start(feed.origins(), feed.name(), feed::ends)) {
-          connector.run(null);
+    var locator = new Locator(feed, groupId);
+    Goal goal =
+        Outage.outlast(() -> {
+          locator.survey();
+          return untilEnd ? new Goal(feed) : null;
+        });
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
+    try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
+      while (!consume(properties, feed, locator, goal)) {
+        String leaders = feed.topic().leaders().addresses();
+        LOG.warn("Reading from a former leader -> starting again from the brokers {}", leaders);
+        if (!leaders.isEmpty()) {
+          properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, leaders);
         }
       }
     }
@@ -139,9 +151,16 @@ public final class KafkaCommand extends Action {
         "Saved %,d changes and set aside %,d records".formatted(tally.changes(), tally.setAside()));
   }
 
+  private boolean consume(
+      Properties properties, TopicFeed feed, Locator locator, @Nullable Goal goal) {
+    try (var connector = new Connector(properties, feed, locator)) {
+      return connector.run(goal, () -> stopped);
+    }
+  }
+
   /** Leaving the group cleanly hands the partitions over at once. */
-  private static void leave(Connector connector, CompletableFuture<Void> finished) {
-    connector.stop();
+  private void leave(CompletableFuture<Void> finished) {
+    stopped = true;
     finished.completeOnTimeout(null, LEAVE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

@@ -2,15 +2,18 @@ package io.tidemark.cli.ingest;
 
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,9 @@ final class Locator {
   /** A partition that is slower than this is checked when its turn comes. */
   private static final long SURVEY_SECONDS = 3;
 
+  /** How far a right clock may be ahead of this machine's. */
+  private static final Duration CLOCK_SLACK = Duration.ofSeconds(2);
+
   private static final String ASK =
       "Say where to start: run this command once with --start-after FILE (for each source, the last offset that the table holds) or --start-at earliest|latest|group, then again without";
 
@@ -31,16 +37,14 @@ final class Locator {
 
   private final TopicFeed feed;
   private final String group;
-  private final boolean skipExpired;
   private final Set<TopicPartition> fed = ConcurrentHashMap.newKeySet();
 
   /** How many partitions there were at the start. */
   private volatile int surveyed = Integer.MAX_VALUE;
 
-  Locator(TopicFeed feed, String group, boolean skipExpired) {
+  Locator(TopicFeed feed, String group) {
     this.feed = feed;
     this.group = group;
-    this.skipExpired = skipExpired;
   }
 
   /**
@@ -52,10 +56,14 @@ final class Locator {
     var checks = new ArrayList<CompletableFuture<?>>();
     Topic.Layout layout = feed.topic().confirm();
     surveyed = layout.all().size();
+    var leaders = feed.topic().leadersOf(layout.online());
     for (TopicPartition id : layout.online()) {
-      if (!standings.containsKey(feed.source(id))) {
+      SourceStanding standing = standings.get(feed.source(id));
+      if (standing == null || standing.retired()) {
+        CompletableFuture<Leader> leader = Objects.requireNonNull(leaders.get(id));
         checks.add(
-            CompletableFuture.runAsync(() -> start(id, standings), Thread::startVirtualThread)
+            leader
+                .thenAcceptAsync(found -> start(found, standings), Thread::startVirtualThread)
                 .orTimeout(SURVEY_SECONDS, TimeUnit.SECONDS));
       }
     }
@@ -74,24 +82,22 @@ final class Locator {
 
   /**
    * @param standings read before this call
-   * @param doubted whether Kafka has just refused the source's position without saying where their
-   *     logs part
    */
-  Located locate(TopicPartition id, Map<String, SourceStanding> standings, boolean doubted) {
+  Located locate(Leader leader, Map<String, SourceStanding> standings) {
+    TopicPartition id = leader.id();
     SourceStanding standing = standings.get(feed.source(id));
-    var partition = new Partition(feed, id, standing);
+    var partition = new Partition(feed, leader, standing);
     if (standing != null && standing.adrift()) {
       throw adrift(id, partition);
     }
-    long start = start(id, standings);
-    boolean checkable = !doubted && partition.position(start).leaderEpoch().isPresent();
-    boolean beyondEnd =
-        !checkable && partition.offset() >= feed.topic().offset(id, OffsetSpec.latest()).offset();
+    long start = start(leader, standings);
+    boolean agrees = partition.agreeWithKafka();
     feed.topic().confirm();
-    if (beyondEnd) {
+    if (!agrees) {
       partition.markAdrift();
       throw adrift(id, partition);
     } else if (partition.offset() + 1 < start) {
+      feed.maySkip(id, partition.offset() + 1, start - 1, "");
       partition.skipExpired(start - 1);
     } else if (standing == null) {
       partition.place(-1);
@@ -99,48 +105,55 @@ final class Locator {
     return new Located(partition, partition.position(start));
   }
 
-  Failure adrift(TopicPartition id, Partition partition) {
+  private Failure adrift(TopicPartition id, Partition partition) {
     return new Failure(
         "%s stands at offset %d, which Kafka has lost or never had, and it is unknown from where the partition's records are new. %s"
             .formatted(feed.source(id), partition.offset(), ASK));
   }
 
   /** The first offset that Kafka has, if reading may go on from there or from the source. */
-  private long start(TopicPartition id, Map<String, SourceStanding> standings) {
-    SourceStanding standing = standings.get(feed.source(id));
-    long start = feed.topic().offset(id, OffsetSpec.earliest()).offset();
-    String doubt = standing == null ? whyTableMayHold(id, start, standings) : null;
-    if (doubt != null) {
-      throw new Failure(
-          "the origins have no source %s, but %s, so the table may already hold its records. %s"
-              .formatted(feed.source(id), doubt, ASK));
-    }
+  private long start(Leader leader, Map<String, SourceStanding> standings) {
+    TopicPartition id = leader.id();
+    String source = feed.source(id);
+    SourceStanding standing = standings.get(source);
+    long start = leader.first();
     long next = standing == null ? 0 : standing.offset() + 1;
-    if (next < start && !skipExpired) {
-      feed.topic().confirm();
-      throw new Failure(
-          "Kafka dropped offsets %d to %d of %s before they were saved. To go on without them, give --skip-expired"
-              .formatted(next, start - 1, id));
+    String doubt =
+        standing == null
+            ? whyTableMayHold(leader, start, standings)
+            : feed.overtaker(id, standings).orElse(null);
+    if (doubt == null && next >= start) {
+      return start;
     }
+    SourceStanding now = feed.standings().get(source);
+    if (!Objects.equals(standing, now)) {
+      throw new UnavailableException("another connector has just moved " + source, null);
+    } else if (doubt != null) {
+      String own =
+          standing == null
+              ? "the origins have no source " + source
+              : "%s was retired at offset %d".formatted(source, standing.offset());
+      throw new Failure(
+          "%s, but %s, so the table may already hold its records. %s".formatted(own, doubt, ASK));
+    }
+    feed.maySkip(id, next, start - 1, "");
     return start;
   }
 
   /** Null if a partition with no source can safely be read from its start. */
   private @Nullable String whyTableMayHold(
-      TopicPartition id, long start, Map<String, SourceStanding> standings) {
-    if (feed.topic().offset(id, OffsetSpec.latest()).offset() == 0) {
+      Leader leader, long start, Map<String, SourceStanding> standings) {
+    TopicPartition id = leader.id();
+    long end = leader.end();
+    if (end == 0) {
       return null;
     }
     if (fed.contains(id)) {
       return "they had it a moment ago (were they created anew?)";
     }
-    for (var other : standings.entrySet()) {
-      if (feed.topic().hasId()
-          && other.getValue().identity().equals(feed.topic().id())
-          && other.getKey().endsWith("-" + id.partition())) {
-        return "the partition was saved as %s through offset %d"
-            .formatted(other.getKey(), other.getValue().offset());
-      }
+    Optional<String> overtaker = feed.overtaker(id, standings);
+    if (overtaker.isPresent()) {
+      return overtaker.get();
     }
     long saved = feed.topic().savedBy(group, id).orElse(-1);
     if (saved >= 0) {
@@ -151,14 +164,17 @@ final class Locator {
       return null; // It was added just now, whatever times its records carry.
     }
     Instant published = lastPublished();
-    if (published == null || feed.topic().offset(id, OffsetSpec.latest()).offset() == start) {
+    if (published == null || end == start) {
       return null;
     }
     // A record with no time has -1 here, and counts as old.
-    long firstMillis = feed.topic().offset(id, OffsetSpec.forTimestamp(0)).timestamp();
-    return firstMillis >= published.toEpochMilli()
-        ? null
-        : "the partition has records from before the table was published, at " + published;
+    if (leader.offset(0).timestamp() < published.toEpochMilli()) {
+      return "the partition has records from before the table was published, at " + published;
+    }
+    var ahead = leader.offset(Instant.now().plus(CLOCK_SLACK).toEpochMilli());
+    return ahead.offset() >= 0 && ahead.offset() < end
+        ? "a producer's clock is ahead, so the records' times do not show that they are newer than the table"
+        : null;
   }
 
   private @Nullable Instant lastPublished() {

@@ -6,14 +6,18 @@ import io.tidemark.client.http.Call;
 import io.tidemark.formats.JsonStreams;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Saves one partition's records as a source. If a method throws, where the source stands is
@@ -30,19 +34,23 @@ final class Partition {
   private static final Duration RETRY_LIMIT = Duration.ofSeconds(10);
 
   private final TopicFeed feed;
+  private final Leader leader;
   private final TopicPartition id;
   private boolean exists;
   private long offset;
   private long generation;
   private Epochs epochs;
+
+  /** Whether anything was read since {@link #agreeWithKafka}, whose check does not cover it. */
   private boolean moved;
 
   /**
    * @param standing null if the origins have no such source; the first write then creates it
    */
-  Partition(TopicFeed feed, TopicPartition id, @Nullable SourceStanding standing) {
+  Partition(TopicFeed feed, Leader leader, @Nullable SourceStanding standing) {
     this.feed = feed;
-    this.id = id;
+    this.leader = leader;
+    this.id = leader.id();
     exists = standing != null;
     offset = standing == null ? -1 : standing.offset();
     generation = standing == null ? 0 : standing.generation();
@@ -53,9 +61,34 @@ final class Partition {
     return offset;
   }
 
+  /** The leader against whose log the source was checked. */
+  Leader leader() {
+    return leader;
+  }
+
   /**
-   * Where to read from. Given an epoch, the consumer first asks whether Kafka still has what was
-   * saved. Without one, the last saved record is read again to learn it.
+   * Goes back to the last record that Kafka still has, if it has truncated some that were saved.
+   *
+   * @return false if Kafka has lost the source's offset, and cannot say from where
+   */
+  boolean agreeWithKafka() {
+    while (epochs.latest().isPresent()) {
+      EpochEndOffset end = leader.endOf(epochs.latest().get());
+      if (end == null) {
+        break;
+      } else if (end.endOffset() < 0) {
+        return false;
+      } else if (epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset) {
+        return true;
+      }
+      feed.topic().confirm();
+      rewind(end.leaderEpoch(), end.endOffset());
+    }
+    return offset < leader.end();
+  }
+
+  /**
+   * Where to read from. Without an epoch, the last saved record is read again to learn it.
    *
    * @param start the first offset that Kafka has
    */
@@ -63,11 +96,6 @@ final class Partition {
     Optional<Integer> epoch = epochs.latest();
     return new OffsetAndMetadata(
         epoch.isPresent() ? offset + 1 : Math.max(start, offset), epoch, "");
-  }
-
-  /** Whether anything was read since {@link #position}, whose check does not cover it. */
-  boolean moved() {
-    return moved;
   }
 
   /**
@@ -81,12 +109,17 @@ final class Partition {
     var advance = new Advance();
     long through = offset;
     long bytes = 0;
+    Deque<Gaps.Range> dropped =
+        Gaps.dropped(leader, offset, records, next == null ? offset : next.offset() - 1);
+    if (!dropped.isEmpty()) {
+      feed.maySkip(id, dropped.getFirst().first(), dropped.getFirst().last(), ", by compaction");
+    }
     for (var record : records) {
       if (!enter(record.leaderEpoch(), record.offset(), through)) {
         return stopBefore(record.leaderEpoch(), advance, through);
       }
       if (record.offset() > through) {
-        long size = RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+        long size = RECORD_BYTES + length(record.key()) + length(record.value());
         if (bytes > 0 && bytes + size > WRITE_BYTES) {
           write(advance, through, epochs.through(through).mark());
           advance = new Advance();
@@ -95,6 +128,7 @@ final class Partition {
         bytes += size;
         through = record.offset();
         moved = true;
+        skip(dropped, through, advance);
         take(record, advance);
       }
     }
@@ -104,31 +138,49 @@ final class Partition {
       }
       moved |= next.offset() - 1 > through;
       through = Math.max(through, next.offset() - 1);
+      skip(dropped, through, advance);
     }
     write(advance, through, epochs.mark());
     return true;
   }
 
+  private static int length(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
+
+  private void skip(Deque<Gaps.Range> dropped, long through, Advance advance) {
+    while (!dropped.isEmpty() && dropped.getFirst().last() <= through) {
+      Gaps.Range range = dropped.removeFirst();
+      setAside(UnusableRecord.expired(range.first(), range.last()), advance);
+    }
+  }
+
   /**
    * Notes the epoch of an offset, unless it may not follow what was read. A new leader's records
-   * must come straight after a checked position: the consumer checks its own when the leader
-   * changes, but may then hand out more of the old leader's, which it had fetched before.
+   * must come straight after a check against that leader's log: the consumer checks its position
+   * when the leader changes, but misses some truncations, and may then hand out more of the old
+   * leader's records, which it had fetched before.
    */
   private boolean enter(Optional<Integer> epoch, long at, long through) {
     Optional<Integer> latest = epochs.latest();
     if (epoch.isEmpty() || epoch.equals(latest)) {
       return true;
-    } else if (latest.isPresent() && (moved || epoch.get() < latest.get())) {
+    } else if (latest.isPresent()
+        && (moved || epoch.get() < latest.get() || isLater(epoch.get()))) {
       return false;
     }
     epochs = epochs.with(epoch.get(), Math.min(at, through + 1));
     return true;
   }
 
+  private boolean isLater(int epoch) {
+    return leader.epoch() >= 0 && epoch > leader.epoch();
+  }
+
   private boolean stopBefore(Optional<Integer> epoch, Advance advance, long through) {
     if (moved) {
       write(advance, through, epochs.mark());
-    } else {
+    } else if (epoch.orElseThrow() < epochs.latest().orElseThrow()) {
       // An older leader's log has come back, and is so long that the consumer's check passed.
       rewind(epoch.orElseThrow(), offset + 1);
     }
@@ -153,7 +205,7 @@ final class Partition {
    * Goes back to the last record that Kafka still has, since other records will take the offsets
    * after it. See {@link Epochs#lastInCommon} for the arguments.
    */
-  void rewind(int epoch, long end) {
+  private void rewind(int epoch, long end) {
     long common = Math.min(offset, epochs.lastInCommon(epoch, end));
     if (common < offset) {
       LOG.warn(
@@ -166,8 +218,7 @@ final class Partition {
   /** Moves past offsets that Kafka has dropped, which stay on record as set aside. */
   void skipExpired(long last) {
     var advance = new Advance();
-    String message = "Kafka dropped these records before they were saved";
-    setAside(new UnusableRecord(offset + 1, last, "expired", message, null, null), advance);
+    setAside(UnusableRecord.expired(offset + 1, last), advance);
     epochs = Epochs.UNKNOWN;
     write(advance, last, "");
   }
@@ -194,16 +245,36 @@ final class Partition {
         exists = true;
         return;
       } catch (RefusedException refusal) {
-        int change =
-            refusal.status() == 400 ? Replies.tree(refusal.body()).path("change").asInt(-1) : -1;
-        if (change < 0) {
+        List<JsonNode> faults = faultsOf(refusal, advance);
+        if (faults.isEmpty()) {
           throw refusal;
         }
-        String message = String.valueOf(refusal.getMessage());
-        setAside(
-            UnusableRecord.of(advance.removeRecordOf(change), refusal.code(), message), advance);
+        var records =
+            advance.removeRecordsOf(
+                faults.stream().map(each -> each.path("change").asInt()).toList());
+        for (int i = 0; i < faults.size(); i++) {
+          JsonNode fault = faults.get(i);
+          setAside(
+              UnusableRecord.of(
+                  records.get(i), fault.path("error").asString(), fault.path("message").asString()),
+              advance);
+        }
       }
     }
+  }
+
+  /** The changes that a refusal blames, in order and each of another record. */
+  private static List<JsonNode> faultsOf(RefusedException refusal, Advance advance) {
+    if (refusal.status() == 413 && advance.records() == 1) {
+      // JSON spells a control byte as six, so a record within the limit can outgrow a request.
+      return List.of(((ObjectNode) Replies.tree(refusal.body())).put("change", 0));
+    } else if (refusal.status() != 400) {
+      return List.of();
+    }
+    JsonNode body = Replies.tree(refusal.body());
+    return body.has("faults")
+        ? body.path("faults").valueStream().toList()
+        : body.has("change") ? List.of(body) : List.of();
   }
 
   private byte[] body(Advance advance, long through, String mark) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -46,36 +45,49 @@ final class Placing {
   Map<String, Long> place(TopicFeed feed, String group) throws IOException {
     Map<String, SourceStanding> standings = feed.standings();
     Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
-    List<TopicPartition> all = feed.topic().confirm().all();
-    var chosen = new LinkedHashMap<TopicPartition, Long>();
-    for (TopicPartition id : all) {
-      SourceStanding standing = standings.get(feed.source(id));
-      if (standing == null || standing.adrift()) {
-        chosen.put(id, choose(feed, group, id, named));
-      }
-    }
+    Map<Leader, Long> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
     feed.topic().confirm();
     var placed = new LinkedHashMap<String, Long>();
-    chosen.forEach((id, offset) -> {
-      new Partition(feed, id, standings.get(feed.source(id))).place(offset);
-      placed.put(feed.source(id), offset);
+    chosen.forEach((leader, offset) -> {
+      String source = feed.source(leader.id());
+      new Partition(feed, leader, standings.get(source)).place(offset);
+      placed.put(source, offset);
     });
     return placed;
   }
 
-  private long choose(TopicFeed feed, String group, TopicPartition id, Map<String, Long> named) {
+  private Map<Leader, Long> choose(
+      TopicFeed feed,
+      String group,
+      Map<String, SourceStanding> standings,
+      Map<String, Long> named) {
+    List<TopicPartition> all = feed.topic().confirm().all();
+    var leaders = feed.topic().leadersOf(all);
+    var chosen = new LinkedHashMap<Leader, Long>();
+    for (TopicPartition id : all) {
+      SourceStanding standing = standings.get(feed.source(id));
+      if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
+        Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id)));
+        chosen.put(leader, offset(feed, group, leader, named));
+      }
+    }
+    return chosen;
+  }
+
+  private long offset(TopicFeed feed, String group, Leader leader, Map<String, Long> named) {
+    TopicPartition id = leader.id();
     String source = feed.source(id);
     if (start == null && !named.containsKey(source)) {
       throw new Failure(
           "%s lacks the source %s: give the last offset that the table holds, or -1 for none"
               .formatted(file, source));
     }
-    long last = feed.topic().offset(id, OffsetSpec.latest()).offset() - 1;
+    long last = leader.end() - 1;
     long offset =
         switch (start) {
           case null -> Objects.requireNonNull(named.get(source));
-          case EARLIEST -> feed.topic().offset(id, OffsetSpec.earliest()).offset() - 1;
-          case LATEST -> last;
+          case EARLIEST -> leader.first() - 1;
+          case LATEST -> leader.settledEnd() - 1;
           case GROUP ->
               feed.topic()
                   .savedBy(group, id)

@@ -3,27 +3,27 @@ package io.tidemark.cli.ingest;
 import io.tidemark.cli.Failure;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -32,20 +32,21 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * offset still means anything. Each partition is answered by itself, so that one with no broker
  * holds up no other. Safe on any thread.
  */
-record Topic(Admin admin, String name, String id) {
-  private static final int LIMIT_MILLIS = 10_000;
+record Topic(Admin admin, String name, String id, Leaders leaders) {
   private static final Duration HEDGE = Duration.ofMillis(200);
 
   /**
    * The partitions at one moment.
    *
-   * @param online those that have a leader
+   * @param online those that have a leader, in one broker's view
+   * @param replicas the brokers that hold any of them
    */
-  record Layout(List<TopicPartition> all, List<TopicPartition> online) {}
+  record Layout(List<TopicPartition> all, List<TopicPartition> online, Set<Node> replicas) {}
 
-  static Topic find(Admin admin, String name) {
+  static Topic find(Admin admin, Brokers brokers, String name) {
     try {
-      return new Topic(admin, name, describe(admin, name).topicId().toString());
+      Uuid id = describe(admin, name).topicId();
+      return new Topic(admin, name, id.toString(), new Leaders(brokers, name, id));
     } catch (UnknownTopicOrPartitionException e) {
       throw new Failure("Kafka has no topic named " + name, e);
     }
@@ -62,14 +63,39 @@ record Topic(Admin admin, String name, String id) {
     if (!topic.topicId().toString().equals(id)) {
       throw replaced(name, id, topic.topicId().toString());
     }
+    List<TopicPartitionInfo> described = topic.partitions();
+    List<TopicPartition> all =
+        IntStream.range(0, Math.max(described.size(), leaders.partitions()))
+            .mapToObj(number -> new TopicPartition(name, number))
+            .toList();
+    Set<Integer> offline =
+        described.stream()
+            .filter(each -> each.leader() == null || each.leader().isEmpty())
+            .map(TopicPartitionInfo::partition)
+            .collect(Collectors.toSet());
     return new Layout(
-        topic.partitions().stream()
-            .map(each -> new TopicPartition(name, each.partition()))
-            .toList(),
-        topic.partitions().stream()
-            .filter(each -> each.leader() != null && !each.leader().isEmpty())
-            .map(each -> new TopicPartition(name, each.partition()))
-            .toList());
+        all,
+        all.stream().filter(each -> !offline.contains(each.partition())).toList(),
+        described.stream()
+            .flatMap(each -> each.replicas().stream())
+            .filter(broker -> !broker.isEmpty())
+            .collect(Collectors.toSet()));
+  }
+
+  /** Asks afresh who leads each partition; see {@link Leaders#find}. */
+  Map<TopicPartition, CompletableFuture<Leader>> leadersOf(Collection<TopicPartition> ids) {
+    return leaders.find(ids, confirm().replicas());
+  }
+
+  /** Every partition's leader, asked afresh. Throws unless all are known. */
+  List<Leader> allLeaders() {
+    Layout layout = confirm();
+    var found = leaders.find(layout.all(), layout.replicas());
+    List<Leader> all = layout.all().stream().map(found::get).map(Topic::await).toList();
+    if (leaders.partitions() > all.size()) {
+      throw new LeaderNotAvailableException("the topic has just grown");
+    }
+    return all;
   }
 
   static Failure replaced(String name, String old, String present) {
@@ -83,7 +109,8 @@ record Topic(Admin admin, String name, String id) {
     var answer = new CompletableFuture<TopicDescription>();
     for (long waitMillis = HEDGE.toMillis(); !answer.isDone(); waitMillis *= 2) {
       admin
-          .describeTopics(List.of(name), new DescribeTopicsOptions().timeoutMs(LIMIT_MILLIS))
+          .describeTopics(
+              List.of(name), new DescribeTopicsOptions().timeoutMs(Brokers.LIMIT_MILLIS))
           .topicNameValues()
           .values()
           .iterator()
@@ -103,35 +130,10 @@ record Topic(Admin admin, String name, String id) {
     return await(answer);
   }
 
-  Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> offsets(
-      Collection<TopicPartition> ids, OffsetSpec which, IsolationLevel isolation) {
-    var result =
-        admin.listOffsets(
-            ids.stream().collect(Collectors.toMap(each -> each, _ -> which)),
-            new ListOffsetsOptions(isolation).timeoutMs(LIMIT_MILLIS));
-    var offsets = new HashMap<TopicPartition, CompletableFuture<ListOffsetsResultInfo>>();
-    ids.forEach(each -> offsets.put(each, future(result.partitionResult(each))));
-    return offsets;
-  }
-
-  /** The offset that each partition's next record will get, counting open transactions. */
-  Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> ends(
-      Collection<TopicPartition> ids) {
-    return offsets(ids, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
-  }
-
-  ListOffsetsResultInfo offset(TopicPartition partition, OffsetSpec which) {
-    return await(
-        offsets(List.of(partition), which, IsolationLevel.READ_UNCOMMITTED)
-            .values()
-            .iterator()
-            .next());
-  }
-
   /** The last offset that a group's connectors have reported as saved. */
   OptionalLong savedBy(String group, TopicPartition partition) {
     var spec = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(LIMIT_MILLIS);
+    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
     OffsetAndMetadata next =
         await(
                 future(

@@ -3,10 +3,11 @@ package io.tidemark.cli.ingest;
 import io.tidemark.cli.Failure;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.LeaderNotAvailableException;
 
 /**
  * One topic on its way into one cluster, and what its partitions share.
@@ -19,6 +20,7 @@ record TopicFeed(
     Origins origins,
     Courier courier,
     Tombstones tombstones,
+    boolean skipExpired,
     Tally tally) {
   String source(TopicPartition id) {
     return name + "-" + id.partition();
@@ -43,15 +45,36 @@ record TopicFeed(
 
   /** The last offset of every partition, asked afresh. Throws unless all are known. */
   Map<String, Long> ends() {
-    Topic.Layout layout = topic.confirm();
-    if (layout.online().size() < layout.all().size()) {
-      throw new LeaderNotAvailableException("a partition has no broker");
-    }
     var ends = new HashMap<String, Long>();
-    topic
-        .ends(layout.all())
-        .forEach((id, end) -> ends.put(source(id), Topic.await(end).offset() - 1));
+    Leader.ends(topic.allLeaders())
+        .forEach((partition, end) -> ends.put(name + "-" + partition, end - 1));
     return ends;
+  }
+
+  /** Fails unless the operator has agreed to go on without these records. */
+  void maySkip(TopicPartition id, long first, long last, String how) {
+    if (!skipExpired) {
+      topic.confirm();
+      throw new Failure(
+          "Kafka dropped offsets %d to %d of %s before they were saved%s. To go on without them, give --skip-expired"
+              .formatted(first, last, id, how));
+    }
+  }
+
+  /**
+   * Another source of the same partition that has saved more of it than this feed's has, if this
+   * feed's is not in use. Going on would then apply records twice.
+   */
+  Optional<String> overtaker(TopicPartition id, Map<String, SourceStanding> standings) {
+    SourceStanding own = standings.get(source(id));
+    return standings.entrySet().stream()
+        .filter(other -> topic.hasId() && other.getValue().identity().equals(topic.id()))
+        .filter(other -> other.getKey().endsWith("-" + id.partition()))
+        .filter(other -> own == null || (own.retired() && other.getValue().offset() > own.offset()))
+        .max(Comparator.comparingLong(other -> other.getValue().offset()))
+        .map(other ->
+            "the partition was saved as %s through offset %d"
+                .formatted(other.getKey(), other.getValue().offset()));
   }
 
   private boolean owns(String source) {

@@ -35,6 +35,11 @@ record UnusableRecord(
         record.offset(), record.offset(), error, sendable(message), record.key(), record.value());
   }
 
+  static UnusableRecord expired(long first, long last) {
+    String message = "Kafka dropped these records before they were saved";
+    return new UnusableRecord(first, last, "expired", message, null, null);
+  }
+
   long records() {
     return last - offset + 1;
   }

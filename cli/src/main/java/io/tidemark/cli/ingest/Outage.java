@@ -1,0 +1,50 @@
+package io.tidemark.cli.ingest;
+
+import io.tidemark.client.UnavailableException;
+import io.tidemark.net.SocketFailures;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Waits for the origins or for Kafka, outside the connector's loop. */
+final class Outage {
+  static final Duration RETRY = Duration.ofMillis(200);
+  private static final Logger LOG = LoggerFactory.getLogger(Outage.class);
+
+  private Outage() {}
+
+  /** Tries until it works. Certificates that are not trusted are no outage, and fail at once. */
+  static <T extends @Nullable Object> T outlast(Supplier<T> work) {
+    for (boolean told = false; ; told = true) {
+      try {
+        return work.get();
+      } catch (UnavailableException | RetriableException e) {
+        if (e.getCause() != null && SocketFailures.isDistrust(e.getCause())) {
+          throw e;
+        } else if (!told) {
+          LOG.warn("Starting -> waiting: {}", e.getMessage());
+        }
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+
+  /** Tries for as long as Kafka may take to give a new or moved partition its leader. */
+  static <T> T outlastElection(Supplier<T> work) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(Brokers.LIMIT_MILLIS).toNanos();
+    while (true) {
+      try {
+        return work.get();
+      } catch (RetriableException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+}

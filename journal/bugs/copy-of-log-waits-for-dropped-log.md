@@ -8,6 +8,7 @@
 
 **Fix.** A peer that is asked for dropped log says where the log now starts, and the copy goes on from there.
 
-**Test.** `OriginLogTest.aCopyGoesOnFromWhereThePeersHaveDroppedTheLog`.
+**Test.** `OriginLogTest.aCopyGoesOnFromWhereThePeersHaveDroppedTheLog`. With the fix taken out, it fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** Two more answers between origins; the history plane is format 2.

@@ -17,6 +17,7 @@ The ballot, a growing log file and a table's chunks were reopened in the same wa
 Rewriting all chunks at every start would cost gigabytes, hence the mark.
 
 **Test.** The simulated disk can now fail a sync as Linux does. `JournalTest.whatIsReadBackAfterAFailedSync…` and `aBallotWhoseSyncFailed…`, `RaftDriverTest.whatIsSavedAfterAFailedSync…`,
-`SegmentsTest.whatIsReadBackAfterAFailedSync…` and `DiskTest.chunksWhoseSyncFailed…`.
+`SegmentsTest.whatIsReadBackAfterAFailedSync…` and `DiskTest.chunksWhoseSyncFailed…`. With the fix taken out, each fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** Up to three more syncs and one rewrite of the growing log files at an origin's start. Each node rewrites its tables once, as it first reads those of release 0.2.0.

@@ -9,5 +9,6 @@
 **Fix.** A node's lines go through a queue of a million characters. Past that they are dropped, and counted in a later line. An error, and the exit, wait up to a second for the queue.
 
 **Test.** `LogQueueTest`.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** A node that is killed can lose its last lines. An embedded subscriber logs through its host's library, as before.

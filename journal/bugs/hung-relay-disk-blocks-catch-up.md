@@ -8,6 +8,7 @@
 
 **Fix.** A step of sealing fails after 5 s, and the child is answered directly. Once the log's work has stood still for 3 s, nothing is sealed or read from the disk. After 10 s that is the node's problem.
 
-**Test.** `CatchUpTest.aRelayWhoseDiskHangsSaysSo…`.
+**Test.** `CatchUpTest.aRelayWhoseDiskHangsSaysSo…`. With the fix taken out, it fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** None.

@@ -10,6 +10,7 @@
 
 **Tried and dropped.** Error Prone's `DefaultLocale` cannot tell a name from a message, of which over a hundred format a number. `StoredNamesTest` searches the sources for formats that are not sentences.
 
-**Test.** `SegmentsTest.namesAreTheSameInEveryLocale` and `filesThatWereNamedInAnotherLocalesDigitsAreRead`, and `StoredNamesTest`.
+**Test.** `SegmentsTest.namesAreTheSameInEveryLocale` and `filesThatWereNamedInAnotherLocalesDigitsAreRead`, and `StoredNamesTest`. With the fix taken out, each fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** None.

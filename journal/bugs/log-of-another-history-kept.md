@@ -9,6 +9,6 @@
 **Fix.** A batch is written only behind the chain that it continues, and a copy of the log must end in the ledger's chain. A file that differs is dropped and fetched again, and what comes is checked against the file before it.
 A former cluster's folder is [refused](lost-journal-not-noticed.md).
 
-**Test.** `OriginLogTest.aLogOfAnotherHistoryIsReplaced…`.
+**Test.** `OriginLogTest.aLogOfAnotherHistoryIsReplaced…`. With the fix taken out, it fails.
 
 **Cost.** One file is read for each gap that is filled.

@@ -9,6 +9,6 @@
 **Fix.** It takes seven in all, on most links, and two on two of them. By arithmetic that is no likelier by chance than five on two links. It remains a matter of counting losses:
 in 2 of 300 seeds too few came in 2 s, and one write waited 109 ms.
 
-**Test.** `SicknessTest.aLossyLeaderOfFiveIsReplaced…`, and the class with `-Dseed=47`.
+**Test.** `SicknessTest.aLossyLeaderOfFiveIsReplaced…`, and the class with `-Dseed=47`. With the fix taken out, it fails.
 
 **Cost.** None.

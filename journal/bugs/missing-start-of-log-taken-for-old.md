@@ -8,6 +8,6 @@
 
 **Fix.** It gives only a position that follows a batch that it has seen to be old.
 
-**Test.** `SegmentsTest.aMissingStartIsNotTakenForOld`.
+**Test.** `SegmentsTest.aMissingStartIsNotTakenForOld`. With the fix taken out, it fails.
 
 **Cost.** None.

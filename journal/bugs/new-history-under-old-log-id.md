@@ -11,6 +11,7 @@ Any other is given up, even after the start, once all peers answer without entri
 
 **Tried and dropped.** Marking only borrowed ids leaves a member that was at the drawing and never got an entry: it lends the id to a second history. So any peer's restart ends the founding.
 
-**Test.** `SafeStartScriptsTest.anIdTakenFromTheLastHolder…` and `aMemberThatNeverGotAnEntry…`.
+**Test.** `SafeStartScriptsTest.anIdTakenFromTheLastHolder…` and `aMemberThatNeverGotAnEntry…`. With the fix taken out, each fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** One bit in Raft's messages, now format 2. A restart while a cluster first forms makes it draw again.

@@ -8,6 +8,7 @@
 
 **Fix.** A relay goes on without the lock, as a subscriber does, unless another node holds it or the folder is not there.
 
-**Test.** `PortsTest.aRelayStartsOnADiskThatTakesNoLock…`.
+**Test.** `PortsTest.aRelayStartsOnADiskThatTakesNoLock…`. With the fix taken out, it fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 
 **Fix.** An origin asks first whoever answered last.
 
-**Test.** `OriginLogTest.aSilentPeerCostsACopyOneWait`.
+**Test.** `OriginLogTest.aSilentPeerCostsACopyOneWait`. With the fix taken out, it fails.
+The case that showed it, on real processes, failed before the fix and holds with it.
 
 **Cost.** None.

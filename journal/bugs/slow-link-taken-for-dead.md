@@ -8,6 +8,6 @@
 
 **Fix.** A link tells of each part of a frame, and the limits count from the last. The sender does not close a link whose queue is moving.
 
-**Test.** `OriginLogTest.aCopyOverAVerySlowLinkIsNotTimedOut`.
+**Test.** `OriginLogTest.aCopyOverAVerySlowLinkIsNotTimedOut`. With the fix taken out, it fails.
 
 **Cost.** None. A link that is slower than the stream itself still cannot keep up.

@@ -8,6 +8,6 @@
 
 **Fix.** Slow time adds up, and prompt time takes off twice its length. The audit's `sick` has the stalling disk again, beside the slow one.
 
-**Test.** `SicknessTest`, with `STALLING_DISK`.
+**Test.** `SicknessTest`, with `STALLING_DISK`. With the fix taken out, it fails.
 
 **Cost.** A disk counts as well half a second after it is mended, not at once.

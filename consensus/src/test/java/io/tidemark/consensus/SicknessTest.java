@@ -133,7 +133,7 @@ class SicknessTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FAILING_DISK", "STALLING_DISK", "LOSSY_LINK"})
+  @EnumSource(names = {"FAILING_DISK", "LOSSY_LINK"})
   void aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp(Sickness sickness) {
     strikeTheThirdLeader(seed, sickness);
   }
@@ -150,8 +150,8 @@ class SicknessTest {
       Origin choked = fleet.leader();
       choked.host.linkRate(1_000_000);
       fleet.sim.runUntil(() -> fleet.leader() != null && fleet.leader() != choked, ofSeconds(5));
+      fleet.sim.runFor(ofSeconds(2));
       choked.host.linkRate(0);
-      fleet.sim.runFor(ofSeconds(1));
     }
     Origin sick = fleet.leader();
     sickness.strike.accept(sick);

@@ -3,10 +3,13 @@ package io.tidemark.cli.accidents;
 import static java.net.InetAddress.getLoopbackAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.net.FileTrees;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,14 +46,46 @@ class ReleasedOriginTest {
     }
   }
 
-  @Test
-  void aFolderThatRatisWroteKeepsItsLog() throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/one-origin-a24d765.tgz").toURI());
+  private void unpack(String name) throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/" + name + ".tgz").toURI());
     assertThat(
             new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString())
                 .start()
                 .waitFor())
         .isZero();
+  }
+
+  /** Release 0.2.0 wrote no high-water mark. It was killed with the same row, and its log open. */
+  @Test
+  void aFolderWithNoMarkIsKnownByItsTables() throws Exception {
+    unpack("one-origin-killed-9d193e5a");
+    try (var cluster = new ProcessCluster(dir, 1)) {
+      NodeProcess origin = cluster.origins.getFirst();
+      List<String> lost = List.of("journal", "log");
+      for (String name : lost) {
+        Files.move(origin.dir.resolve(name), dir.resolve(name));
+      }
+      Path output = Path.of(origin.dir + ".log");
+      origin.start();
+      NodeProcess.soon()
+          .until(() -> !origin.isAlive() || Files.readString(output).contains("-> ready"));
+      assertThat(output)
+          .content()
+          .doesNotContain("-> ready")
+          .contains("this folder holds data of log");
+
+      for (String name : lost) {
+        FileTrees.delete(origin.dir.resolve(name));
+        Files.move(dir.resolve(name), origin.dir.resolve(name));
+      }
+      assertThat(origin.start().awaitReady().post("/v1/read", "{\"keys\": [\"a\"]}").body())
+          .contains("\"position\":1", "[{\"n\":\"6\"}]");
+    }
+  }
+
+  @Test
+  void aFolderThatRatisWroteKeepsItsLog() throws Exception {
+    unpack("one-origin-a24d765");
     try (var cluster = new ProcessCluster(dir, 1).start()) {
       NodeProcess origin = cluster.origins.getFirst();
       assertThat(origin.dir.resolve("journal")).isNotEmptyDirectory();

@@ -134,7 +134,9 @@ public final class History {
     if (batches.isEmpty()) {
       batches = cache.read(after, through);
     }
-    if (!batches.isEmpty() || !log.held().hasAfter(after) || log.isStalled()) {
+    if (!batches.isEmpty()
+        || !log.held().hasAfter(after)
+        || (role == Role.RELAY && log.isStalled())) {
       return completedFuture(batches);
     }
     return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));

@@ -1,0 +1,206 @@
+package io.tidemark.cli.accidents;
+
+import static io.tidemark.cli.accidents.NodeProcess.JSON;
+import static io.tidemark.cli.accidents.NodeProcess.soon;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import java.nio.channels.FileChannel;
+import io.tidemark.cli.local.Jvm;
+import io.tidemark.cli.Main;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Opens all that release 0.2.0 (9d193e5a) left on disk: see {@code released/make.py}. */
+@EnabledIfSystemProperty(named = "long", matches = "true")
+class ReleaseTwoNightsTest {
+  @TempDir Path dir;
+  JsonNode facts;
+
+  @BeforeEach
+  void unpack() throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/site-9d193e5a.tgz").toURI());
+    var tar = new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString());
+    assertThat(tar.start().waitFor()).isZero();
+    facts = JSON.readTree(dir.resolve("facts.json"));
+  }
+
+  /** The files only grow older, and their log must still be there. */
+  private static ProcessCluster origins(Path folder, int members) throws IOException {
+    var cluster = new ProcessCluster(folder, members);
+    cluster.origins.forEach(origin -> origin.args.addAll(List.of("--log-retention", "36500d")));
+    return cluster;
+  }
+
+  private List<String> fact(String name) {
+    return facts.get(name).valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static List<String> rows(ProcessCluster cluster) {
+    String head = cluster.run("cut", "--quiet").out().strip();
+    return cluster.run("export", "--at", head).out().lines().toList();
+  }
+
+  private static String read(NodeProcess node, String key) throws Exception {
+    return node.post("/v1/read", "{\"keys\": [\"" + key + "\"]}").body();
+  }
+
+  private static void requireSenders(ProcessCluster cluster, int nextSeq) throws Exception {
+    JsonNode source = cluster.origins.getFirst().get("/v1/sources").at("/sources/0");
+    assertThat(source.path("offset").asLong()).isEqualTo(2);
+    assertThat(source.path("identity").asString()).isEqualTo("topic");
+    assertThat(cluster.write("clerk", nextSeq - 1, "b", "doubled")).isEqualTo(409);
+    assertThat(cluster.write("clerk", nextSeq, "b", "new")).isEqualTo(200);
+  }
+
+  /** The erased key stays so through a build that has it. */
+  private static void requireErasure(ProcessCluster cluster) throws Exception {
+    cluster.publish(3, "later", "--wait");
+    soon().until(() -> read(cluster.origins.getFirst(), "user-2").contains("later"));
+    assertThat(read(cluster.origins.getFirst(), "user-1")).contains("[null]");
+  }
+
+  /** {@code write --follow} goes on after the three lines that its bookmark counts. */
+  private void requireBookmark(ProcessCluster cluster) throws Exception {
+    // Two runs on one machine take turns at the one path that the bookmark is for.
+    try (var turn = FileChannel.open(Path.of("/tmp/tidemark-9d193e5a.lock"), CREATE, WRITE);
+        var _ = turn.lock()) {
+      Path file = Path.of("/tmp/tidemark-9d193e5a-lines.jsonl");
+      try {
+        follow(Files.copy(dir.resolve("lines.jsonl"), file, REPLACE_EXISTING), cluster);
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private void follow(Path file, ProcessCluster cluster) throws Exception {
+    String line = "{\"op\": \"put\", \"key\": \"fourth\", \"tags\": {\"t\": \"line\"}}\n";
+    Files.writeString(file, line, APPEND);
+    NodeProcess origin = cluster.origins.getFirst();
+    var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class));
+    command.addAll(List.of("write", "--follow", file.toString(), "--name", "lines"));
+    command.addAll(List.of("--origin", origin.url()));
+    Path said = dir.resolve("write.log");
+    Process writer =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(said.toFile()).start();
+    try {
+      soon().until(() -> !writer.isAlive() || read(origin, "fourth").contains("line"));
+      assertThat(writer.isAlive()).as(Files.readString(said)).isTrue();
+    } finally {
+      writer.destroyForcibly().onExit().join();
+    }
+    assertThat(read(origin, "lines")).contains("{\"n\":\"3\"}");
+  }
+
+  @Test
+  void theOriginsASubscriberAStampAndABookmarkGoOn() throws Exception {
+    try (var cluster = origins(dir, 3).start()) {
+      NodeProcess bidder = cluster.subscriber("bidder", "bidder").start().awaitReady();
+      for (NodeProcess origin : cluster.origins) {
+        JsonNode status = origin.get("/v1/status");
+        assertThat(status.get("log_id")).isEqualTo(facts.get("log_id"));
+        assertThat(status.get("head")).isEqualTo(facts.get("head"));
+        assertThat(status.at("/bulk_bytes_sent_by_role/subscriber").asLong())
+            .as("the subscriber needs no table")
+            .isZero();
+      }
+      assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("rows"));
+      cluster.run("backup", "--to", dir.resolve("again"), "--subscriber", bidder.url());
+      assertThat(JSON.readTree(dir.resolve("again/backup.json")).path("rows").asInt())
+          .isEqualTo(fact("rows").size());
+      assertThat(read(bidder, "clerk")).contains("{\"n\":\"2\"}");
+      assertThat(cluster.run("set-aside").out()).contains("bad_change");
+
+      Path input = dir.resolve("input");
+      assertThat(cluster.run("export", "--stamp", input).out().lines())
+          .containsExactlyInAnyOrderElementsOf(fact("backed_up"));
+      assertThat(cluster.run("log", "--after-stamp", input).out()).hasLineCount(1);
+      cluster.run("publish", input, "--wait");
+      assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("rows"));
+
+      requireSenders(cluster, 4);
+      requireBookmark(cluster);
+      List<String> before = rows(cluster);
+      cluster.origins.forEach(NodeProcess::close);
+      assertThat(rows(cluster.start())).containsExactlyInAnyOrderElementsOf(before);
+      requireErasure(cluster);
+      soon().until(() -> read(bidder, "user-2").contains("later"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "rescue"})
+  void aBackupIsRestoredWhole(String name) throws Exception {
+    try (var cluster = origins(dir.resolve("new"), 1).start()) {
+      var restore = new ArrayList<Object>(List.of("restore", "--json", "--from", dir.resolve(name)));
+      restore.addAll(name.equals("rescue") ? List.of("--erasures", dir.resolve("list")) : List.of());
+      assertThat(cluster.run(restore.toArray()).json().path("erasures_complete").asBoolean()).isTrue();
+      assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("backed_up"));
+      if (name.equals("backup")) {
+        assertThat(cluster.origins.getFirst().get("/v1/set-aside").path("records")).hasSize(1);
+      }
+      requireSenders(cluster, 3);
+      requireBookmark(cluster);
+      requireErasure(cluster);
+    }
+  }
+
+  @Test
+  void aStandbyGoesOnFollowing() throws Exception {
+    try (var primary = origins(dir, 3).start();
+        var standby = origins(dir.resolve("standby"), 1).start()) {
+      Object[] follow = {"follow", "--from", primary.origins.getFirst().url(), "--reload", "--until-end"};
+      assertThat(standby.run(follow).err()).doesNotContain("copying");
+      assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(fact("rows"));
+      primary.run("forget", "bidder");
+      primary.publish(3, "later", "--wait");
+      standby.run(follow);
+      soon().untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(primary)));
+    }
+  }
+
+  /** Needs {@code -Dreleased=DIR}, a checkout of that release. */
+  @Test
+  @EnabledIfSystemProperty(named = "released", matches = ".+")
+  void aRunningClusterOfThatReleaseIsFollowedAndBackedUp() throws Exception {
+    var old = origins(dir, 3);
+    var running = new ArrayList<Process>();
+    try (var standby = origins(dir.resolve("new"), 1).start()) {
+      for (NodeProcess origin : old.origins) {
+        var command = new ArrayList<>(List.of(System.getProperty("released") + "/bin/tidemark"));
+        command.addAll(origin.args);
+        var process = new ProcessBuilder(command).redirectErrorStream(true);
+        running.add(process.redirectOutput(Path.of(origin.dir + ".log").toFile()).start());
+      }
+      old.origins.forEach(NodeProcess::awaitReady);
+      Object[] follow = {"follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"};
+      standby.run(follow);
+      assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(fact("rows"));
+      assertThat(old.write("clerk", 4, "b", "new")).isEqualTo(200);
+      standby.run(follow);
+      old.run("forget", "bidder");
+      old.run("rollback", "--to", 2, "--wait");
+      standby.run(follow);
+      soon().untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(old)));
+      assertThat(old.run("backup", "--to", dir.resolve("b"), "--json").json().path("rows").asInt())
+          .isEqualTo(fact("rows").size() + 1);
+      requireErasure(standby);
+    } finally {
+      running.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+  }
+}

@@ -115,7 +115,7 @@ class BackupTest {
   void aLaterFormatOrAMissingListOfErasuresIsRefused() throws Exception {
     for (var edit :
         List.of(
-            List.of("\"format\" : 1", "\"format\" : 2", "backup format 2"),
+            List.of("\"format\" : 2", "\"format\" : 3", "backup format 3"),
             List.of("\"erasures\" : null", "\"erasures\" : 1", "erasures.bin is missing"))) {
       Path json = copy().resolve("backup.json");
       String before = sha256(json);
@@ -155,6 +155,7 @@ class BackupTest {
       assertClosed(origin);
       Outcome restored = origin.run("restore", "--from", backup);
       assertThat(restored.code()).as(restored.err()).isZero();
+      assertThat(origin.run("check").out()).doesNotContain("restore");
       assertThat(origin.rows()).hasSize(2).containsExactlyInAnyOrderElementsOf(former.rows());
 
       origin.write(numbered("clerk", 1));
@@ -201,6 +202,7 @@ class BackupTest {
               Map.of(), "backup", "--to", last.toString(), "--subscriber", sidecar.node().http());
       assertThat(taken.code()).as(taken.err()).isZero();
       assertThat(origin.run("restore", "--from", last).code()).isZero();
+      assertThat(origin.call(Call.get("/v1/seed")).at("/seed/former_version").asLong()).isOne();
       origin.write(numbered("clerk", 4));
       origin.write(numbered("other-0", 1));
       assertThatThrownBy(() -> origin.write(numbered("clerk", 3)))
@@ -218,5 +220,9 @@ class BackupTest {
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("`tidemark restore` to finish");
     }
+    assertThat(origin.call(Call.get("/v1/status")).path("reason").asString()).contains("no writes");
+    Outcome check = origin.run("check");
+    assertThat(check.code()).isEqualTo(2);
+    assertThat(check.out()).contains("`tidemark restore` to finish");
   }
 }

@@ -1,12 +1,18 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,6 +43,10 @@ class OldCopiesTest {
     return Change.increment(key, "n", 1);
   }
 
+  private static byte[] list(OneOrigin origin) {
+    return origin.http().call(Call.get("/v1/erasures"));
+  }
+
   private static Outcome ok(Outcome outcome) {
     assertThat(outcome.code()).as(outcome.err()).isZero();
     return outcome;
@@ -46,7 +56,9 @@ class OldCopiesTest {
   void fork() throws IOException {
     Path first = Files.createDirectory(dir.resolve("lost"));
     try (var origin = new OneOrigin(first, row("ann") + row("bob") + row("carl"))) {
-      write(origin, add("shared"));
+      write(origin, Change.erase("shared"), add("shared"));
+      // Both histories then have the list's secret.
+      await().until(() -> Arrays.equals(list(origin), list(origin)));
       ok(origin.run("cut", "--stamp", dir.resolve("before")));
     }
     try (Stream<Path> files = Files.walk(first)) {
@@ -113,6 +125,48 @@ class OldCopiesTest {
       assertThat(standby.run(follow).err()).contains("has lost its version 2");
       publish(copy, "emil");
       assertThat(standby.run(follow).err()).contains("has lost its version 2");
+    }
+  }
+
+  private Path backUp(OneOrigin origin, String name, boolean fromSubscriber) throws Exception {
+    Path to = dir.resolve(name);
+    if (!fromSubscriber) {
+      ok(origin.run("backup", "--to", to));
+      return to;
+    }
+    var options = NodeOptions.loopback(dir.resolve(name + "-node"), name, List.of(origin.url()));
+    try (var sidecar = SidecarNode.start(options)) {
+      sidecar.subscriber().awaitPosition(origin.head(), Duration.ofMinutes(1));
+      ok(origin.run("backup", "--to", to, "--subscriber", sidecar.node().http()));
+    }
+    return to;
+  }
+
+  /** Each history erases another key at the very same position. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aRowThatEitherHistoryErasedIsNotRestored(boolean fromSubscriber, boolean listIsLater)
+      throws Exception {
+    OneOrigin listed = listIsLater ? copy : lost;
+    OneOrigin saved = listIsLater ? lost : copy;
+    write(lost, Change.erase(listIsLater ? "ann" : "bob"));
+    write(copy, Change.erase(listIsLater ? "bob" : "ann"));
+    write(saved, add("carl"), add("carl"));
+    Path backup = backUp(saved, "backup", fromSubscriber);
+    ok(listed.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      Outcome outcome =
+          ok(
+              restored.run(
+                  "restore", "--from", backup, "--erasures", dir.resolve("list"), "--json"));
+      assertThat(restored.rows()).noneMatch(row -> row.contains("ann") || row.contains("bob"));
+      assertThat(restored.rows()).anyMatch(row -> row.contains("carl"));
+      // Only a backup from the origins knows which key its own history erased.
+      assertThat(outcome.json().path("erasures_complete").asBoolean()).isEqualTo(!fromSubscriber);
+      if (!fromSubscriber) {
+        assertThat(restored.rows()).contains(row("shared").strip());
+      }
     }
   }
 

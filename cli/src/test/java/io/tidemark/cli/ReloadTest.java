@@ -99,6 +99,23 @@ class ReloadTest {
   }
 
   @Test
+  void theSlowerOfTwoFollowersDoesNotBringARolledBackBuildBack() throws IOException {
+    publish("bad", 0);
+    try (var way = new Gate()) {
+      // It has made every check of its own by then.
+      way.interpose(
+          "POST /v1/publish",
+          () -> {
+            ok(primary.run("rollback", "--wait"));
+            ok(reload(primary.url()));
+          });
+      reloadThrough(way);
+    }
+    assertThat(idsAtStandby()).hasSize(2).last().asString().startsWith("follow-v3");
+    awaitRow("good", 0);
+  }
+
+  @Test
   void theTableIsInNoFolderWhileItIsCopied() throws IOException {
     publish("next", 0);
     var named = new ArrayList<List<Path>>();

@@ -15,16 +15,23 @@ public final class CursorBook {
   private final Map<String, Cursors.Bookmark> bookmarks = new TreeMap<>();
   private long position;
   private @Nullable Long lastErasure;
+  private @Nullable BatchId lastErasureBatch;
   private @Nullable Boolean sourceless;
 
   public CursorBook(Cursors start) {
     state(start);
     lastErasure = start.lastErasure();
+    lastErasureBatch = start.lastErasureBatch();
     sourceless = start.sourceless();
   }
 
   /** Moves past the batch that follows {@link #position}. */
   public void apply(Batch.Contents batch) {
+    apply(batch, null);
+  }
+
+  /** The same, for a batch that has been saved. */
+  public void apply(Batch.Contents batch, @Nullable BatchId id) {
     for (Write write : batch.writes()) {
       if (!write.offsets().isEmpty()) {
         Cursors.Source known = sources.get(write.source());
@@ -42,6 +49,7 @@ public final class CursorBook {
     }
     if (Write.anyErasure(batch.writes())) {
       lastErasure = position;
+      lastErasureBatch = id;
     }
   }
 
@@ -71,6 +79,7 @@ public final class CursorBook {
         List.copyOf(writers.values()),
         List.copyOf(bookmarks.values()),
         lastErasure,
-        sourceless);
+        sourceless,
+        lastErasureBatch);
   }
 }

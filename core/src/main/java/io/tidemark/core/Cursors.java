@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     none, and in what a batch states
  * @param sourceless whether the table holds changes that have no source, erasures apart; null if
  *     that is unknown, and in what a batch states
+ * @param lastErasureBatch that latest batch with an erasure; null if that is unknown
  */
 public record Cursors(
     long position,
@@ -22,7 +24,8 @@ public record Cursors(
     List<Writer> writers,
     List<Bookmark> bookmarks,
     @Nullable Long lastErasure,
-    @Nullable Boolean sourceless) {
+    @Nullable Boolean sourceless,
+    @Nullable BatchId lastErasureBatch) {
   /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
   private static final int PLAIN_FORMAT = 1;
 
@@ -36,7 +39,7 @@ public record Cursors(
 
   public Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
-    this(position, sources, writers, bookmarks, null, null);
+    this(position, sources, writers, bookmarks, null, null, null);
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -90,7 +93,12 @@ public record Cursors(
 
     /** With no copy of any record that it has set aside. */
     public Source redacted() {
-      List<Unusable> bare = waiting.stream().map(w -> w.hasCopy() ? w.redacted() : w).toList();
+      return redacted(Unusable::hasCopy);
+    }
+
+    /** With no copy of these. */
+    public Source redacted(Predicate<Unusable> which) {
+      List<Unusable> bare = waiting.stream().map(w -> which.test(w) ? w.redacted() : w).toList();
       return new Source(
           name, identity, offset, lastChange, setAside, retired, mark, feed, bare, past);
     }
@@ -185,12 +193,17 @@ public record Cursors(
     return new Cursors(position, List.of(), List.of());
   }
 
-  public Cursors withLastErasure(@Nullable Long end) {
-    return new Cursors(position, sources, writers, bookmarks, end, sourceless);
+  public Cursors withLastErasure(@Nullable Long end, @Nullable BatchId batch) {
+    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batch);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
-    return new Cursors(position, sources, writers, bookmarks, lastErasure, any);
+    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, lastErasureBatch);
+  }
+
+  public Cursors withSources(List<Source> others) {
+    return new Cursors(
+        position, others, writers, bookmarks, lastErasure, sourceless, lastErasureBatch);
   }
 
   /** How many there are, of all kinds. */
@@ -210,7 +223,8 @@ public record Cursors(
               slice(writers, from, most),
               slice(bookmarks, from, most),
               null,
-              sourceless));
+              sourceless,
+              null));
     }
     return parts;
   }
@@ -220,12 +234,16 @@ public record Cursors(
   }
 
   public void encode(Encoder out) {
-    boolean plain = sourceless == null && sources.stream().allMatch(each -> each.past == null);
+    boolean plain =
+        sourceless == null
+            && lastErasureBatch == null
+            && sources.stream().allMatch(each -> each.past == null);
     out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
     out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
     out.list(bookmarks, Bookmark::encode).optional(lastErasure, (end, to) -> to.varint(end));
     if (!plain) {
       out.optional(sourceless, (any, to) -> to.bool(any));
+      out.optional(lastErasureBatch, BatchId::encode);
     }
   }
 
@@ -237,6 +255,7 @@ public record Cursors(
         in.list(Writer::decode),
         in.list(Bookmark::decode),
         in.optional(Decoder::varint),
-        plain ? null : in.optional(Decoder::bool));
+        plain ? null : in.optional(Decoder::bool),
+        plain ? null : in.optional(BatchId::decode));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.MalformedException;
@@ -28,10 +29,10 @@ final class CursorTracker {
     }
   }
 
-  /** The table has applied the batch that follows this position. */
-  void applied(long after, Batch.Contents batch) {
-    if (book != null && book.position() == after) {
-      book.apply(batch);
+  /** The table has applied a batch. */
+  void applied(Batch batch, Batch.Contents contents) {
+    if (book != null && book.position() == batch.after()) {
+      book.apply(contents, BatchId.of(batch));
     }
   }
 
@@ -47,7 +48,7 @@ final class CursorTracker {
         return false;
       }
       try {
-        book.apply(batch.contents());
+        book.apply(batch.contents(), BatchId.of(batch));
       } catch (MalformedException e) {
         reader.backOff();
       }

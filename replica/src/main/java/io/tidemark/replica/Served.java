@@ -162,7 +162,7 @@ final class Served {
       trail.add(new Trail.Point(table.version(), batch.through(), batch.chain(), digest, now));
     }
     for (int i = 0; i < run.size(); i++) {
-      cursors.applied(run.get(i).after(), contents.get(i));
+      cursors.applied(run.get(i), contents.get(i));
     }
     appliedChanges += changes.size();
     applied.addAll(changes);

@@ -33,7 +33,8 @@ public final class ErasureList {
   /** As many as one array holds. */
   public static final int MOST_KEYS = 700_000_000;
 
-  private static final int FORMAT = 1;
+  private static final int OLD_FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int SECRET_BYTES = 32;
   private static final int HEADER_BYTES = 1 + 16 + 8 + SECRET_BYTES + 16 + 8 + 8;
   private static final int LONGS = 3;
@@ -60,6 +61,7 @@ public final class ErasureList {
   private final long position;
   private final byte[] secret;
   private final Followed followed;
+  private final Annals annals;
 
   /** Three longs each, in the order of their hashes. A lifted one has its position's complement. */
   private final long[] entries;
@@ -72,11 +74,13 @@ public final class ErasureList {
    */
   private final int[] starts;
 
-  private ErasureList(UUID logId, long position, byte[] secret, Followed followed, long[] entries) {
+  private ErasureList(
+      UUID logId, long position, byte[] secret, Followed followed, Annals annals, long[] entries) {
     this.logId = logId;
     this.position = position;
     this.secret = secret;
     this.followed = followed;
+    this.annals = annals;
     this.entries = entries;
     starts = new int[count() / 2 + 2];
     int lifted = 0;
@@ -94,7 +98,7 @@ public final class ErasureList {
   public static ErasureList empty(UUID logId) {
     var secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
-    return new ErasureList(logId, 0, secret, NO_LOG, new long[0]);
+    return new ErasureList(logId, 0, secret, NO_LOG, Annals.from(0, Withheld.NONE), new long[0]);
   }
 
   public UUID logId() {
@@ -111,7 +115,21 @@ public final class ErasureList {
 
   /** The same list, as that of a standby. */
   public ErasureList following(Followed other) {
-    return new ErasureList(logId, position, secret, other, entries);
+    return new ErasureList(logId, position, secret, other, annals, entries);
+  }
+
+  public Annals annals() {
+    return annals;
+  }
+
+  /** Only its secret, and what it withholds. */
+  public ErasureList withoutKeys() {
+    return new ErasureList(
+        logId, 0, secret, NO_LOG, Annals.from(0, annals.withheld()), new long[0]);
+  }
+
+  public ErasureList with(Annals other) {
+    return new ErasureList(logId, position, secret, followed, other, entries);
   }
 
   /** How many keys stand erased. */
@@ -179,7 +197,7 @@ public final class ErasureList {
   /** The list at a later position, after these updates in their order. */
   public ErasureList with(List<Entry> updates, long laterPosition) {
     if (updates.isEmpty()) {
-      return new ErasureList(logId, laterPosition, secret, followed, entries);
+      return new ErasureList(logId, laterPosition, secret, followed, annals, entries);
     }
     var sorted = new ArrayList<>(updates);
     sorted.sort(Comparator.comparing(Entry::hash));
@@ -214,6 +232,7 @@ public final class ErasureList {
         laterPosition,
         secret,
         followed,
+        annals,
         length == merged.length ? merged : Arrays.copyOf(merged, length));
   }
 
@@ -224,10 +243,13 @@ public final class ErasureList {
       Entry entry = entry(i);
       carried[LONGS * i + 2] = stored(positions.applyAsLong(entry.position()), entry.lifted());
     }
-    return new ErasureList(otherLog, 0, secret, NO_LOG, carried);
+    return new ErasureList(otherLog, 0, secret, NO_LOG, Annals.from(0, annals.withheld()), carried);
   }
 
-  /** Writes the format, log id, position, secret, followed log, count, entries and a CRC-32C. */
+  /**
+   * Writes the format, log id, position, secret, followed log, count, entries, annals and a
+   * CRC-32C.
+   */
   public void writeTo(OutputStream out) throws IOException {
     var checked = new CheckedOutputStream(out, new CRC32C());
     var header = new Encoder().u8(FORMAT).uuid(logId).i64(position).raw(secret);
@@ -238,6 +260,10 @@ public final class ErasureList {
       buffer.asLongBuffer().put(entries, from, count);
       checked.write(buffer.array(), 0, Long.BYTES * count);
     }
+    var rest = new Encoder();
+    annals.encode(rest);
+    checked.write(new Encoder().i64(rest.length()).toBytes());
+    checked.write(rest.array(), 0, rest.length());
     out.write(new Encoder().i64(checked.getChecksum().getValue()).toBytes());
   }
 
@@ -248,7 +274,8 @@ public final class ErasureList {
    */
   public static ErasureList read(InputStream stream) throws IOException {
     var checked = new CheckedInputStream(stream, new CRC32C());
-    var header = new Decoder(checked.readNBytes(HEADER_BYTES)).format("list of erasures", FORMAT);
+    var header = new Decoder(checked.readNBytes(HEADER_BYTES));
+    boolean old = header.format("list of erasures", OLD_FORMAT, FORMAT) == OLD_FORMAT;
     UUID logId = header.uuid();
     long position = header.i64();
     byte[] secret = header.raw(SECRET_BYTES);
@@ -267,9 +294,15 @@ public final class ErasureList {
       }
       buffer.asLongBuffer().get(entries, from, count);
     }
+    long restBytes = old ? 0 : Decoder.whole(checked.readNBytes(Long.BYTES), Decoder::i64);
+    Decoder.require(
+        restBytes >= 0 && restBytes < Integer.MAX_VALUE, "a list of erasures is damaged");
+    byte[] rest = checked.readNBytes((int) restBytes);
     long sum = Decoder.whole(stream.readNBytes(Long.BYTES + 1), Decoder::i64);
     Decoder.require(sum == checked.getChecksum().getValue(), "a list of erasures is damaged");
-    var list = new ErasureList(logId, position, secret, followed, entries);
+    Annals annals =
+        old ? Annals.from(position, Withheld.NONE) : Decoder.whole(rest, Annals::decode);
+    var list = new ErasureList(logId, position, secret, followed, annals, entries);
     for (int i = 1; i < size; i++) {
       Decoder.require(
           list.hash(i - 1).compareTo(list.hash(i)) < 0, "a list of erasures is out of order");

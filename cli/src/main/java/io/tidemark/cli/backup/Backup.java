@@ -24,7 +24,12 @@ record Backup(
     String from,
     Cursors cursors,
     @Nullable Integer erasures) {
-  static final int FORMAT = 1;
+  static final int OLDEST_FORMAT = 1;
+  static final int FORMAT = 2;
+
+  Backup withErasures(int keys) {
+    return new Backup(format, logId, version, position, rows, taken, from, cursors, keys);
+  }
 
   /** For people. */
   String summary() {

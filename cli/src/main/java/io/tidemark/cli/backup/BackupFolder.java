@@ -181,9 +181,10 @@ final class BackupFolder {
   private static Backup describe(Path file) throws IOException {
     try {
       JsonNode tree = Replies.tree(Files.readAllBytes(file));
-      if (tree.path("format").asInt(0) != Backup.FORMAT) {
+      int format = tree.path("format").asInt(0);
+      if (format < Backup.OLDEST_FORMAT || format > Backup.FORMAT) {
         throw new Failure(
-            "%s has backup format %s, and this release reads format %d"
+            "%s has backup format %s, and this release reads up to format %d"
                 .formatted(file, tree.path("format"), Backup.FORMAT));
       }
       return Json.mapper().treeToValue(tree, Backup.class);

@@ -1,6 +1,8 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Occasion;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
@@ -8,10 +10,15 @@ import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.BatchId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -23,21 +30,63 @@ public final class ErasureTransfer {
 
   private ErasureTransfer() {}
 
-  /** The list at these cursors or later. A standby's says how far it has the followed log's. */
+  /**
+   * The list at these cursors or later, with where the sources then stood. A standby's says how far
+   * it has the followed log's.
+   */
   static ErasureList forBackup(Origins origins, LogCursors head) throws IOException {
     ErasureList list = fetch(origins, head.logId(), head.cursors().position());
-    JsonNode seed = Replies.tree(origins.call(Call.get("/v1/seed"))).path("seed");
-    if (!seed.path("id").asString("").equals(Seeding.FOLLOW)
-        || !seed.path("finished").asBoolean()) {
-      return list;
+    var offsets = new HashMap<String, Long>();
+    for (JsonNode source : get(origins, "/v1/sources").path("sources")) {
+      offsets.put(source.path("name").asString(), source.path("offset").asLong());
     }
-    return head.cursors().sources().stream()
-        .filter(source -> source.name().equals(Copy.SOURCE))
-        .findAny()
-        .map(copy ->
-            list.following(
-                new ErasureList.Followed(UUID.fromString(copy.identity()), copy.offset())))
-        .orElse(list);
+    offsets.remove(Copy.SOURCE);
+    JsonNode seed = get(origins, "/v1/seed").path("seed");
+    Cursors.Source copy =
+        head.cursors().sources().stream()
+            .filter(source -> source.name().equals(Copy.SOURCE))
+            .findAny()
+            .orElse(null);
+    Annals annals = list.annals();
+    if (copy == null
+        || !seed.path("id").asString("").equals(Seeding.FOLLOW)
+        || !seed.path("finished").asBoolean()) {
+      return list.with(
+          new Annals(annals.since(), annals.occasions(), null, offsets, annals.withheld()));
+    }
+    // The log does not say which of the erasures up to there were copied.
+    long direct = seed.path("last_direct_erasure").asLong(0);
+    List<Occasion> occasions =
+        annals.occasions().stream()
+            .map(one -> one.after() < direct ? one.notCopied() : one)
+            .toList();
+    return list.following(new ErasureList.Followed(UUID.fromString(copy.identity()), copy.offset()))
+        .with(
+            new Annals(
+                annals.since(), occasions, seeded(origins, seed), offsets, annals.withheld()));
+  }
+
+  /**
+   * A seed's list can be ahead of its position, but a standby that has a table has copied those
+   * erasures again.
+   */
+  private static @Nullable Occasion seeded(Origins origins, JsonNode seed) {
+    JsonNode first = get(origins, "/v1/versions").at("/versions/0/published");
+    long position = seed.path("former_position").asLong();
+    return first.isString()
+        ? new Occasion(
+            0,
+            0,
+            0,
+            new BatchId(0, Instant.parse(first.asString()).toEpochMilli()),
+            position,
+            "",
+            0)
+        : null;
+  }
+
+  private static JsonNode get(Origins origins, String path) {
+    return Replies.tree(origins.call(Call.get(path)));
   }
 
   /**

@@ -1,9 +1,14 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Occasion;
+import io.tidemark.api.erasure.Withheld;
 import io.tidemark.cli.Failure;
 import io.tidemark.core.Cursors;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param caveat for people; empty unless the list may lack some erasures
  */
 record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, String caveat) {
+  /** In a seed's list, the position of an erasure that the backup's rows do not reflect. */
+  private static final long SINCE = 1;
+
+  private static final String FORKED =
+      " That list and this backup are from either side of the origins' going back to old copies, so builds can bring back keys that only the backup's side erased: erase them again.";
+
   /**
    * @param given a list to use in place of the backup's own
    * @param withoutList whether the operator accepts that none is known to have the backup's
@@ -25,24 +36,35 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
     Backup backup = checked.backup();
     ErasureList own = checked.erasures();
     String id = "restore-" + checked.checksum();
-    Long needed = backup.cursors().lastErasure();
     if (given == null) {
-      if (own == null && needed != null && !withoutList) {
+      if (backup.lacksList() && !withoutList) {
         throw new Failure(
             "this backup is a subscriber's, and so lacks the list of erased keys. Add --erasures with the newest backup from the origins, or if there is none, --forget-erasures");
       }
       return own == null
-          ? new Restoration(id, backup.cursors(), null, needed == null ? "" : lacking(0))
-          : with(id, backup, own, "");
+          ? new Restoration(id, backup.cursors(), null, backup.lacksList() ? lacking(0) : "")
+          : with(id, checked, carried(own, backup), "");
     }
     id += "-" + given.logId() + "-" + given.position();
     if (!given.logId().equals(backup.logId())) {
-      return ofAnotherLog(id, backup, own, given, withoutList);
-    } else if (own != null && given.position() < own.position()) {
-      throw older(given.position());
+      return ofAnotherLog(id, checked, given, withoutList);
     }
-    boolean partial = needed != null && given.position() < needed;
-    return with(id, backup, given, partial ? lacking(given.position()) : "");
+    Overlap overlap = Overlap.of(given, backup, own);
+    ErasureList list = carried(given, overlap, backup);
+    if (!overlap.forked()) {
+      if (own != null && given.position() < own.position()) {
+        throw older(given.position());
+      }
+      return with(id, checked, list, overlap.whole() ? "" : lacking(given.position()));
+    } else if (own != null && own.sharesSecret(given)) {
+      return with(id, checked, joined(carried(own, backup), list), "");
+    }
+    return with(id, checked, list, overlap.whole() ? "" : FORKED);
+  }
+
+  /** How many keys lose the rows that the backup may have for them. */
+  long erasedSince() {
+    return erasures == null ? 0 : erasures.entries().filter(key -> key.position() == SINCE).count();
   }
 
   private static String lacking(long after) {
@@ -60,25 +82,28 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
    * Only a shared secret, or a standby's word on how far it has copied, ties a list to a backup.
    */
   private static Restoration ofAnotherLog(
-      String id, Backup backup, @Nullable ErasureList own, ErasureList given, boolean withoutList) {
-    if (own != null && own.sharesSecret(given)) {
-      return with(id, backup, joined(own, given, backup.position()), "");
-    }
-    Long needed = backup.cursors().lastErasure();
+      String id, BackupFolder.Checked checked, ErasureList given, boolean withoutList) {
+    Backup backup = checked.backup();
+    ErasureList own = checked.erasures();
     ErasureList.Followed followed = given.followed();
-    if (followed != null && followed.logId().equals(backup.logId())) {
-      long copied = followed.through();
-      boolean partial = copied < Objects.requireNonNullElse(needed, 0L);
-      if (own != null && (partial || own.entries().anyMatch(entry -> entry.position() > copied))) {
+    long copied =
+        followed != null && followed.logId().equals(backup.logId()) ? followed.through() : -1;
+    Overlap overlap = copied < 0 ? Overlap.NONE : Overlap.ofStandby(given, copied, backup);
+    ErasureList list = carried(given, overlap, backup);
+    if (own != null && own.sharesSecret(given)) {
+      return with(id, checked, joined(carried(own, backup), list), "");
+    } else if (copied >= 0) {
+      if (own != null
+          && (!overlap.whole() || own.entries().anyMatch(entry -> entry.position() > copied))) {
         throw older(copied);
       }
-      return with(id, backup, given, partial ? lacking(copied) : "");
+      return with(id, checked, list, overlap.whole() ? "" : lacking(copied));
     }
     String stranger = "erasures are of another log, and not of a standby of this backup's cluster";
     if (own != null) {
       throw new Failure(
           "those " + stranger + ": give a list of that cluster, or leave out --erasures");
-    } else if (needed != null && !withoutList) {
+    } else if (backup.lacksList() && !withoutList) {
       throw new Failure(
           "those "
               + stranger
@@ -88,36 +113,77 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
         " The "
             + stranger
             + ", so builds can bring back keys that were erased there: erase them again.";
-    return with(id, backup, given, caveat);
+    return with(id, checked, list, caveat);
   }
 
-  /** Positions of two logs cannot be compared, so a key stays erased if either list has it so. */
-  private static ErasureList joined(ErasureList own, ErasureList given, long backupPosition) {
-    List<ErasureList.Entry> kept =
+  private static ErasureList carried(ErasureList own, Backup backup) {
+    return carried(own, Overlap.of(own, backup, own), backup);
+  }
+
+  /** The list as a seed's. */
+  private static ErasureList carried(ErasureList list, Overlap overlap, Backup backup) {
+    return list.carriedTo(backup.logId(), erased -> overlap.holds().test(erased) ? 0 : SINCE)
+        .with(Annals.from(0, withheld(list, overlap, backup)));
+  }
+
+  /** Sources send again all that came after the backup, also what a later erasure has removed. */
+  private static Withheld withheld(ErasureList list, Overlap overlap, Backup backup) {
+    Annals annals = list.annals();
+    var keys = new HashMap<>(annals.withheld().keys());
+    var through = new HashMap<>(annals.withheld().through());
+    backup.cursors().sources().forEach(source -> dropReached(through, source));
+    if (through.isEmpty()) {
+      keys.clear();
+    }
+    list.entries()
+        .filter(key -> !overlap.holds().test(key.position()))
+        .forEach(key -> {
+          Occasion occasion = annals.at(key.position());
+          if (occasion != null) {
+            keys.put(key.hash(), new Withheld.Origin(occasion.source(), occasion.offset()));
+          } else if (!key.lifted()) {
+            keys.putIfAbsent(key.hash(), Withheld.Origin.UNKNOWN);
+          }
+        });
+    annals.offsets().forEach((source, offset) -> through.merge(source, offset, Math::max));
+    backup.cursors().sources().forEach(source -> dropReached(through, source));
+    return keys.isEmpty() || through.isEmpty() ? Withheld.NONE : new Withheld(through, keys);
+  }
+
+  private static void dropReached(Map<String, Long> through, Cursors.Source source) {
+    through.computeIfPresent(source.name(), (_, end) -> end > source.offset() ? end : null);
+  }
+
+  /** Of two seeds' lists. Neither is known to be the newer, so the stricter word holds. */
+  private static ErasureList joined(ErasureList own, ErasureList given) {
+    List<ErasureList.Entry> stricter =
         own.entries()
-            .filter(entry ->
-                !entry.lifted()
-                    || (entry.position() > backupPosition && given.find(entry.hash()) == null))
+            .map(key -> {
+              ErasureList.Entry other = Objects.requireNonNullElse(given.find(key.hash()), key);
+              long position = Math.max(key.position(), other.position());
+              return new ErasureList.Entry(key.hash(), position, key.lifted() && other.lifted());
+            })
             .toList();
-    return given.with(kept, 0);
+    var through = new HashMap<>(own.annals().withheld().through());
+    var keys = new HashMap<>(own.annals().withheld().keys());
+    given.annals().withheld().through().forEach((name, end) -> through.merge(name, end, Math::max));
+    keys.putAll(given.annals().withheld().keys());
+    return given.with(stricter, 0).with(Annals.from(0, new Withheld(through, keys)));
   }
 
-  private static Restoration with(String id, Backup backup, ErasureList list, String caveat) {
-    boolean sameLog = list.logId().equals(backup.logId());
-    // A list at position 0 is a seed's, whose table has already lost what it had to.
-    long reflected = list.position() == 0 ? Long.MAX_VALUE : backup.position();
-    ErasureList carried =
-        list.carriedTo(backup.logId(), erased -> sameLog && erased <= reflected ? 0 : 1);
-    boolean later = carried.entries().anyMatch(entry -> entry.position() > 0);
-    return new Restoration(
-        id, later ? redacted(backup.cursors()) : backup.cursors(), carried, caveat);
-  }
-
-  /** A hash cannot be looked for in a set-aside record, so none keeps its copy. */
-  private static Cursors redacted(Cursors cursors) {
-    List<Cursors.Source> sources =
-        cursors.sources().stream().map(Cursors.Source::redacted).toList();
-    return new Cursors(cursors.position(), sources, cursors.writers(), cursors.bookmarks())
-        .withSourceless(cursors.sourceless());
+  /**
+   * A hash cannot be looked for in a set-aside record, so none keeps its copy if a key was erased
+   * since, or if release 0.2.0 gave the cursors and may not have looked yet.
+   */
+  private static Restoration with(
+      String id, BackupFolder.Checked checked, ErasureList list, String caveat) {
+    Cursors cursors = checked.backup().cursors();
+    ErasureList own = checked.erasures();
+    boolean unsought = own != null && own.position() > 0 && own.annals().since() == own.position();
+    if (unsought || list.entries().anyMatch(key -> key.position() == SINCE)) {
+      cursors =
+          cursors.withSources(cursors.sources().stream().map(Cursors.Source::redacted).toList());
+    }
+    return new Restoration(id, cursors, list, caveat);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.http.Origins;
@@ -27,7 +28,10 @@ public final class RestoreCommand extends Action {
   @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
   Path from;
 
-  @Option(names = "--dry-run", description = "Only check that it is whole. Needs no cluster.")
+  @Option(
+      names = "--dry-run",
+      description =
+          "Only check that it is whole, and has the list that it needs. Needs no cluster.")
   boolean dryRun;
 
   @Option(
@@ -48,28 +52,32 @@ public final class RestoreCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    if (dryRun) {
+    try (Origins origins = dryRun ? null : cluster.connect()) {
       BackupFolder.Checked checked = BackupFolder.check(from);
-      Backup backup = checked.backup();
-      String caveat = erasures == null ? "" : plan(checked).caveat();
-      return result(backup.fields(), "The backup is whole, " + backup.summary() + "." + caveat);
-    }
-    try (Origins origins = cluster.connect()) {
-      BackupFolder.Checked checked = BackupFolder.check(from);
-      Backup backup = checked.backup();
       Restoration plan = plan(checked);
-      boolean now =
-          Seeding.run(
-              origins, plan, backup, TableFile.find(List.of(checked.rows()), null), this::progress);
+      ErasureList list = plan.erasures();
+      Backup backup = list == null ? checked.backup() : checked.backup().withErasures(list.size());
       var fields = backup.fields();
-      fields.put("already_restored", !now);
-      fields.put("erasures", plan.erasures() == null ? 0 : plan.erasures().size());
+      fields.put("erasures", list == null ? 0 : list.size());
+      fields.put("erased_since", plan.erasedSince());
       fields.put("erasures_complete", plan.caveat().isEmpty());
+      String summary =
+          backup.summary()
+              + (plan.erasedSince() == 0
+                  ? "."
+                  : ". Any rows of %d keys that were erased since are left out."
+                      .formatted(plan.erasedSince()));
+      if (origins == null) {
+        return result(fields, "The backup is whole, " + summary + plan.caveat());
+      }
+      List<TableFile> table = TableFile.find(List.of(checked.rows()), null);
+      boolean now = Seeding.run(origins, plan, backup, table, this::progress);
+      fields.put("already_restored", !now);
       return result(
           fields,
           (now ? "Restored " : "This cluster was already restored from ")
-              + backup.summary()
-              + ". It takes writes. `tidemark adopt` moves the former log's subscribers to it."
+              + summary
+              + " It takes writes. `tidemark adopt` moves the former log's subscribers to it."
               + plan.caveat());
     }
   }

@@ -2,16 +2,16 @@ package io.tidemark.cli.accidents;
 
 import static io.tidemark.cli.accidents.NodeProcess.JSON;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import java.nio.channels.FileChannel;
-import io.tidemark.cli.local.Jvm;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cli.Main;
+import io.tidemark.cli.local.Jvm;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -146,9 +146,12 @@ class ReleaseTwoNightsTest {
   @ValueSource(strings = {"backup", "rescue"})
   void aBackupIsRestoredWhole(String name) throws Exception {
     try (var cluster = origins(dir.resolve("new"), 1).start()) {
-      var restore = new ArrayList<Object>(List.of("restore", "--json", "--from", dir.resolve(name)));
-      restore.addAll(name.equals("rescue") ? List.of("--erasures", dir.resolve("list")) : List.of());
-      assertThat(cluster.run(restore.toArray()).json().path("erasures_complete").asBoolean()).isTrue();
+      var restore =
+          new ArrayList<Object>(List.of("restore", "--json", "--from", dir.resolve(name)));
+      restore.addAll(
+          name.equals("rescue") ? List.of("--erasures", dir.resolve("list")) : List.of());
+      assertThat(cluster.run(restore.toArray()).json().path("erasures_complete").asBoolean())
+          .isTrue();
       assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("backed_up"));
       if (name.equals("backup")) {
         assertThat(cluster.origins.getFirst().get("/v1/set-aside").path("records")).hasSize(1);
@@ -163,13 +166,17 @@ class ReleaseTwoNightsTest {
   void aStandbyGoesOnFollowing() throws Exception {
     try (var primary = origins(dir, 3).start();
         var standby = origins(dir.resolve("standby"), 1).start()) {
-      Object[] follow = {"follow", "--from", primary.origins.getFirst().url(), "--reload", "--until-end"};
+      Object[] follow = {
+        "follow", "--from", primary.origins.getFirst().url(), "--reload", "--until-end"
+      };
       assertThat(standby.run(follow).err()).doesNotContain("copying");
       assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(fact("rows"));
       primary.run("forget", "bidder");
       primary.publish(3, "later", "--wait");
       standby.run(follow);
-      soon().untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(primary)));
+      soon()
+          .untilAsserted(
+              () -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(primary)));
     }
   }
 
@@ -187,7 +194,9 @@ class ReleaseTwoNightsTest {
         running.add(process.redirectOutput(Path.of(origin.dir + ".log").toFile()).start());
       }
       old.origins.forEach(NodeProcess::awaitReady);
-      Object[] follow = {"follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"};
+      Object[] follow = {
+        "follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"
+      };
       standby.run(follow);
       assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(fact("rows"));
       assertThat(old.write("clerk", 4, "b", "new")).isEqualTo(200);
@@ -195,7 +204,9 @@ class ReleaseTwoNightsTest {
       old.run("forget", "bidder");
       old.run("rollback", "--to", 2, "--wait");
       standby.run(follow);
-      soon().untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(old)));
+      soon()
+          .untilAsserted(
+              () -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(old)));
       assertThat(old.run("backup", "--to", dir.resolve("b"), "--json").json().path("rows").asInt())
           .isEqualTo(fact("rows").size() + 1);
       requireErasure(standby);

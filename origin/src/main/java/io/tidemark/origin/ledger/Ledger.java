@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -56,6 +57,7 @@ public final class Ledger {
   private long head;
   private long chain = Batch.FIRST_CHAIN;
   private long wallMillis;
+  private @Nullable BatchId lastErasureBatch;
 
   public Ledger(int members, ReplicatedState control, Output output) {
     this.control = control;
@@ -103,6 +105,7 @@ public final class Ledger {
               : Batch.of(after, chain, wallMillis, saved);
       chain = batch.chain();
       if (Write.anyErasure(saved)) {
+        lastErasureBatch = entry.format() > Entry.FORMAT_3 ? BatchId.of(batch) : null;
         control.erased(after, new ReplicatedState.Context(id, index, head, wallMillis));
       }
       output.batch(batch);
@@ -316,7 +319,9 @@ public final class Ledger {
 
   /** The cursors at the head, with at most this many fingerprints for each named writer. */
   public Cursors cursors(int fingerprints) {
-    return senders().cursors(head, fingerprints).withLastErasure(control.lastErasure());
+    return senders()
+        .cursors(head, fingerprints)
+        .withLastErasure(control.lastErasure(), lastErasureBatch);
   }
 
   /** Null unless the log starts from a state of another. */
@@ -332,6 +337,7 @@ public final class Ledger {
     herald.encode(out.optional(seed, Seed::encode));
     feeds.encode(out);
     bookmarks.encode(out);
+    out.optional(lastErasureBatch, BatchId::encode);
     return out.bytes(control.snapshot()).toBytes();
   }
 
@@ -355,6 +361,7 @@ public final class Ledger {
         feeds = Feeds.decode(in);
         bookmarks = Bookmarks.decode(in);
       }
+      lastErasureBatch = format > Entry.FORMAT_3 ? in.optional(BatchId::decode) : null;
       control.restore(in.bytes());
     }
   }

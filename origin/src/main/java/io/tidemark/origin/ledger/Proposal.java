@@ -62,7 +62,12 @@ public sealed interface Proposal {
   record Redact(List<Long> ids) implements Proposal {}
 
   /** Starts a {@link Seed} in an empty log, or adds more of its cursors. */
-  record Sow(String id, UUID formerLog, Cursors cursors) implements Proposal {}
+  record Sow(String id, UUID formerLog, Cursors cursors, long version) implements Proposal {
+    /** With rows of an unknown version. */
+    public Sow(String id, UUID formerLog, Cursors cursors) {
+      this(id, formerLog, cursors, 0);
+    }
+  }
 
   /** Opens the log to writes, once its seed's cursors and table are all there. */
   record FinishSeed(String id) implements Proposal {}
@@ -117,7 +122,10 @@ public sealed interface Proposal {
       }
       case Retire p -> out.u8(5).string(p.source);
       case Redact p -> out.u8(70).list(p.ids, (id, to) -> to.varint(id));
-      case Sow p -> p.cursors.encode(out.u8(30).string(p.id).uuid(p.formerLog));
+      case Sow p -> {
+        p.cursors.encode(out.u8(32).string(p.id).uuid(p.formerLog));
+        out.varint(p.version);
+      }
       case FinishSeed p -> out.u8(31).string(p.id);
       case Command p -> out.u8(4).bytes(p.bytes);
     }
@@ -137,6 +145,7 @@ public sealed interface Proposal {
       case 5 -> new Retire(in.string());
       case 70 -> new Redact(in.list(Decoder::varint));
       case 30 -> new Sow(in.string(), in.uuid(), Cursors.decode(in));
+      case 32 -> new Sow(in.string(), in.uuid(), Cursors.decode(in), in.varint());
       case 31 -> new FinishSeed(in.string());
       case 20 -> new Proof(in.string(), in.list(Decoder::string), Moment.decode(in));
       default -> throw new MalformedException("unknown kind of proposal");

@@ -51,7 +51,8 @@ public record Seed(
   }
 
   static Seed of(Proposal.Sow sow) {
-    return new Seed(sow.id(), sow.formerLog(), sow.cursors().position(), 0, false, 0, 0);
+    return new Seed(
+        sow.id(), sow.formerLog(), sow.cursors().position(), sow.version(), false, 0, 0);
   }
 
   Seed finish() {
@@ -61,9 +62,7 @@ public record Seed(
 
   /** After a write that was not copied, and ends at this position. */
   Seed after(Write write, long head) {
-    boolean direct =
-        write.source().isEmpty()
-            && !write.changes().stream().allMatch(change -> change.op().isListed());
+    boolean direct = write.source().isEmpty() && !write.onlyErasures();
     long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
     return new Seed(
         id,

@@ -2,13 +2,18 @@ package io.tidemark.publish.build;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.erasure.Occasion;
+import io.tidemark.api.write.Copy;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchId;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Write;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Shipment;
 import java.io.ByteArrayInputStream;
@@ -44,6 +49,7 @@ public record StoredErasures(BuildSite site, Job job) {
     long after = state.listedAt();
     long through = Math.min(position, state.last());
     var updates = new ArrayList<ErasureList.Entry>();
+    var occasions = new ArrayList<Occasion>();
     site.workers()
         .eachStretch(
             job,
@@ -53,15 +59,17 @@ public record StoredErasures(BuildSite site, Job job) {
             batches -> find(batches, after, through, list.hasher()),
             found -> {
               updates.addAll(found.updates());
+              occasions.addAll(found.occasions());
               found.keys().forEach(unlisted);
             });
-    return list.with(updates, Math.max(position, after));
+    return list.with(updates, Math.max(position, after)).with(list.annals().plus(occasions));
   }
 
-  private record Found(List<ErasureList.Entry> updates, List<byte[]> keys) {}
+  private record Found(
+      List<ErasureList.Entry> updates, List<byte[]> keys, List<Occasion> occasions) {}
 
   private static Found find(List<Batch> batches, long after, long through, KeyHash.Hasher hasher) {
-    var found = new Found(new ArrayList<>(), new ArrayList<>());
+    var found = new Found(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Consumer<Logged> note =
         logged -> {
           Change change = logged.change();
@@ -74,8 +82,44 @@ public record StoredErasures(BuildSite site, Job job) {
             }
           }
         };
-    batches.forEach(batch -> Logged.forEach(batch, after, through, note));
+    for (Batch batch : batches) {
+      int before = found.updates().size();
+      Logged.forEach(batch, after, through, note);
+      if (found.updates().size() > before) {
+        found.occasions().addAll(occasions(batch));
+      }
+    }
     return found;
+  }
+
+  private static List<Occasion> occasions(Batch batch) {
+    Batch.Contents contents = batch.contents();
+    long followed =
+        contents.stated().sources().stream()
+            .filter(source -> source.name().equals(Copy.SOURCE))
+            .mapToLong(Cursors.Source::offset)
+            .findAny()
+            .orElse(Occasion.NOT_COPIED);
+    var occasions = new ArrayList<Occasion>();
+    long after = batch.after();
+    for (Write write : contents.writes()) {
+      int count = write.changes().size();
+      int first = (int) write.changes().stream().takeWhile(c -> !c.op().isListed()).count();
+      if (first < count) {
+        long offset = write.source().isEmpty() ? 0 : write.offsets().get(first);
+        occasions.add(
+            new Occasion(
+                after,
+                after + count,
+                batch.through(),
+                BatchId.of(batch),
+                followed,
+                write.source(),
+                offset));
+      }
+      after += count;
+    }
+    return occasions;
   }
 
   private ErasureList read(ChunkId manifest) {

@@ -68,9 +68,11 @@ public final class ListKeeper {
   /** The copies go first, as the keys are known only until the list lets the log go. */
   private ErasureList fold(Erasures state, Job job) throws IOException {
     var stored = new StoredErasures(site, job);
-    var mentions = new Mentions(setAside.get());
+    List<SetAside.Kept> kept = setAside.get();
+    var mentions = new Mentions(kept.stream().map(SetAside.Kept::record));
     ErasureList list = stored.at(state, state.last(), mentions::seek);
-    List<Long> ids = mentions.ids();
+    List<Long> ids =
+        kept.stream().filter(one -> mentions.names(one.record())).map(SetAside.Kept::id).toList();
     if (!ids.isEmpty()) {
       job.await(redact.apply(ids));
     }

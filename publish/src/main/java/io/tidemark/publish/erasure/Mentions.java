@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Unusable;
-import io.tidemark.origin.ledger.SetAside;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
@@ -23,16 +22,17 @@ import java.util.stream.Stream;
 final class Mentions {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|(.))");
 
-  private final List<SetAside.Kept> copies;
+  private final boolean anyCopy;
   private final Set<String> words = new HashSet<>();
   private final Set<Integer> lengths = new TreeSet<>();
 
-  Mentions(List<SetAside.Kept> kept) {
-    copies = kept.stream().filter(one -> one.record().hasCopy()).toList();
+  /** For these records, as keys need not be kept if none has a copy. */
+  Mentions(Stream<Unusable> records) {
+    anyCopy = records.anyMatch(Unusable::hasCopy);
   }
 
   void seek(byte[] key) {
-    if (!copies.isEmpty() && key.length > 0) {
+    if (anyCopy && key.length > 0) {
       for (String word : List.of(latin(key), Base64.getEncoder().encodeToString(key))) {
         words.add(word);
         lengths.add(word.length());
@@ -40,15 +40,12 @@ final class Mentions {
     }
   }
 
-  List<Long> ids() {
-    return copies.stream().filter(one -> names(one.record())).map(SetAside.Kept::id).toList();
-  }
-
-  private boolean names(Unusable record) {
-    return Stream.of(record.key(), record.value(), record.message().getBytes(UTF_8))
-        .filter(Objects::nonNull)
-        .flatMap(bytes -> Stream.of(latin(bytes), unescaped(bytes)).distinct())
-        .anyMatch(this::hasWord);
+  boolean names(Unusable record) {
+    return record.hasCopy()
+        && Stream.of(record.key(), record.value(), record.message().getBytes(UTF_8))
+            .filter(Objects::nonNull)
+            .flatMap(bytes -> Stream.of(latin(bytes), unescaped(bytes)).distinct())
+            .anyMatch(this::hasWord);
   }
 
   private boolean hasWord(String text) {

@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Unusable;
-import io.tidemark.origin.ledger.SetAside;
-import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MentionsTest {
   private static boolean names(String value, String key) {
     var record = new Unusable(0, 0, 1, "malformed", "", null, value.getBytes(UTF_8));
-    var mentions = new Mentions(List.of(new SetAside.Kept(1, record)));
+    var mentions = new Mentions(Stream.of(record));
     mentions.seek(key.getBytes(UTF_8));
-    return !mentions.ids().isEmpty();
+    return mentions.names(record);
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.tidemark.origin.upgrade.RatisImport;
 import io.tidemark.origin.writes.Understudy;
 import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.HeapTarget;
+import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
 import io.tidemark.server.routes.CutRoutes;
 import io.tidemark.server.routes.ErasureRoutes;
@@ -57,6 +58,7 @@ import java.util.concurrent.Executors;
 /** One origin process: an {@link Origin} on real threads and files, with HTTP and publishing. */
 public final class OriginNode implements RunningNode {
   private static final Duration SELDOM = Duration.ofSeconds(1);
+  private static final Duration OFTEN = Duration.ofMillis(100);
 
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
@@ -146,6 +148,8 @@ public final class OriginNode implements RunningNode {
     var publishes = new PublishRoutes(publisher.site());
     opened.push(publishes::cancelAll);
     var rollbacks = new Rollbacks(state, publisher.on(threads));
+    var seeds = new SeedRoutes(consensus, publisher.site(), options.awaitRestore());
+    var withholder = new Withholder(publisher.site(), consensus::seed);
     var observer =
         new StatusAssembler(
             node().name(),
@@ -156,14 +160,20 @@ public final class OriginNode implements RunningNode {
             origin.peers()::standing,
             this::sources,
             new FeedRoutes(consensus)::feeds,
+            seeds::awaited,
             options.logRetention());
     var timeline = new FreshnessHistory(observer);
     var status =
-        new OriginStatus(origin.member(), consensus, origin.feed(), origin.bulk(), origin.tables());
+        new OriginStatus(
+            origin.member(),
+            consensus,
+            origin.feed(),
+            origin.bulk(),
+            origin.tables(),
+            seeds::awaited);
 
-    var seeds = new SeedRoutes(consensus, publisher.site(), options.awaitRestore());
     seeds.register(http);
-    new WriteRoutes(consensus, seeds::awaited).addTo(http);
+    new WriteRoutes(consensus, seeds::awaited, withholder::filter).addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);
     new CutRoutes(publisher.site()).register(http, seeds::awaited);
@@ -183,6 +193,7 @@ public final class OriginNode implements RunningNode {
     origin.failed().whenComplete((_, failure) -> NodeHost.exit(Failures.cause(failure)));
     origin.start(rollbacks);
     startChores(timeline);
+    origin.chores().every(OFTEN, "read what a restore withholds", withholder::load);
     new ErasureChores(
             publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
         .start(origin.chores(), options.logRetention());

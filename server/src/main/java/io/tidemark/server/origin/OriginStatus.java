@@ -12,11 +12,24 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an origin says of itself, in {@code /v1/status} and in its metrics. */
 record OriginStatus(
-    Member member, Consensus consensus, OriginFeed feed, Bulk bulk, OriginTables tables) {
+    Member member,
+    Consensus consensus,
+    OriginFeed feed,
+    Bulk bulk,
+    OriginTables tables,
+    Supplier<@Nullable String> awaited) {
+  private String reason() {
+    String closed = awaited.get();
+    return closed == null || !member.problem().isEmpty()
+        ? member.problem()
+        : "the cluster takes no writes, and waits for " + closed;
+  }
+
   Map<String, @Nullable Object> fields() {
     Catalog catalog = member.catalog();
     return Json.object(
@@ -24,7 +37,7 @@ record OriginStatus(
         "term", consensus.term(),
         "head", consensus.head(),
         "ready", member.whyNotReady() == null,
-        "reason", member.problem(),
+        "reason", reason(),
         "log_id", catalog == null ? null : catalog.logId().toString(),
         "version", catalog == null ? null : catalog.live(),
         "log_after", feed.after(),
@@ -47,9 +60,7 @@ record OriginStatus(
     metrics.gauge("origin_leader", "1 on the Raft leader.", () -> consensus.isLeader() ? 1 : 0);
     metrics.gauge("origin_term", "Raft's term, which rises with each election.", consensus::term);
     metrics.gauge(
-        "origin_problem",
-        "1 while /v1/status gives a reason.",
-        () -> member.problem().isEmpty() ? 0 : 1);
+        "origin_problem", "1 while /v1/status gives a reason.", () -> reason().isEmpty() ? 0 : 1);
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
     metrics.gauge("log_bytes", "The size of the log on disk.", feed::bytes);
     metrics.gauge("children", "Nodes that this one is the primary parent of.", feed::children);

@@ -16,6 +16,7 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.erasure.CleanCursors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -64,7 +65,12 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
     if (awaited() != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
     }
-    Cursors cursors = member.cursors(Integer.MAX_VALUE);
+    Cursors cursors;
+    try {
+      cursors = CleanCursors.take(() -> member.cursors(Integer.MAX_VALUE), site);
+    } catch (RuntimeException e) {
+      throw Errors.explain(e);
+    }
     String chain = ExportRoutes.chainAt(cursors.position(), site);
     return Response.json(new LogCursors(logId, cursors, chain));
   }
@@ -76,9 +82,10 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
     if (id.isEmpty() || part == null || part.logId() == null || part.cursors() == null) {
       throw ApiException.badRequest("a seed needs an id, a log_id and cursors");
     }
+    long version = request.queryLong("version", 0);
     check(part.cursors());
     sync();
-    return commit(new Proposal.Sow(id, part.logId(), part.cursors()));
+    return commit(new Proposal.Sow(id, part.logId(), part.cursors(), version));
   }
 
   /** What the ledger could not encode, or would later trip over, must not reach it. */

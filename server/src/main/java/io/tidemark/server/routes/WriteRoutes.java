@@ -42,6 +42,7 @@ public final class WriteRoutes {
   static final int JSON_BYTES = 4 * Limits.WRITE_BYTES;
 
   private final Consensus member;
+  private final Function<Proposal, @Nullable Proposal> screen;
   private final Supplier<@Nullable String> awaited;
 
   /** The writes that come alike as a {@code POST} and on a line, by path. */
@@ -62,11 +63,18 @@ public final class WriteRoutes {
   }
 
   public WriteRoutes(Consensus member) {
-    this(member, () -> null);
+    this(member, () -> null, proposal -> proposal);
   }
 
-  /** {@code awaited} names whatever else writes must wait for, or gives null. */
-  public WriteRoutes(Consensus member, Supplier<@Nullable String> awaited) {
+  /**
+   * {@code awaited} names whatever else writes must wait for, or gives null. {@code screen} gives a
+   * proposal as it may be saved, or null if it cannot tell yet.
+   */
+  public WriteRoutes(
+      Consensus member,
+      Supplier<@Nullable String> awaited,
+      Function<Proposal, @Nullable Proposal> screen) {
+    this.screen = screen;
     this.awaited = awaited;
     this.member = member;
   }
@@ -232,7 +240,11 @@ public final class WriteRoutes {
 
   CompletableFuture<Outcome> submit(Proposal proposal) {
     requireOpen();
-    return member.submit(proposal, DEADLINE);
+    Proposal screened = screen.apply(proposal);
+    if (screened == null) {
+      throw ApiException.unavailable("this origin is reading the list of erased keys; try another");
+    }
+    return member.submit(screened, DEADLINE);
   }
 
   static void requireCaughtUp(Consensus member) {

@@ -47,6 +47,12 @@ final class Findings {
     }
   }
 
+  void closed(@Nullable String awaited) {
+    if (awaited != null) {
+      add(Level.CRITICAL, "the cluster takes no writes, and waits for " + awaited);
+    }
+  }
+
   void members(String role, List<Member> members) {
     for (String state : Census.STATES.subList(0, Census.STATES.size() - 1)) {
       some(role, members, member -> member.state().equals(state), state.replace('_', ' '));

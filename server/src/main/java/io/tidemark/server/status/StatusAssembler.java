@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Puts together the fleet's status from what this origin knows. Safe on any thread.
  *
  * @param standings of each origin by name; null for a silent one
+ * @param awaited what keeps the cluster closed to writes; null if nothing does
  */
 public record StatusAssembler(
     String self,
@@ -35,6 +36,7 @@ public record StatusAssembler(
     Function<String, @Nullable OriginStanding> standings,
     Supplier<List<FleetStatus.Source>> sources,
     Supplier<List<FleetStatus.Feed>> feeds,
+    Supplier<@Nullable String> awaited,
     Duration logRetention) {
   /**
    * What the asker wants to know.
@@ -85,6 +87,7 @@ public record StatusAssembler(
 
     var verdict = new Findings();
     verdict.origins(self, watch.current(), origins);
+    verdict.closed(awaited.get());
     verdict.table(age, query.maxVersionAge(), totals);
     verdict.members("relay", relays);
     verdict.members("subscriber", subscribers);

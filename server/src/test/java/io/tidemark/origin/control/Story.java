@@ -152,6 +152,7 @@ public final class Story implements Clock {
                 Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of()),
         () -> sources,
         List::of,
+        () -> null,
         settings.logRetention());
   }
 

@@ -1,0 +1,69 @@
+package io.tidemark.api.erasure;
+
+import io.tidemark.core.BatchId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a list knows of when its keys were erased, by which a restore tells which erasures a backup
+ * holds already.
+ *
+ * @param since the occasions are all those after this position. Release 0.2.0 noted none
+ * @param occasions in order
+ * @param seeded in a standby's backup, stands for the erasures that came with its seed
+ * @param offsets in a backup, where each source stood at the list's position or later
+ */
+public record Annals(
+    long since,
+    List<Occasion> occasions,
+    @Nullable Occasion seeded,
+    Map<String, Long> offsets,
+    Withheld withheld) {
+  private static final Comparator<Occasion> ORDER = Comparator.comparingLong(Occasion::through);
+
+  public Annals {
+    occasions = List.copyOf(occasions);
+    offsets = Map.copyOf(offsets);
+  }
+
+  /** Of a list that knows nothing up to a position. */
+  public static Annals from(long since, Withheld withheld) {
+    return new Annals(since, List.of(), null, Map.of(), withheld);
+  }
+
+  /** The write that holds a position; null if none is noted. */
+  public @Nullable Occasion at(long position) {
+    var probe = new Occasion(0, position, 0, new BatchId(0, 0), 0, "", 0);
+    int found = Collections.binarySearch(occasions, probe, ORDER);
+    int place = found < 0 ? ~found : found;
+    return place < occasions.size() && occasions.get(place).after() < position
+        ? occasions.get(place)
+        : null;
+  }
+
+  public Annals plus(List<Occasion> later) {
+    List<Occasion> all = Stream.concat(occasions.stream(), later.stream()).toList();
+    return new Annals(since, all, seeded, offsets, withheld);
+  }
+
+  void encode(Encoder out) {
+    out.varint(since).list(occasions, Occasion::encode).optional(seeded, Occasion::encode);
+    Withheld.encode(offsets, out);
+    withheld.encode(out);
+  }
+
+  static Annals decode(Decoder in) {
+    return new Annals(
+        in.varint(),
+        in.list(Occasion::decode),
+        in.optional(Occasion::decode),
+        Withheld.offsets(in),
+        Withheld.decode(in));
+  }
+}

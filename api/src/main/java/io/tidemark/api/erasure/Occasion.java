@@ -1,0 +1,48 @@
+package io.tidemark.api.erasure;
+
+import io.tidemark.core.BatchId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+
+/**
+ * A write with an erase or unerase, at the positions after {@code after}.
+ *
+ * @param batchEnd where the batch that saved it ends
+ * @param followed how far a standby had then copied the log that it follows; otherwise {@link
+ *     #NOT_COPIED}
+ * @param source empty if it has none
+ * @param offset that of its first erase or unerase, in that source
+ */
+public record Occasion(
+    long after,
+    long through,
+    long batchEnd,
+    BatchId batch,
+    long followed,
+    String source,
+    long offset) {
+  public static final long NOT_COPIED = -1;
+
+  public Occasion notCopied() {
+    return new Occasion(after, through, batchEnd, batch, NOT_COPIED, source, offset);
+  }
+
+  void encode(Encoder out) {
+    out.varint(after).varint(through - after).varint(batchEnd - through);
+    batch.encode(out);
+    out.varint(followed + 1).string(source).varint(offset);
+  }
+
+  static Occasion decode(Decoder in) {
+    long after = in.varint();
+    long through = after + in.varint();
+    return new Occasion(
+        after,
+        through,
+        through + in.varint(),
+        BatchId.decode(in),
+        in.varint() - 1,
+        in.string(),
+        in.varint());
+  }
+}

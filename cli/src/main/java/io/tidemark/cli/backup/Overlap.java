@@ -1,0 +1,100 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.erasure.Annals;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Occasion;
+import io.tidemark.core.BatchId;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a list of erased keys and a backup have in common. Equal log ids do not make their positions
+ * comparable: origins that go back to old copies of their disks use positions again. In doubt the
+ * backup does not hold an erasure, so that its row goes.
+ *
+ * @param holds whether the backup's rows reflect the erasure at a position of the list
+ * @param forked whether the two are of different histories of one log
+ * @param whole whether the list has every erasure that the backup holds
+ */
+record Overlap(LongPredicate holds, boolean forked, boolean whole) {
+  static final Overlap NONE = new Overlap(_ -> false, false, false);
+
+  /**
+   * For a list of the backup's log.
+   *
+   * @param own the backup's, which may be the very same list
+   */
+  static Overlap of(ErasureList list, Backup backup, @Nullable ErasureList own) {
+    Annals annals = list.annals();
+    long last = lastErasure(backup);
+    boolean reachesLast = list.position() >= last;
+    Occasion atLast =
+        annals.occasions().stream().filter(one -> one.batchEnd() == last).findAny().orElse(null);
+    boolean lacksLast =
+        reachesLast && last > annals.since() && (atLast == null || !isIn(atLast, backup, own));
+    // Position 1 also stands for an erasure that a restore has carried out.
+    boolean strays =
+        list.entries()
+                .mapToLong(ErasureList.Entry::position)
+                .anyMatch(at -> at > Math.max(last, last < 0 ? 0 : 1) && at <= backup.position())
+            || annals.occasions().stream()
+                .anyMatch(one -> one.through() <= backup.position() && !isIn(one, backup, own));
+    boolean forked = lacksLast || strays;
+    LongPredicate holds =
+        position -> {
+          Occasion occasion = annals.at(position);
+          if (occasion == null) {
+            return position == 0
+                || position > annals.since()
+                || (!forked && position <= backup.position());
+          }
+          // Only the backup's own list says where two histories part.
+          return isIn(occasion, backup, own) && (!forked || isKnownTo(own, occasion));
+        };
+    boolean whole = reachesLast && !lacksLast && (!forked || last <= 0 || atLast != null);
+    return new Overlap(holds, forked, whole);
+  }
+
+  private static long lastErasure(Backup backup) {
+    return Objects.requireNonNullElse(backup.cursors().lastErasure(), -1L);
+  }
+
+  private static boolean isKnownTo(@Nullable ErasureList list, Occasion occasion) {
+    return list != null && occasion.after() >= list.annals().since();
+  }
+
+  /** False if the write cannot be in the backup's history. */
+  private static boolean isIn(Occasion occasion, Backup backup, @Nullable ErasureList own) {
+    BatchId last = backup.cursors().lastErasureBatch();
+    if (occasion.batchEnd() > lastErasure(backup)) {
+      return false;
+    } else if (own != null && isKnownTo(own, occasion)) {
+      Occasion its = own.annals().at(occasion.through());
+      return its != null && its.batch().equals(occasion.batch());
+    }
+    return last == null
+        || (occasion.batchEnd() == lastErasure(backup)
+            ? occasion.batch().equals(last)
+            : occasion.batch().savedAtMillis() <= last.savedAtMillis());
+  }
+
+  /**
+   * For the list of a standby that had copied the backup's log so far. It must have copied an
+   * erasure before the backup was taken, or that could be of a later history.
+   */
+  static Overlap ofStandby(ErasureList list, long copied, Backup backup) {
+    long takenMillis = Instant.parse(backup.taken()).toEpochMilli();
+    LongPredicate holds =
+        position -> {
+          Occasion occasion = position == 0 ? list.annals().seeded() : list.annals().at(position);
+          return occasion != null
+              && lastErasure(backup) >= 0
+              && occasion.followed() != Occasion.NOT_COPIED
+              && occasion.followed() <= backup.position()
+              && occasion.batch().savedAtMillis() <= takenMillis;
+        };
+    return new Overlap(holds, false, copied >= lastErasure(backup));
+  }
+}

@@ -1,0 +1,176 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nothing of an erased key comes back through a restore, and nothing else is lost to it. */
+class ErasedRestoreTest {
+  @TempDir Path dir;
+  OneOrigin former;
+
+  private static String row(String key, int n) {
+    return "{\"key\":\"%s\",\"tags\":{\"n\":\"%d\"}}".formatted(key, n);
+  }
+
+  private static Outcome ok(Outcome outcome) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+    return outcome;
+  }
+
+  private static void write(OneOrigin origin, Change... changes) {
+    try (var writer = Writer.connect(List.of(origin.url()))) {
+      writer.write(List.of(changes)).join();
+    }
+  }
+
+  private static void send(OneOrigin origin, String source, long offset, String op, String key) {
+    String rest = op.equals("increment") ? ", \"name\": \"n\", \"by\": 1" : "";
+    origin.write(
+        """
+        {"source": "%s", "after": %d, "through": %d,
+         "changes": [{"op": "%s", "key": "%s", "offset": %d%s}]}\
+        """
+            .formatted(source, offset - 1, offset, op, key, offset, rest));
+  }
+
+  private static void setAside(OneOrigin origin, long offset, String value) {
+    origin.write(
+        """
+        {"source": "bad-0", "after": %d, "through": %d, "changes": [],
+         "unusable": [{"offset": %2$d, "error": "bad", "value": "%3$s"}]}\
+        """
+            .formatted(offset - 1, offset, value));
+  }
+
+  private Path list(OneOrigin origin) {
+    ok(origin.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+    return dir.resolve("list");
+  }
+
+  private Path backUp() {
+    ok(former.run("backup", "--to", dir.resolve("backup")));
+    return dir.resolve("backup");
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    former = new OneOrigin(dir, row("ann", 1) + "\n" + row("bob", 1) + "\n" + row("carl", 1));
+  }
+
+  @AfterEach
+  void stop() {
+    former.close();
+  }
+
+  @Test
+  void recordsThatAreSentAgainDoNotBringAnErasedRowBack() throws IOException {
+    send(former, "tags-0", 0, "increment", "carl");
+    Path backup = backUp();
+    Consumer<OneOrigin> tags =
+        origin -> {
+          send(origin, "tags-0", 1, "increment", "ann");
+          send(origin, "tags-0", 2, "increment", "bob");
+          send(origin, "tags-0", 3, "increment", "carl");
+          send(origin, "tags-0", 4, "increment", "dora");
+          send(origin, "tags-0", 5, "erase", "dora");
+          send(origin, "tags-0", 6, "increment", "dora");
+          setAside(origin, 0, "ann lives in Oslo");
+        };
+    tags.accept(former);
+    write(former, Change.erase("ann"));
+    send(former, "erasures-0", 0, "erase", "bob");
+    Path list = list(former);
+    List<String> rows = former.rows();
+    assertThat(rows).containsExactlyInAnyOrder(row("carl", 3), row("dora", 1));
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list));
+      send(restored, "erasures-0", 0, "erase", "bob");
+    }
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      tags.accept(restored);
+      assertThat(restored.rows()).containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(restored.call(Call.get("/v1/set-aside")).toString()).doesNotContain("Oslo");
+      send(restored, "tags-0", 7, "increment", "ann");
+      assertThat(restored.rows()).contains(row("ann", 1));
+    }
+  }
+
+  @Test
+  void aBackupHasNoSetAsideCopyThatNamesAKeyWhichWasJustErased() throws IOException {
+    write(
+        former,
+        IntStream.range(0, 100).mapToObj(i -> Change.erase("x" + i)).toArray(Change[]::new));
+    Call list = Call.get("/v1/erasures");
+    await().until(() -> Arrays.equals(former.http().call(list), former.http().call(list)));
+    setAside(former, 0, "ann lives in Oslo");
+    setAside(former, 1, "bob lives in Rome");
+    write(former, Change.erase("ann"));
+    Path backup = backUp();
+    assertThat(former.call(Call.get("/v1/set-aside")).toString()).as("unfolded").contains("Oslo");
+    assertThat(Files.readString(backup.resolve("backup.json"))).contains("\"erased\"");
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup));
+      assertThat(restored.call(Call.get("/v1/set-aside")).toString())
+          .doesNotContain("Oslo")
+          .contains("Rome");
+    }
+  }
+
+  @Test
+  void aStandbysListLeavesOutOnlyWhatTheBackupDoesNotReflect() throws IOException {
+    Object[] follow = {"follow", "--from", former.url(), "--until-end"};
+    try (var standby = new OneOrigin(dir.resolve("standby"));
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      write(former, Change.erase("ann"), Change.unerase("ann"), Change.increment("ann", "n", 5));
+      ok(standby.run(follow));
+      write(former, Change.erase("bob"), Change.unerase("bob"), Change.increment("bob", "n", 7));
+      ok(standby.run(follow));
+      Path backup = backUp();
+      write(former, Change.erase("carl"), Change.unerase("carl"));
+      ok(standby.run(follow));
+
+      Outcome outcome = ok(restored.run("restore", "--from", backup, "--erasures", list(standby)));
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("ann", 5), row("bob", 7));
+      assertThat(outcome.out()).contains("rows of 1 keys that were erased since");
+    }
+  }
+
+  @Test
+  void aDryRunMakesThePlanAndCountsTheListThatIsUsed() throws Exception {
+    write(former, Change.erase("ann"));
+    Path backup = backUp();
+    write(former, Change.erase("bob"), Change.erase("carl"), Change.unerase("carl"));
+    assertThat(
+            former.run("restore", "--from", backup, "--erasures", list(former), "--dry-run").out())
+        .contains("2 erased keys", "rows of 2 keys that were erased since");
+
+    Path rescue = dir.resolve("rescue");
+    var options = NodeOptions.loopback(dir.resolve("bidder"), "bidder", List.of(former.url()));
+    try (var sidecar = SidecarNode.start(options)) {
+      sidecar.subscriber().awaitPosition(former.head(), Duration.ofMinutes(1));
+      ok(former.run("backup", "--to", rescue, "--subscriber", sidecar.node().http()));
+    }
+    assertThat(former.run("restore", "--from", rescue, "--dry-run").err())
+        .contains("lacks the list");
+  }
+}

@@ -116,6 +116,35 @@ class ReloadTest {
   }
 
   @Test
+  void aRollbackThereIsOneHereBeforeItsTableHasCome() throws IOException {
+    publish("bad", 0);
+    ok(reload(link.url()));
+    awaitRow("bad", 0);
+    ok(primary.run("rollback", "--wait"));
+    var restored = new ArrayList<Long>();
+    link.before(
+        "/v1/export",
+        () ->
+            restored.add(
+                standby.call(Call.get("/v1/versions")).at("/versions/2/rollback_of").asLong(0)));
+    ok(reload(link.url()));
+    assertThat(restored).containsExactly(1L);
+    awaitRow("good", 0);
+  }
+
+  @Test
+  void aSourceThatHasNotWrittenIsCarried() {
+    primary.write("{\"source\": \"t-0\", \"after\": -1, \"through\": 9, \"changes\": []}");
+    link.edit("/v1/sources", ReloadTest::longSilent);
+    ok(reload(link.url()));
+    assertThat(standby.call(Call.get("/v1/sources")).at("/sources/0/offset").asLong()).isEqualTo(9);
+  }
+
+  private static byte[] longSilent(byte[] sources) {
+    return new String(sources, UTF_8).replaceAll("(silent_ms.:)[0-9]+", "$160000").getBytes(UTF_8);
+  }
+
+  @Test
   void theTableIsInNoFolderWhileItIsCopied() throws IOException {
     publish("next", 0);
     var named = new ArrayList<List<Path>>();

@@ -20,6 +20,9 @@ public record Copy(
     UUID log, long after, long through, String mark, List<Reach> sources, List<Write> writes) {
   public static final String SOURCE = "tidemark.followed";
 
+  /** The id of the seed with which a cluster begins to follow another. */
+  public static final String SEED = "follow";
+
   private static final int FORMAT = 2;
 
   /**

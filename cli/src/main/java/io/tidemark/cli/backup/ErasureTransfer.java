@@ -49,7 +49,7 @@ public final class ErasureTransfer {
             .orElse(null);
     Annals annals = list.annals();
     if (copy == null
-        || !seed.path("id").asString("").equals(Seeding.FOLLOW)
+        || !seed.path("id").asString("").equals(Copy.SEED)
         || !seed.path("finished").asBoolean()) {
       return list.with(
           new Annals(annals.since(), annals.occasions(), null, offsets, annals.withheld()));

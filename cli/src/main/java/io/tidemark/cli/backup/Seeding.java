@@ -22,9 +22,6 @@ import java.util.function.Consumer;
  * run again.
  */
 public final class Seeding {
-  /** The id of the seed with which a cluster begins to follow another. */
-  public static final String FOLLOW = "follow";
-
   /** Keeps a Raft entry near half a megabyte, with a thousand fingerprints for each writer. */
   private static final int CURSORS_A_CALL = 64;
 

@@ -153,7 +153,8 @@ final class ClusterFollower {
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException {
     if (copier == null) {
-      copier = new Copier(upstream, origins, savedPlace(), options.splitWrites());
+      copier =
+          new Copier(upstream, origins, savedPlace(), offsets().keySet(), options.splitWrites());
     }
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();

@@ -28,13 +28,20 @@ final class Copier {
   private final Upstream upstream;
   private final Courier courier;
   private final boolean splitWrites;
+
+  /** The sources that this cluster has. A stamp can start one that never writes. */
+  private final Set<String> known = new HashSet<>();
+
   private Place place;
   private long contactNanos = System.nanoTime();
 
   /**
    * @param place the end of what is saved here of the followed log
+   * @param sources those that this cluster has
    */
-  Copier(Upstream upstream, Origins origins, Place place, boolean splitWrites) {
+  Copier(
+      Upstream upstream, Origins origins, Place place, Set<String> sources, boolean splitWrites) {
+    known.addAll(sources);
     this.upstream = upstream;
     this.courier = new Courier(origins);
     this.place = place;
@@ -78,10 +85,16 @@ final class Copier {
       upstream.forgetHeadsThrough(place.position());
     } else {
       place.require(upstream, look);
-      if (isContactDue()) {
+      if (isContactDue() || look.sources().stream().anyMatch(this::isNew)) {
         save(look, List.of());
       }
     }
+  }
+
+  private boolean isNew(Upstream.Source source) {
+    return !source.retired()
+        && source.position() <= place.position()
+        && !known.contains(source.name());
   }
 
   private boolean isContactDue() {
@@ -111,8 +124,10 @@ final class Copier {
     boolean contactDue = isContactDue();
     for (Upstream.Source source : look.sources()) {
       identities.put(source.name(), source.identity());
-      boolean alive = !source.retired() && source.silentMs() < 2 * CONTACT.toMillis();
-      if (contactDue && alive && source.position() <= through) {
+      boolean alive = source.silentMs() < 2 * CONTACT.toMillis();
+      boolean due = (contactDue && alive) || !known.contains(source.name());
+      if (due && !source.retired() && source.position() <= through) {
+        known.add(source.name());
         offsets.put(source.name(), source.offset());
       }
     }

@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Publishes the followed cluster's tables here, each under an id that names its version there. */
 record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
-  private static final String SEED = Seeding.FOLLOW;
+  private static final String SEED = Copy.SEED;
   private static final List<String> PLACES = List.of("the followed table's line");
   private static final Duration EXPORT_PATIENCE = Duration.ofMinutes(5);
   private static final Duration TIMEOUT = Duration.ofHours(6);
@@ -92,6 +92,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
     Long published = upstream.publishedMillis(upstream.look(), state.version());
+    undoFirst(state);
     try (var file = new NamelessFile()) {
       if (published == null || !download(state, file.path())) {
         return;
@@ -110,6 +111,31 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
           PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false)
               .following(state.version()),
           table);
+    }
+  }
+
+  /**
+   * A rollback there is first one here, which stops the bad build at once. Its table alone would
+   * wait until that build had reached everyone.
+   */
+  private void undoFirst(Baseline state) {
+    long restored = upstream.rollbackOf(upstream.look(), state.version());
+    Taken taken = Taken.read(origins);
+    Long to = taken.numbers().get(restored);
+    if (restored == 0
+        || to == null
+        || taken.served() == restored
+        || taken.version() >= state.version()) {
+      return;
+    }
+    Call rollback =
+        Call.post("/v1/rollback").query("to", to).query("id", "undo-for-v" + state.version());
+    try {
+      while (Replies.tree(origins.call(rollback)).path("building").asBoolean(false)) {
+        progress.accept("rolling back to version " + to);
+      }
+    } catch (RefusedException e) {
+      progress.accept("waiting for the table, as this cluster cannot roll back: " + e.getMessage());
     }
   }
 

@@ -1,10 +1,11 @@
 package io.tidemark.cli.follow;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Replies;
-import io.tidemark.cli.backup.Seeding;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,18 +22,20 @@ import tools.jackson.databind.JsonNode;
  * @param at the position here that its table stood at
  * @param served the one that subscribers here are given, which is an older one after a halt or a
  *     rollback here; 0 if there is none
+ * @param numbers for followed versions that were not stopped here, their latest numbers here
  */
-record Taken(long version, @Nullable Long publishedMillis, long at, long served) {
+record Taken(
+    long version, @Nullable Long publishedMillis, long at, long served, Map<Long, Long> numbers) {
   /** As a rule this many of a cluster's newest versions say all. */
   static final int RECENT = 16;
 
   private static final Pattern ID =
-      Pattern.compile(Seeding.FOLLOW + "-v(\\d+)-at-\\d+(?:-of-(\\d+)-here-(\\d+))?");
+      Pattern.compile(Copy.SEED + "-v(\\d+)-at-\\d+(?:-of-(\\d+)-here-(\\d+))?");
 
   /** The id under which a table is published here. */
   static String id(Baseline state, long publishedMillis, long at) {
     return "%s-v%s-at-%s-of-%s-here-%s"
-        .formatted(Seeding.FOLLOW, state.version(), state.position(), publishedMillis, at);
+        .formatted(Copy.SEED, state.version(), state.position(), publishedMillis, at);
   }
 
   static Taken read(Origins origins) {
@@ -43,7 +46,8 @@ record Taken(long version, @Nullable Long publishedMillis, long at, long served)
   private static Taken read(Origins origins, @Nullable Integer last) {
     JsonNode list = Replies.tree(origins.call(Call.get("/v1/versions").query("last", last)));
     var standsFor = new HashMap<Long, Long>();
-    var newest = new Taken(0, null, 0, 0);
+    var numbers = new HashMap<Long, Long>();
+    var newest = new Taken(0, null, 0, 0, Map.of());
     long served = 0;
     for (JsonNode own : list.path("versions")) {
       Matcher id = ID.matcher(own.path("id").asString(""));
@@ -56,14 +60,17 @@ record Taken(long version, @Nullable Long publishedMillis, long at, long served)
         if (followed >= newest.version) {
           Long published = id.group(2) == null ? null : Long.valueOf(id.group(2));
           long at = Long.parseLong(Objects.requireNonNullElse(id.group(3), "0"));
-          newest = new Taken(followed, published, at, 0);
+          newest = new Taken(followed, published, at, 0, Map.of());
         }
       }
       standsFor.put(own.path("version").asLong(), followed);
       String state = own.path("state").asString();
-      served = state.equals("halted") || state.equals("withdrawn") ? served : followed;
+      if (!state.equals("halted") && !state.equals("withdrawn")) {
+        served = followed;
+        numbers.put(followed, own.path("version").asLong());
+      }
     }
-    return new Taken(newest.version, newest.publishedMillis, newest.at, served);
+    return new Taken(newest.version, newest.publishedMillis, newest.at, served, numbers);
   }
 
   /** In words, why this cluster does not serve that version, which it has taken; or null. */

@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** The cluster that is followed. Calls block, and any thread may make them. */
 final class Upstream {
@@ -150,14 +151,24 @@ final class Upstream {
 
   /** When a version was published there; null if there is no such version. */
   @Nullable Long publishedMillis(Look look, long version) {
+    JsonNode published = version(look, version).path("published");
+    return published.isString() ? Instant.parse(published.asString()).toEpochMilli() : null;
+  }
+
+  /** The version whose table this one restores; 0 if it is no rollback. */
+  long rollbackOf(Look look, long version) {
+    return version(look, version).path("rollback_of").asLong(0);
+  }
+
+  private JsonNode version(Look look, long version) {
     for (String query : List.of("?last=" + Taken.RECENT, "")) {
       for (JsonNode each : get(look.origin(), "/v1/versions" + query).path("versions")) {
         if (each.path("version").asLong() == version) {
-          return Instant.parse(each.path("published").asString()).toEpochMilli();
+          return each;
         }
       }
     }
-    return null;
+    return MissingNode.getInstance();
   }
 
   /**

@@ -99,5 +99,6 @@ class AdoptionTest {
     assertThat(cost(new Seed("id", LOST, 90, 2, true, 0, 0)))
         .extracting(AdoptionCost::onNewerVersion, AdoptionCost::changesGivenUp)
         .containsExactly(0, 10L);
+    assertThat(cost(new Seed("follow", LOST, 90, 1, true, 0, 0)).changesGivenUp()).isNull();
   }
 }

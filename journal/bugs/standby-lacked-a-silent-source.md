@@ -1,0 +1,13 @@
+# A standby lacked a source that had not written lately
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A stamp started a source while the follower was stopped. The standby got its rows and not the source, so after a takeover the feed's records were applied twice.
+
+**Cause.** Only sources that had written, or been heard within 4 s, were carried.
+
+**Fix.** A source that the standby lacks is carried at once.
+
+**Test.** `ReloadTest.aSourceThatHasNotWrittenIsCarried`.
+
+**Cost.** None.

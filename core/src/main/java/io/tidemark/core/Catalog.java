@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param live the version for subscribers that no rollout has reached; 0 before the first publish
  * @param logAfter the origins hold the log after this position
  * @param adoptShare the share of the subscribers of another log that may now load this one
+ * @param undone the newest version, up to the live one, that was stopped or that a rollback undoes;
+ *     0 if there is none
  */
 public record Catalog(
     UUID logId,
@@ -25,8 +27,22 @@ public record Catalog(
     long live,
     @Nullable Rollout rollout,
     long logAfter,
-    double adoptShare) {
-  private static final int FORMAT = 2;
+    double adoptShare,
+    long undone) {
+  private static final int FORMAT = 3;
+
+  /** One in which no version has been undone. */
+  public Catalog(
+      UUID logId,
+      long revision,
+      List<Node> nodes,
+      List<Version> versions,
+      long live,
+      @Nullable Rollout rollout,
+      long logAfter,
+      double adoptShare) {
+    this(logId, revision, nodes, versions, live, rollout, logAfter, adoptShare, 0);
+  }
 
   /**
    * A way to a version: a snapshot, or a delta from version {@code base}.
@@ -118,6 +134,24 @@ public record Catalog(
     return rollout != null && rollout.reaches(subscriber) ? rollout.version() : live;
   }
 
+  /** Whether the rollout is of a rollback that undoes the live version. */
+  public boolean undoesLive() {
+    return rollout != null && undone == live;
+  }
+
+  /**
+   * Whether this subscriber may now switch to the version: its turn has come, and nothing has
+   * stopped or undone it. A rollback that undoes the live version is open to all, as those who lack
+   * that version have no other to take.
+   */
+  public boolean opens(long version, String subscriber) {
+    if (rollout != null && version == rollout.version()) {
+      return undoesLive() || rollout.reaches(subscriber);
+    }
+    return version <= live
+        && (version > undone || (version < undone && version(version).isPresent()));
+  }
+
   /** Whether this subscriber may now give up another log for this one. */
   public boolean adopts(String subscriber) {
     return Rendezvous.draw(subscriber, logId.toString()) < adoptShare;
@@ -146,14 +180,15 @@ public record Catalog(
   public byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).uuid(logId).varint(revision).list(nodes, Node::encode);
     out.list(versions, Version::encode).varint(live).optional(rollout, Rollout::encode);
-    return out.varint(logAfter).i64(Double.doubleToLongBits(adoptShare)).toBytes();
+    return out.varint(logAfter).i64(Double.doubleToLongBits(adoptShare)).varint(undone).toBytes();
   }
 
   public static Catalog fromBytes(byte[] bytes) {
     return Decoder.whole(
         bytes,
         in -> {
-          in.format("catalog", 1, FORMAT); // Format 1 differs only in that no node has a region.
+          // Format 1 differs from 2 only in that no node has a region.
+          int format = in.format("catalog", 1, FORMAT);
           return new Catalog(
               in.uuid(),
               in.varint(),
@@ -162,7 +197,8 @@ public record Catalog(
               in.varint(),
               in.optional(Rollout::decode),
               in.varint(),
-              Double.longBitsToDouble(in.i64()));
+              Double.longBitsToDouble(in.i64()),
+              format < 3 ? 0 : in.varint());
         });
   }
 }

@@ -158,7 +158,8 @@ final class Samples {
         position(),
         random.nextBoolean() ? rollout : null,
         position(),
-        random.nextDouble());
+        random.nextDouble(),
+        position());
   }
 
   Health health() {

@@ -30,7 +30,8 @@ public final class RollbackCommand extends Action {
       names = "--to",
       paramLabel = "V",
       description =
-          "The version to restore. Default: the previous one, unless the last was a rollback.")
+          "The version to restore. Default: the live one if a later one was published, or else"
+              + " the one before it. After a rollback there is none.")
   @Nullable Long to;
 
   @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
@@ -47,20 +48,15 @@ public final class RollbackCommand extends Action {
     if (to != null && to < 1) {
       throw usage("--to takes a version's number: see 'tidemark versions'");
     }
-    Call call =
-        Call.post("/v1/rollback")
-            .query("id", UUID.randomUUID())
-            .query("to", to)
-            .query("one_wave", oneWave ? true : null)
-            .patience(Duration.ofSeconds(10))
-            .retryFor(Duration.ofSeconds(30));
+    UUID id = UUID.randomUUID();
     try (Origins origins = cluster.connect()) {
-      JsonNode answer = Replies.tree(origins.call(call));
+      JsonNode answer = Replies.tree(origins.call(call(id, to)));
       if (!answer.has("version")) {
         progress("rolling the earlier table forward");
       }
       while (!answer.has("version")) {
-        answer = Replies.tree(origins.call(call));
+        // Another origin may get the call, and must not work the default out anew.
+        answer = Replies.tree(origins.call(call(id, answer.path("rollback_of").asLong())));
       }
       long version = answer.path("version").asLong();
       if (await) {
@@ -69,5 +65,14 @@ public final class RollbackCommand extends Action {
       return result(
           answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));
     }
+  }
+
+  private Call call(UUID id, @Nullable Long target) {
+    return Call.post("/v1/rollback")
+        .query("id", id)
+        .query("to", target)
+        .query("one_wave", oneWave ? true : null)
+        .patience(Duration.ofSeconds(10))
+        .retryFor(Duration.ofSeconds(30));
   }
 }

@@ -171,7 +171,8 @@ public record Control(
         history().live().map(Published::number).orElse(0L),
         wave == null ? null : wave.rollout(),
         logAfter,
-        Wave.share(adoptStep));
+        Wave.share(adoptStep),
+        releases.undone());
   }
 
   /** Takes back from its catalog what {@link #encode} leaves out. */

@@ -155,7 +155,11 @@ public final class ControlState implements ReplicatedState {
                   Control.decode(in, old),
                   in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
             });
-    publish(new Applied(read.commands(), read.control().restored(read.catalog()), read.catalog()));
+    Catalog stored = read.catalog();
+    Control control = read.control().restored(stored);
+    // An earlier release's catalog lacks fields, which a member that replays its commands has.
+    Catalog catalog = stored == null ? null : control.catalog(stored.logId(), stored.revision());
+    publish(new Applied(read.commands(), control, catalog));
   }
 
   @Override

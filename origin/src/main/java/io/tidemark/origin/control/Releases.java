@@ -187,17 +187,49 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return target;
   }
 
+  /** The table that the fleet had before the newest build: what is still going out is not it. */
   private @Nullable Published previous() {
     long newest = history.next() - 1;
     if (history.get(newest).filter(version -> version.terms().rollbackOf() != 0).isPresent()) {
-      throw new RefusedException(
-          "needs_to",
-          "version %d is itself a rollback: name the version to go back to with --to"
-              .formatted(newest));
+      throw needsTo("version %d is itself a rollback".formatted(newest));
     }
-    return history
-        .newest(version -> version.number() < newest && !version.status().stopped())
-        .orElse(null);
+    Published previous =
+        history
+            .live()
+            .filter(live -> live.number() < newest)
+            .or(() -> history.newest(version -> version.status() == Status.RETIRED))
+            .orElse(null);
+    if (previous != null && history.all().stream().anyMatch(later -> undoes(later, previous))) {
+      throw needsTo("version %d has been rolled back from".formatted(previous.number()));
+    }
+    return previous;
+  }
+
+  private static RefusedException needsTo(String why) {
+    return new RefusedException("needs_to", why + ": name the version to go back to with --to");
+  }
+
+  private static boolean undoes(Published rollback, Published version) {
+    long restored = rollback.terms().rollbackOf();
+    return restored != 0 && restored < version.number() && version.number() < rollback.number();
+  }
+
+  /** See {@link Catalog#undone}. A rollback that was itself stopped undoes nothing. */
+  long undone() {
+    long live = history.live().map(Published::number).orElse(0L);
+    long restored = Long.MAX_VALUE;
+    for (Published version : history.all().reversed()) {
+      boolean stopped = version.status().stopped();
+      if (version.number() <= live && (stopped || version.number() > restored)) {
+        return version.number();
+      }
+      long of = version.terms().rollbackOf();
+      if (of != 0 && !stopped) {
+        // One that restores a later table, which was stopped, leaves the live one too.
+        restored = Math.min(restored, version.number() > live && of > live ? 0 : of);
+      }
+    }
+    return 0;
   }
 
   /** What subscribers may load, or pass through on a chain of deltas. */

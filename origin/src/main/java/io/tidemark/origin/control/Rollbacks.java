@@ -1,6 +1,9 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Failures;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -10,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class Rollbacks {
   private record Job(String id, CompletableFuture<Published> result) {}
 
+  /** How many ids keep their target. */
+  private static final int REMEMBERED = 1_000;
+
   private final ControlState state;
   private final Rebuilder.Starter rebuilder;
+  private final SequencedMap<String, Long> targets = new LinkedHashMap<>();
   private @Nullable Job last;
 
   public Rollbacks(ControlState state, Rebuilder.Starter rebuilder) {
@@ -22,9 +29,14 @@ public final class Rollbacks {
   /**
    * Starts a rollback, or finds the one with this id. The caller has synced the state.
    *
-   * @param to 0 for the previous version
+   * @param to 0 for the version that was the previous one at the id's first try
    */
-  public synchronized CompletableFuture<Published> start(String id, long to, boolean oneWave) {
+  public CompletableFuture<Published> start(String id, long to, boolean oneWave) {
+    return start(id, to, oneWave, this::overtaking);
+  }
+
+  private synchronized CompletableFuture<Published> start(
+      String id, long to, boolean oneWave, Rebuilder.Starter builder) {
     Control control = state.control();
     Optional<Published> done = control.history().withId(id);
     if (done.isPresent()) {
@@ -41,10 +53,38 @@ public final class Rollbacks {
       throw new RefusedException(
           "rollback_running", "another rollback is being built: see 'tidemark versions' shortly");
     }
-    var terms = new Terms(id, control.releases().rollbackTarget(to).number(), false, oneWave);
-    CompletableFuture<Published> result = rebuilder.start(control.history().next(), terms);
+    long wanted = to != 0 ? to : targets.getOrDefault(id, 0L);
+    long target = control.releases().rollbackTarget(wanted).number();
+    targets.putLast(id, target);
+    if (targets.size() > REMEMBERED) {
+      targets.pollFirstEntry();
+    }
+    CompletableFuture<Published> result =
+        builder.start(control.history().next(), new Terms(id, target, false, oneWave));
     last = new Job(id, result);
     return result;
+  }
+
+  /** The version that a rollback which was started here restores; 0 if it is not known. */
+  public synchronized long target(String id) {
+    return targets.getOrDefault(id, 0L);
+  }
+
+  /**
+   * Builds again whenever a publish takes the number. Were the operator to ask anew, the previous
+   * version would by then be the one that they meant to leave.
+   */
+  private CompletableFuture<Published> overtaking(long number, Terms terms) {
+    return rebuilder
+        .start(number, terms)
+        .exceptionallyCompose(error -> {
+          long next = state.control().history().next();
+          return next > number
+                  && Failures.cause(error) instanceof RefusedException refused
+                  && refused.code().equals("version_moved")
+              ? overtaking(next, terms)
+              : CompletableFuture.failedFuture(error);
+        });
   }
 
   /** Takes the canaries of a halted version back to the live table, if that is due. */
@@ -54,6 +94,6 @@ public final class Rollbacks {
       return CompletableFuture.completedFuture(null);
     }
     String id = "halt-" + new UUID(random.nextLong(), random.nextLong());
-    return start(id, control.history().live().orElseThrow().number(), true);
+    return start(id, control.history().live().orElseThrow().number(), true, rebuilder);
   }
 }

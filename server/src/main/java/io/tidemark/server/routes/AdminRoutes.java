@@ -78,12 +78,10 @@ public record AdminRoutes(
       Limits.checkId(id);
     }
     boolean polls = id != null && !id.isEmpty();
+    String name = "rollback-" + (polls ? id : UUID.randomUUID());
     CompletableFuture<Optional<Published>> built =
         rollbacks
-            .start(
-                "rollback-" + (polls ? id : UUID.randomUUID()),
-                request.queryLong("to", 0),
-                request.queryFlag("one_wave"))
+            .start(name, request.queryLong("to", 0), request.queryFlag("one_wave"))
             .thenApply(Optional::of);
     return ControlAnswers.await(
             polls
@@ -92,7 +90,9 @@ public record AdminRoutes(
         .map(version ->
             Response.json(
                 Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf())))
-        .orElseGet(() -> Response.json(Map.of("building", true)).withStatus(202));
+        .orElseGet(() ->
+            Response.json(Map.of("building", true, "rollback_of", rollbacks.target(name)))
+                .withStatus(202));
   }
 
   private Response adopt() {

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RolloutTest {
@@ -279,5 +280,74 @@ class RolloutTest {
       assertThat(rollbacks.start("again", 0, false).join().number()).isEqualTo(3);
     }
     assertThat(builds).hasValue(2);
+  }
+
+  @Test
+  void withBuildsQueuedARollbackRestoresTheLiveTable() {
+    Story story = serving(3);
+    story.publish(new Terms("", 0, true, false));
+    for (int queued = 0; queued < 3; queued++) {
+      assertThat(story.control().releases().rollbackTarget(0).number()).isOne();
+      story.publish();
+    }
+  }
+
+  @Test
+  void justAfterAVetoARollbackGoesNoFurtherBackThanTheLiveTable() {
+    Story story = serving(3);
+    story.refresh();
+    story.apply(new Command.Halt(story.publish(), "vetoed"));
+    assertThat(story.control().releases().rollbackTarget(0).number()).isEqualTo(2);
+  }
+
+  @Test
+  void aBuildQueuedBehindARollbackDoesNotMakeTheUndoneTableTheDefault() {
+    Story story = serving(3);
+    story.refresh();
+    story.rollback(0);
+    story.publish();
+    assertThatThrownBy(() -> story.rollback(0)).hasMessageContaining("--to");
+    story.runUntil(() -> story.catalog().live() == 4);
+    assertThat(story.control().releases().rollbackTarget(0).number()).isEqualTo(3);
+  }
+
+  @Test
+  void aRollbackKeepsItsTargetWhenItFailsAndWhenAPublishTakesItsNumber() {
+    Story story = serving(3);
+    story.refresh();
+    var builds = new AtomicInteger();
+    Rebuilder unlucky =
+        (number, terms) -> {
+          if (builds.incrementAndGet() <= 2) {
+            story.publish();
+          }
+          if (builds.get() == 1) {
+            throw new IOException("no majority");
+          }
+          story.apply(
+              new Command.Commit(
+                  new NewVersion(number, story.replicated(0), List.of(), 1, 1, terms)));
+          return story.version(number);
+        };
+    var rollbacks = new Rollbacks(story.state, unlucky.on(Runnable::run));
+    assertThat(rollbacks.start("undo", 0, false)).isCompletedExceptionally();
+    assertThat(rollbacks.start("undo", 0, false)).isCompletedExceptionally();
+    Published rollback = rollbacks.start("undo", 0, false).join();
+    assertThat(rollback.number()).isEqualTo(5);
+    assertThat(rollback.terms().rollbackOf()).isOne();
+  }
+
+  @Test
+  void theCatalogClosesAVersionFromTheMomentThatItIsUndone() {
+    Story story = serving(3);
+    story.refresh();
+    story.refresh();
+    assertThat(story.catalog().opens(3, "late")).isTrue();
+    story.rollback(0);
+    assertThat(LongStream.rangeClosed(2, 5).filter(v -> story.catalog().opens(v, "late")))
+        .containsExactly(2L, 4L);
+    story.apply(new Command.Halt(4, "vetoed"));
+    assertThat(LongStream.rangeClosed(2, 5).filter(v -> story.catalog().opens(v, "late")))
+        .containsExactly(2L, 3L);
   }
 }

@@ -41,8 +41,8 @@ After a power cut across a site, every subscriber would do the same, and each wo
 
 The story then failed once more, as `backup` gave up after 10 s on a subscriber that was still rebuilding. It now waits for one that answers and is not ready.
 
-Once rebuilt, it serves without the 30 s wait for a source that cannot come. Still open: a crash between giving up the log and the next checkpoint goes back to the last one, and so does a
-disk that stalls for 7 s during the restart. The first test passed without the cure, as its disk was too quick; it now reads at 20 KB/s.
+Once rebuilt, it serves without the 30 s wait for a source that cannot come. That left a crash before the next checkpoint, which [has since been mended](bugs/restart-beside-new-origins-went-back.md).
+ The first test passed without the cure, as its disk was too quick; it now reads at 20 KB/s.
 
 ## Stuck at the cap
 

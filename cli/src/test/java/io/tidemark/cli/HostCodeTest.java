@@ -16,8 +16,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -98,11 +100,51 @@ class HostCodeTest {
     assertThat(interrupted.getCount()).isZero();
   }
 
+  @Test
+  void aReviewOutlastsTheLifetimeOfViews() throws Exception {
+    Review slow =
+        view -> {
+          increment(origin);
+          increment(origin);
+          await().during(Duration.ofSeconds(1)).until(() -> view.get("a") != null);
+          return Optional.empty();
+        };
+    try (Subscriber subscriber =
+        ready(builder().viewLifetime(Duration.ofMillis(100)).review(slow))) {
+      long version = publish();
+      await().atMost(LIMIT).until(() -> subscriber.status().health().version() >= version);
+      assertThat(subscriber.status().health().rejected()).isNegative();
+    }
+  }
+
+  @Test
+  void aPositionIsNotVouchedForOnceOtherOriginsMayHaveTakenOver() throws Exception {
+    var lost = new OneOrigin(dir, TABLE);
+    try (Subscriber subscriber = builder().origins(lost.url()).start()) {
+      try (lost) {
+        increment(lost);
+        subscriber.awaitPosition(1, LIMIT);
+      }
+      await().atMost(LIMIT).until(() -> subscriber.status().health().stalenessMillis() > 1000);
+      assertThatThrownBy(() -> subscriber.awaitPosition(1, Duration.ofMillis(100)))
+          .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  private static void increment(OneOrigin at) {
+    at.write(
+        """
+        {"writer": "w-%s", "seq": 1, "changes": [{"op": "increment", "key": "a", "name": "n", "by": 1}]}
+        """
+            .formatted(UUID.randomUUID()));
+  }
+
   /** The origin halts the version, and the subscriber takes the rollback that follows. */
   private void assertVetoes(Review worst, Duration limit) throws Exception {
-    var next = new AtomicReference<Review>(worst);
+    var next = new AtomicReference<Review>(_ -> Optional.empty());
     Review once = view -> next.getAndSet(_ -> Optional.empty()).veto(view);
     try (Subscriber subscriber = ready(builder().review(once))) {
+      next.set(worst);
       long bad = publish();
       await().atMost(limit).until(() -> subscriber.status().health().version() > bad);
       assertThat(subscriber.status().health().rejected()).isEqualTo(bad);

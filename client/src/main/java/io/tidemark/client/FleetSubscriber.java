@@ -47,6 +47,9 @@ final class FleetSubscriber extends TableSubscriber {
   private static final Logger log = LoggerFactory.getLogger(FleetSubscriber.class);
   private static final Duration LEAVE_TIME = Duration.ofSeconds(5);
 
+  /** No other origins can have taken over, and saved a write, this soon after a tick. */
+  private static final Duration SAME_ORIGINS = Duration.ofMillis(500);
+
   record Options(
       List<String> origins,
       Path directory,
@@ -166,6 +169,11 @@ final class FleetSubscriber extends TableSubscriber {
   }
 
   @Override
+  boolean followedOriginsAt(long nanos) {
+    return replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+  }
+
+  @Override
   public Scan scan() {
     return pinned(replica::scan);
   }
@@ -245,6 +253,11 @@ final class FleetSubscriber extends TableSubscriber {
     private void tell(Consumer<Listener> call, List<Change> changes) {
       signal();
       listeners.forEach(listener -> listener.offer(call, changes));
+    }
+
+    @Override
+    public boolean reviews() {
+      return reviews != null;
     }
 
     @Override

@@ -6,7 +6,10 @@ import java.util.Optional;
  * Looks at a new version before this subscriber switches to it. A veto by a canary halts the
  * rollout and returns the fleet to the table it had.
  *
- * <p>It runs on a thread of its own while the old version is served. Throwing or returning null is
+ * <p>It is asked about every version that the subscriber would serve, also its first table and one
+ * that {@code adopt} brings. So it must not count on the subscriber being ready.
+ *
+ * <p>It runs on a thread of its own while any old version is served. Throwing or returning null is
  * a veto. So is taking longer than a minute, after which the thread is interrupted.
  */
 @FunctionalInterface

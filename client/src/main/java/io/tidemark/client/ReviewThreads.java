@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.TableView;
+import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -26,14 +27,17 @@ final class ReviewThreads implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Completes within the limit, and never fails. A review that overruns is interrupted. */
+  /**
+   * Completes within the limit, and a review that overruns is interrupted. Fails only if the view
+   * was taken from a review that then objected, which says nothing about the version.
+   */
   CompletableFuture<Optional<String>> verdict(TableView staged) {
     var verdict = new CompletableFuture<Optional<String>>();
     Thread thread =
         Thread.ofPlatform()
             .name("tidemark-review")
             .daemon()
-            .unstarted(() -> verdict.complete(ask(staged).map(ReviewThreads::shorten)));
+            .unstarted(() -> judge(staged, verdict));
     running.add(thread);
     thread.start();
     return verdict
@@ -45,8 +49,20 @@ final class ReviewThreads implements AutoCloseable {
         });
   }
 
-  private Optional<String> ask(TableView staged) {
+  private void judge(TableView staged, CompletableFuture<Optional<String>> verdict) {
     try (var view = new View(staged.open(), clock)) {
+      Optional<String> veto = ask(view);
+      if (veto.isPresent() && staged.expired()) {
+        throw new ViewExpiredException("memory ran short during the host's review");
+      }
+      verdict.complete(veto.map(ReviewThreads::shorten));
+    } catch (RuntimeException e) {
+      verdict.completeExceptionally(e);
+    }
+  }
+
+  private Optional<String> ask(View view) {
+    try {
       return checked(review.veto(view));
     } catch (Throwable e) {
       return Optional.of("the review failed: " + describe(e));

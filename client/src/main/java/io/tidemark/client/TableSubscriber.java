@@ -14,12 +14,20 @@ import java.util.function.BooleanSupplier;
 /** Views and waits over a table, whoever writes it. */
 abstract sealed class TableSubscriber implements Subscriber
     permits FleetSubscriber, FakeSubscriber {
+  /** Ticks signal nobody, so a wait looks again this often. */
+  private static final long LOOK_NANOS = Duration.ofMillis(20).toNanos();
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
 
   abstract Table table();
 
   abstract Clock clock();
+
+  /** Whether its log was then still the origins'. A position says nothing in any other log. */
+  boolean followedOriginsAt(long nanos) {
+    return true;
+  }
 
   @Override
   public View view() {
@@ -41,10 +49,11 @@ abstract sealed class TableSubscriber implements Subscriber
   @Override
   public void awaitPosition(long position, Duration timeout)
       throws InterruptedException, TimeoutException {
+    long asked = clock().nanos();
     await(
-        () -> isReady() && status().health().position() >= position,
+        () -> isReady() && followedOriginsAt(asked) && status().health().position() >= position,
         timeout,
-        "at position " + position);
+        "at position " + position + " of the origins' log");
   }
 
   private void await(BooleanSupplier done, Duration timeout, String goal)
@@ -64,7 +73,8 @@ abstract sealed class TableSubscriber implements Subscriber
                       health.position(),
                       health.reason()));
         }
-        leftNanos = changed.awaitNanos(leftNanos);
+        long waitNanos = Math.min(leftNanos, LOOK_NANOS);
+        leftNanos -= waitNanos - changed.awaitNanos(waitNanos);
       }
     } finally {
       lock.unlock();

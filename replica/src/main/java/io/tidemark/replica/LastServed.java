@@ -35,11 +35,4 @@ interface LastServed {
   default boolean took(Step step) {
     return false;
   }
-
-  /** Notes that the host has refused this version. */
-  default void veto(Manifest.Table refused) {}
-
-  default boolean vetoed(Manifest.Table version) {
-    return false;
-  }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Shards;
 import io.tidemark.store.Table;
 import java.util.BitSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which {@link Step} the table needs next: a load, a repair, a refresh, or none. */
@@ -20,10 +21,12 @@ final class Needs {
   private final ReplicaParts parts;
   private final Table table;
   private final Outcomes outcomes;
+  private final Admission admission;
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
 
-  Needs(ReplicaParts parts, Outcomes outcomes, LastServed lastServed) {
+  Needs(ReplicaParts parts, Outcomes outcomes, Admission admission, LastServed lastServed) {
+    this.admission = admission;
     this.parts = parts;
     this.table = parts.table();
     this.outcomes = outcomes;
@@ -47,9 +50,14 @@ final class Needs {
             target.offered(catalog),
             catalog.logAfter(),
             outcomes::usable,
+            (version, delta) -> passable(catalog, version, delta),
             leftovers::bytesToFetch,
             (after, through) -> parts.served().logBytes(parts.feed().heldThrough(after), through));
-    Step needed = needed(catalog, target, routes, underWay);
+    // With no source, the catalog on the disk may be older than what was last served.
+    Step needed = parts.feed().upstream() == null ? again() : null;
+    needed = needed != null ? needed : needed(catalog, target, routes, underWay);
+    // Where no way leads on, a restart still goes back to what it last served.
+    needed = needed != null ? needed : again();
     if (needed != null) {
       return new Need(needed, Reach.SWITCH);
     }
@@ -62,28 +70,57 @@ final class Needs {
     return new Need(ahead, stages ? Reach.STAGE : Reach.DOWNLOAD);
   }
 
+  /** The next of the steps that an earlier process took. */
+  private @Nullable Step again() {
+    Step again = lastServed.nextStep();
+    return again != null && outcomes.usable(again.transfer()) && !parts.integrity().diverged()
+        ? again
+        : null;
+  }
+
+  /** The best version that the host may serve; the one that it holds if there is no later one. */
+  private long goal(Catalog catalog, Target target) {
+    long held = admission.held();
+    // Only a host that already serves the undone version waits for the rollback's waves.
+    boolean waits = admission.serving() && held == catalog.live();
+    long rollback = catalog.undoesLive() && !waits ? target.coming(catalog) : 0;
+    return LongStream.of(target.wanted(catalog), rollback, catalog.live())
+        .filter(version -> version > held && admission.admits(catalog, version))
+        .max()
+        .orElse(held);
+  }
+
+  /**
+   * Whether a chain may lead through a version. The origins state no digests for one that is out of
+   * service, so it can be checked only at its delta's own position, against the manifest. A table
+   * that is not served yet waits there; one that is served must stand there by itself.
+   */
+  private boolean passable(Catalog catalog, Catalog.Version link, Catalog.Transfer delta) {
+    boolean checkable =
+        link.snapshot() != null
+            || lastServed.took(Step.delta(link.number(), delta))
+            || (admission.serving()
+                ? table.position() == delta.position() && parts.feed().head() == delta.position()
+                : table.position() <= delta.position());
+    return checkable
+        && admission.admits(catalog, link.number())
+        && !outcomes.failedToFit(link.number());
+  }
+
   private @Nullable Step needed(
       Catalog catalog, Target target, RoutePlanner routes, boolean underWay) {
     Served served = parts.served();
-    // With no source, the catalog on the disk may be older than what was last served.
-    Step again = parts.feed().upstream() == null ? lastServed.nextStep() : null;
-    if (again != null && outcomes.usable(again.transfer()) && !parts.integrity().diverged()) {
-      return again;
-    }
+    long version = goal(catalog, target);
     if (!table.loaded()) {
-      long first =
-          outcomes.vetoed(target.wanted(catalog)) ? catalog.live() : target.wanted(catalog);
-      return outcomes.vetoed(first) ? null : routes.snapshot(first);
+      return routes.snapshot(version);
     }
     if (served.foreign()) {
       // A catalog from disk can be older than the checkpoint, and invite it back to a log that is
       // gone. Only a recent tick shows that origins stand behind the invitation.
       return target.adopts(catalog) && (underWay || parts.recentTick() != null)
-          ? routes.snapshot(target.wanted(catalog))
+          ? routes.snapshot(version)
           : null;
     }
-    long wanted = Math.max(table.version(), target.wanted(catalog));
-    long version = outcomes.vetoed(wanted) ? table.version() : wanted;
     if (parts.integrity().diverged()) {
       return repair(catalog, routes, version);
     }
@@ -121,7 +158,7 @@ final class Needs {
   /** What can be done now for a version whose turn has not come. */
   private @Nullable Step ahead(long coming, RoutePlanner routes) {
     boolean sound = table.loaded() && !parts.served().foreign() && !parts.integrity().diverged();
-    return sound && coming > table.version() && !outcomes.vetoed(coming)
+    return sound && coming > table.version() && !admission.vetoed(coming)
         ? route(routes, coming)
         : null;
   }

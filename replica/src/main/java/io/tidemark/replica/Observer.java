@@ -10,7 +10,13 @@ import java.util.concurrent.CompletableFuture;
 /** What a replica tells and asks its host. Called on the loop, so no method may block. */
 public interface Observer {
   /** Hears nothing and accepts every version. */
-  Observer NONE = new Observer() {};
+  Observer NONE =
+      new Observer() {
+        @Override
+        public boolean reviews() {
+          return false;
+        }
+      };
 
   /** Reads now show these changes, the last of which is at {@code position}. */
   default void onApplied(long version, long position, List<Change> changes) {}
@@ -21,7 +27,15 @@ public interface Observer {
   /** The state, the version or the reason has changed. */
   default void onHealth(Health health) {}
 
-  /** Completes with a reason not to switch to the staged version, or with none. */
+  /** Whether {@link #review} can ever object. */
+  default boolean reviews() {
+    return true;
+  }
+
+  /**
+   * Completes with a reason not to switch to the staged version, or with none. Fails if the version
+   * could not be judged, and is then asked again later.
+   */
   default CompletableFuture<Optional<String>> review(TableView staged) {
     return CompletableFuture.completedFuture(Optional.empty());
   }

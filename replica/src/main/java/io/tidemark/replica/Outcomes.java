@@ -19,9 +19,8 @@ final class Outcomes {
   private final ReplicaParts parts;
   private final Table table;
   private final Set<ChunkId> shunned = new HashSet<>();
-  private long vetoed = Health.NONE;
+  private final Set<Long> tooLarge = new HashSet<>();
   private long rejected = Health.NONE;
-  private long tooLarge = Health.NONE;
   private long snapshotLoads;
   private long repairs;
   private String problem = "";
@@ -35,9 +34,8 @@ final class Outcomes {
     switch (end) {
       case Staging.Switched switched -> switched(step, switched);
       case Staging.Vetoed veto -> {
-        vetoed = step.version();
-        rejected = step.version();
-        trouble("version " + step.version() + " was vetoed: " + veto.reason());
+        log.warn("version {} was vetoed: {}", step.version(), veto.reason());
+        problem = "";
       }
       case Staging.Mismatched _
           when step.kind() == Step.Kind.REPAIR -> {} // Other shards are wrong too.
@@ -51,7 +49,7 @@ final class Outcomes {
         shun(step, RETRY_MISMATCH, "its rows do not match its digest");
       }
       case Staging.Cramped cramped -> {
-        tooLarge = step.version();
+        tooLarge.add(step.version());
         shun(step, RETRY, cramped.reason());
       }
       case Staging.Failed failed -> shun(step, RETRY, failed.reason());
@@ -65,9 +63,8 @@ final class Outcomes {
         table.version(),
         table.position());
     problem = "";
-    tooLarge = Health.NONE;
+    tooLarge.clear();
     if (!switched.sameHistory()) {
-      vetoed = Health.NONE;
       rejected = Health.NONE;
     }
     snapshotLoads += step.kind() == Step.Kind.SNAPSHOT ? 1 : 0;
@@ -94,11 +91,7 @@ final class Outcomes {
   }
 
   boolean failedToFit(long version) {
-    return version == tooLarge;
-  }
-
-  boolean vetoed(long version) {
-    return version == vetoed;
+    return tooLarge.contains(version);
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

@@ -34,10 +34,12 @@ final class Planner {
   private final Keeper keeper;
   private final Runnable onSwitch;
   private final Outcomes outcomes;
+  private final Admission admission;
   private final Needs needs;
 
   private volatile @Nullable Staging staging;
   private @Nullable Situation planned;
+  private @Nullable Catalog routedBy;
   private boolean levelLogged;
   private @Nullable UUID plannedFor;
   private double progress;
@@ -51,7 +53,8 @@ final class Planner {
     this.table = parts.table();
     this.keeper = keeper;
     this.outcomes = new Outcomes(parts);
-    this.needs = new Needs(parts, outcomes, keeper.lastServed());
+    this.admission = new Admission(parts);
+    this.needs = new Needs(parts, outcomes, admission, keeper.lastServed());
   }
 
   /** Loads the checkpoint before anything else is planned. */
@@ -70,6 +73,7 @@ final class Planner {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
+    admission.update(catalog, target, serving);
     Served served = parts.served();
     var now =
         new Situation(
@@ -84,12 +88,35 @@ final class Planner {
     if (!serving && !needs.knowsTheDisk(catalog, target)) {
       reconsider();
     } else if (!now.equals(planned)) {
-      choose(catalog, target, serving);
+      choose(catalog, target);
       planned = now;
+      routedBy = catalog;
     }
     if (staging != null) {
       prompt(staging);
     }
+  }
+
+  /**
+   * How far a table that is not served yet may follow the log. It stops where a link of its chain
+   * can be checked, and until the route is chosen, where any link could be.
+   */
+  long followThrough() {
+    Catalog catalog = parts.feed().catalog();
+    if (catalog == null || parts.feed().upstream() == null) {
+      return Long.MAX_VALUE;
+    }
+    Staging current = staging;
+    return catalog.versions().stream()
+        .filter(version -> version.snapshot() == null)
+        .flatMap(version -> version.deltas().stream())
+        .filter(delta -> delta.base() == table.version() && delta.position() >= table.position())
+        .filter(delta ->
+            !catalog.equals(routedBy)
+                || (current != null && delta.equals(current.step().transfer())))
+        .mapToLong(Catalog.Transfer::position)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether it has nothing under way, and has seen this catalog. */
@@ -114,14 +141,14 @@ final class Planner {
     }
   }
 
-  private void choose(Catalog catalog, Target target, boolean serving) {
+  private void choose(Catalog catalog, Target target) {
     // Version numbers say nothing across logs.
     if (!catalog.logId().equals(plannedFor)) {
       plannedFor = catalog.logId();
       close();
     }
     Needs.Need need = needs.next(catalog, target, staging != null);
-    if (staging != null && (need == null || !suits(staging, need, serving))) {
+    if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(
           "dropped {} at position {}: no longer needed",
           staging.step().describe(),
@@ -141,7 +168,7 @@ final class Planner {
   }
 
   /** Work under way is kept while it leads somewhere, or a moving catalog would starve it. */
-  private boolean suits(Staging current, Needs.Need need, boolean serving) {
+  private boolean suits(Staging current, Needs.Need need, Catalog catalog) {
     if ((current.begun() && need.reach() == Needs.Reach.DOWNLOAD)
         || (current.released() && need.reach() != Needs.Reach.SWITCH)) {
       return false;
@@ -154,7 +181,11 @@ final class Planner {
     boolean leadsThere =
         step.version() == next.version()
             ? step.whole() || step.kind() == next.kind()
-            : current.released() && step.whole() && !serving && step.version() < next.version();
+            : current.released()
+                && step.whole()
+                && (step.version() < next.version() || next.kind() == Step.Kind.DELTA)
+                && (step.version() > table.version() || !admission.serving())
+                && admission.admits(catalog, step.version());
     return leadsThere && !stalled(current);
   }
 
@@ -174,6 +205,7 @@ final class Planner {
         new Staging(
             parts,
             step,
+            admission,
             keeper.lastServed(),
             outcomes.failedToFit(step.version()),
             end -> ended(step, end));
@@ -189,7 +221,10 @@ final class Planner {
     staging = null;
     reconsider();
     outcomes.note(step, end);
-    if (end instanceof Staging.Switched switched) {
+    if (end instanceof Staging.Vetoed veto) {
+      admission.veto(step.version(), veto.reason());
+    } else if (end instanceof Staging.Switched switched) {
+      routedBy = null;
       parts.integrity().replaced(step.shards(), switched.verifiedPosition());
       keeper.switched(step, switched.loaded());
       downloaded = switched.sameHistory() ? downloaded : Health.NONE;
@@ -239,6 +274,10 @@ final class Planner {
       downloaded = Math.max(downloaded, staging.step().version());
     }
     return table.loaded() ? Math.max(downloaded, table.version()) : downloaded;
+  }
+
+  Admission admission() {
+    return admission;
   }
 
   Outcomes outcomes() {

@@ -18,6 +18,7 @@ final class Reasons {
             List.of(
                 trouble(parts),
                 planner.activity(),
+                planner.admission().problem(),
                 planner.outcomes().problem(),
                 keeper.problem()));
     reasons.removeIf(String::isEmpty);

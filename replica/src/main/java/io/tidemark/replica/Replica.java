@@ -105,8 +105,18 @@ public final class Replica {
             observer,
             new Target.ByRollout(name),
             parts -> new Checkpoints(parts, disk, feed::keepLogAfter, feed::syncLog));
-    feed.keepFormerLogWhile(replica.rebuilding::underWay);
+    feed.keepFormerLog(replica::readsFormerLog, replica.parts.served()::freshAsOfNanos);
     return replica;
+  }
+
+  private boolean readsFormerLog() {
+    Staging staging = planner.staging();
+    boolean restoring = staging != null && staging.step().kind() == Step.Kind.CHECKPOINT;
+    return rebuilding.underWay()
+        || restoring
+        || (!readiness.ready()
+            && !parts.integrity().diverged()
+            && parts.served().replayingOwnLog());
   }
 
   private void start(Optional<ChunkId> checkpoint) {
@@ -189,8 +199,10 @@ public final class Replica {
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
     Staging staging = planner.staging();
-    List<Change> changes = parts.served().follow(staging == null ? () -> {} : staging::onApplied);
-    if (!changes.isEmpty()) {
+    long through = readiness.ready() ? Long.MAX_VALUE : planner.followThrough();
+    List<Change> changes =
+        parts.served().follow(through, staging == null ? () -> {} : staging::onApplied);
+    if (!changes.isEmpty() && ready()) {
       parts.observer().onApplied(table.version(), table.position(), changes);
     }
     if (changes.size() >= Served.SLICE_CHANGES) {
@@ -200,8 +212,11 @@ public final class Replica {
 
   private void onSwitch() {
     judgeVersion(false);
+    boolean wasReady = ready();
     post();
-    parts.observer().onSwitched(table.version(), table.position());
+    if (wasReady) {
+      parts.observer().onSwitched(table.version(), table.position());
+    }
   }
 
   /** Lets the table fold, compact and reclaim, within the budget. */
@@ -262,6 +277,7 @@ public final class Replica {
     Served served = parts.served();
     Staging staging = planner.staging();
     Outcomes outcomes = planner.outcomes();
+    boolean wasReady = ready();
     standing.post(
         new ReplicaHealth.Facts(
             served.logId(),
@@ -272,7 +288,7 @@ public final class Replica {
             catalog == null || served.foreign() ? 0 : target.wanted(catalog),
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
-            outcomes.rejected(),
+            Math.max(outcomes.rejected(), planner.admission().lastVetoed()),
             staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
                 ? Health.NONE
                 : staging.step().transfer().position(),
@@ -283,6 +299,10 @@ public final class Replica {
                 table.anomalies(),
                 table.rowBytes(),
                 table.memoryBytes())));
+    if (ready() && !wasReady) {
+      // Until now no view could be opened, so the host has heard of no switch and no change.
+      parts.observer().onSwitched(table.version(), table.position());
+    }
     tell(standing.health());
   }
 
@@ -315,6 +335,16 @@ public final class Replica {
   /** Whether it has caught up once, or has given up waiting for a source. */
   public boolean ready() {
     return standing.facts().ready();
+  }
+
+  /** When its position was last known to be the head of the origins' own history. */
+  public long provenAsOfNanos() {
+    return parts.served().freshAsOfNanos();
+  }
+
+  /** On the loop only: the catalog that it goes by. */
+  public @Nullable Catalog catalog() {
+    return parts.feed().catalog();
   }
 
   /** The name of its primary parent; null when it has none. */

@@ -63,7 +63,11 @@ final class Room {
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
-    boolean shrunk = failedToFit && snapshot.rowBytes() * SHRUNK <= table.rowBytes();
+    // A review can refuse the version, and the host would then have given up a sound table.
+    boolean shrunk =
+        failedToFit
+            && !parts.observer().reviews()
+            && snapshot.rowBytes() * SHRUNK <= table.rowBytes();
     if (!(full || shrunk) || table.hasRoomBeside(manifest)) {
       return Verdict.GO;
     }

@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logAfter the origins hold the log after this position
  * @param usable whether a transfer may be tried
+ * @param link whether a way may lead through a version by this delta, which serves it for a while
  * @param bytes what is left to download of a transfer
  * @param logBytes what is left to download of the log between two positions
  */
@@ -22,6 +24,7 @@ record RoutePlanner(
     List<Version> versions,
     long logAfter,
     Predicate<Transfer> usable,
+    BiPredicate<Version, Transfer> link,
     ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
   private record Way(@Nullable Step first, long bytes) {}
@@ -44,7 +47,7 @@ record RoutePlanner(
    * @param reloadSavesBytes the least that loading the served version afresh must save
    */
   @Nullable Step from(long version, long position, long wanted, long reloadSavesBytes) {
-    Way byLog = throughDeltas(version, position).get(wanted);
+    Way byLog = throughDeltas(version, position, wanted).get(wanted);
     Step snapshot = snapshot(wanted);
     if (snapshot == null || byLog == null) {
       return byLog == null ? snapshot : byLog.first();
@@ -58,14 +61,16 @@ record RoutePlanner(
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
   }
 
-  private Map<Long, Way> throughDeltas(long version, long position) {
+  private Map<Long, Way> throughDeltas(long version, long position, long wanted) {
     var ways = new HashMap<Long, Way>();
     ways.put(version, new Way(null, 0));
     for (Version target : versions) {
       for (Transfer delta : target.deltas()) {
         Way toBase = ways.get(delta.base());
         boolean replayable = delta.position() >= Math.min(position, logAfter);
-        if (toBase != null && target.number() > version && replayable && usable.test(delta)) {
+        boolean open =
+            usable.test(delta) && (target.number() == wanted || link.test(target, delta));
+        if (toBase != null && target.number() > version && replayable && open) {
           Step first = toBase.first() == null ? Step.delta(target.number(), delta) : toBase.first();
           long replay = logBytes.applyAsLong(delta.position(), position);
           var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);

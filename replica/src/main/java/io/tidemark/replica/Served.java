@@ -45,6 +45,7 @@ final class Served {
   private long markPeriod = NO_PERIOD;
   private Block block = Block.NONE;
   private long holdAt = Long.MAX_VALUE;
+  private long unconfirmedThrough = -1;
   private long appliedBytes;
   private long appliedChanges;
 
@@ -67,6 +68,7 @@ final class Served {
     holdAt = Long.MAX_VALUE;
     if (!sameHistory) {
       freshness.forget();
+      unconfirmedThrough = -1;
     }
     trail.clear();
     trail.add(
@@ -80,6 +82,11 @@ final class Served {
    * @param afterEach run each time that reads show more
    */
   List<Change> follow(Runnable afterEach) {
+    return follow(Long.MAX_VALUE, afterEach);
+  }
+
+  /** The same, but not past the batch that reaches this position. */
+  List<Change> follow(long through, Runnable afterEach) {
     var applied = new ArrayList<Change>();
     if (!onOfferedLog()) {
       return applied;
@@ -87,8 +94,8 @@ final class Served {
     if (cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);
     }
-    while (applied.size() < SLICE_CHANGES && table.position() < holdAt) {
-      List<Batch> run = nextRun(SLICE_CHANGES - applied.size());
+    while (applied.size() < SLICE_CHANGES && table.position() < Math.min(holdAt, through)) {
+      List<Batch> run = nextRun(SLICE_CHANGES - applied.size(), through);
       if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
       }
@@ -104,9 +111,9 @@ final class Served {
    * The next batches that can be shown as one step, so that a hot row is written once for them all.
    * They end wherever the origins may state a digest, as the table has none inside a step.
    */
-  private List<Batch> nextRun(int maxChanges) {
+  private List<Batch> nextRun(int maxChanges, long through) {
     var run = new ArrayList<Batch>();
-    long end = Math.min(holdAt, table.position() + maxChanges);
+    long end = Math.min(Math.min(holdAt, through), table.position() + maxChanges);
     Batch batch = reader.next(table.position());
     while (batch != null) {
       run.add(batch);
@@ -215,6 +222,21 @@ final class Served {
   /** Whether nothing keeps it from following the log. */
   boolean moving() {
     return onOfferedLog() && block == Block.NONE && !reader.failing();
+  }
+
+  /** The table has been loaded from this node's own disk, which may hold log that is lost. */
+  void restored() {
+    unconfirmedThrough = feed.heldThrough(table.position());
+  }
+
+  /** Whether it still replays what an earlier process left of the log. */
+  boolean replayingOwnLog() {
+    return moving() && table.position() < unconfirmedThrough;
+  }
+
+  /** Whether the next batches will show if the origins have the history that its disk holds. */
+  boolean unconfirmed() {
+    return moving() && table.position() <= unconfirmedThrough;
   }
 
   Block block() {

@@ -115,18 +115,6 @@ final class ServedFile implements LastServed {
     return steps().stream().anyMatch(taken -> taken.transfer().equals(step.transfer()));
   }
 
-  @Override
-  public void veto(Manifest.Table refused) {
-    if (!spoilt) {
-      change(noteOf(refused.logId()).withVeto(refused.version()));
-    }
-  }
-
-  @Override
-  public boolean vetoed(Manifest.Table version) {
-    return noteOf(version.logId()).vetoed() == version.version();
-  }
-
   /** The steps whose chunks and log the disk must keep. */
   List<Step> steps() {
     return note == null ? List.of() : note.steps();

@@ -13,17 +13,16 @@ import java.util.function.Predicate;
  * The content of a subscriber's file {@code served}.
  *
  * @param version the last that was served, or was about to be
- * @param vetoed the last version that the host refused; 0 if there is none
  * @param steps the snapshot and deltas that were taken since the checkpoint, in order
  */
-record ServedNote(UUID logId, long version, long vetoed, List<Step> steps) {
-  private static final int FORMAT = 1;
+record ServedNote(UUID logId, long version, List<Step> steps) {
+  private static final int FORMAT = 2;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
   private static final int MOST_STEPS = 32;
 
   static ServedNote blank(UUID logId) {
-    return new ServedNote(logId, 0, 0, List.of());
+    return new ServedNote(logId, 0, List.of());
   }
 
   /** A step on the way back to the last version does not make an earlier one the last. */
@@ -35,23 +34,19 @@ record ServedNote(UUID logId, long version, long vetoed, List<Step> steps) {
     if (taken.size() < MOST_STEPS) {
       taken.add(step);
     }
-    return new ServedNote(logId, to.version(), vetoed, List.copyOf(taken));
+    return new ServedNote(logId, to.version(), List.copyOf(taken));
   }
 
   ServedNote serving(long served) {
-    return new ServedNote(logId, served, vetoed, steps).keeping(step -> step.version() <= served);
-  }
-
-  ServedNote withVeto(long refused) {
-    return new ServedNote(logId, version, refused, steps);
+    return new ServedNote(logId, served, steps).keeping(step -> step.version() <= served);
   }
 
   ServedNote keeping(Predicate<Step> needed) {
-    return new ServedNote(logId, version, vetoed, steps.stream().filter(needed).toList());
+    return new ServedNote(logId, version, steps.stream().filter(needed).toList());
   }
 
   byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(vetoed);
+    var out = new Encoder().u8(FORMAT).uuid(logId).varint(version);
     out.list(steps, (step, to) -> step.transfer().encode(to.varint(step.version())));
     return out.toBytes();
   }
@@ -59,12 +54,15 @@ record ServedNote(UUID logId, long version, long vetoed, List<Step> steps) {
   static ServedNote fromBytes(byte[] bytes) {
     return Decoder.whole(
         bytes,
-        in ->
-            new ServedNote(
-                in.format("served", FORMAT).uuid(),
-                in.varint(),
-                in.varint(),
-                in.list(ServedNote::step)));
+        in -> {
+          int format = in.format("served", 1, FORMAT);
+          UUID logId = in.uuid();
+          long version = in.varint();
+          if (format == 1) {
+            in.varint(); // The last veto, which no longer matters: every load is reviewed.
+          }
+          return new ServedNote(logId, version, in.list(ServedNote::step));
+        });
   }
 
   private static Step step(Decoder in) {

@@ -11,6 +11,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Tick;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
@@ -68,11 +69,13 @@ final class Staging {
   private final boolean sameHistory;
 
   private final Download download;
+  private final Admission admission;
   private final LastServed lastServed;
   private final Room room;
   private final Consumer<End> onEnd;
   private final LogReader reader;
   private final Trail trail = new Trail();
+  private final long startNanos;
 
   private Manifest.@Nullable Table target;
   private @Nullable Cursors cursors;
@@ -83,6 +86,7 @@ final class Staging {
   private boolean filling;
   private boolean loaded;
   private boolean merged;
+  private boolean outgrown;
   private boolean scheduled;
   private boolean released;
   private boolean closed;
@@ -95,16 +99,22 @@ final class Staging {
   Staging(
       ReplicaParts parts,
       Step step,
+      Admission admission,
       LastServed lastServed,
       boolean failedToFit,
       Consumer<End> onEnd) {
     this.parts = parts;
     this.table = parts.table();
     this.step = step;
+    this.admission = admission;
     this.lastServed = lastServed;
+    this.startNanos = parts.env().clock().nanos();
     this.onEnd = onEnd;
     this.sameHistory = continuesServed();
     this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
+    if (table.loaded() && !sameHistory) {
+      parts.feed().setFormerLogAside();
+    }
     var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
     room = new Room(parts, download, failedToFit);
@@ -199,6 +209,10 @@ final class Staging {
       if (!step.whole() && table.position() < to.position()) {
         return false;
       }
+      if (table.folding()) {
+        table.work(FILL_PIECE);
+        return true; // What the last stage left behind still counts against the cap.
+      }
       if (parts.integrity().emptied()) {
         if (table.work(FILL_PIECE)) {
           return true; // The dropped rows are still being freed.
@@ -212,20 +226,26 @@ final class Staging {
     if (!loaded) {
       return load(to, chunks, staged);
     }
-    if (isReplaying()) {
-      return replay(staged);
+    if (sameHistory && staged.position() < table.position()) {
+      return replay(staged, table.position());
+    }
+    if (!sameHistory && !rolledForward(staged)) {
+      return rollForward(staged);
     }
     if (!merged) {
       merged = !staged.work(MERGE_PIECE);
       onApplied();
       return true;
     }
-    if (verified(to, staged) && released && accepted(to, staged) && noted(to)) {
+    if (verified(to, staged) && released && admitted(staged) && noted(to)) {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
       parts.served().switched(to.logId(), level ? parts.served().chain() : chain, sameHistory);
       parts.served().cursors().loaded(cursors, sameHistory, table.position());
+      if (step.kind() == Step.Kind.CHECKPOINT) {
+        parts.served().restored();
+      }
       end(new Switched(to, verifiedPosition, sameHistory));
     }
     return false;
@@ -248,8 +268,39 @@ final class Staging {
     return noted.isDone();
   }
 
-  private boolean isReplaying() {
-    return loaded && sameHistory && stage != null && stage.position() < table.position();
+  /**
+   * Whether a stage that continues no table is recent enough. A host that is serving would go back
+   * in time without that, and a review would judge an old state. Any other catches up unseen.
+   */
+  private boolean rolledForward(Stage staged) {
+    boolean serving = admission.serving();
+    if (!serving && (outgrown || takenBefore() || !parts.observer().reviews())) {
+      return true;
+    }
+    Tick recent = parts.recentTick();
+    if (recent != null) {
+      return staged.position() >= recent.position();
+    }
+    boolean waited =
+        parts.env().clock().nanos() - startNanos > parts.settings().behindAfter().toNanos();
+    return !serving && waited && (reader.failing() || staged.position() >= parts.feed().head());
+  }
+
+  private boolean rollForward(Stage staged) {
+    try {
+      return replay(staged, parts.feed().head());
+    } catch (TableFullException e) {
+      if (admission.serving()) {
+        throw e;
+      }
+      outgrown = true; // A host with nothing else serves as far as its cap allows.
+      return true;
+    }
+  }
+
+  /** Whether an earlier process has checked this step, and its host has accepted it. */
+  private boolean takenBefore() {
+    return step.kind() == Step.Kind.CHECKPOINT || lastServed.took(step);
   }
 
   private boolean load(Manifest.Table to, ChunkUnpacker chunks, Stage staged) {
@@ -278,29 +329,40 @@ final class Staging {
   }
 
   /** Replays the batches at hand as one step, so that a hot row is written once for them all. */
-  private boolean replay(Stage staged) {
+  private boolean replay(Stage staged, long goal) {
     var changes = new ArrayList<Change>();
     long through = staged.position();
-    while (changes.size() < REPLAY_PIECE && through < table.position()) {
+    long linked = chain;
+    while (changes.size() < REPLAY_PIECE && through < goal) {
       Batch batch = reader.next(through);
       if (batch == null) {
         break;
       }
-      Decoder.require(batch.chainBefore() == chain, "the log does not continue its snapshot");
+      Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
       changes.addAll(batch.changes());
-      chain = batch.chain();
+      linked = batch.chain();
       through = batch.through();
     }
     if (changes.isEmpty()) {
       return false;
     }
     staged.replay(changes, through);
+    chain = linked;
+    onApplied();
     return true;
   }
 
   /** Whether the stage may be served. It waits for a digest, and ends on a wrong one. */
   private boolean verified(Manifest.Table to, Stage staged) {
     Integrity integrity = parts.integrity();
+    // A jump past the table would hide that the origins have lost what it holds.
+    if (sameHistory
+        && staged.position() > table.position()
+        && parts.served().unconfirmed()
+        && !integrity.diverged()
+        && !takenBefore()) {
+      return false;
+    }
     // With nothing replayed it has been checked. And a table that is stuck meets no agreed digest.
     if (step.whole()
         && (staged.position() == to.position()
@@ -316,10 +378,12 @@ final class Staging {
     }
     var comparison = trail.compare(to.version(), parts.feed().agreedDigests());
     if (comparison == null) {
-      // The origins state no digests for a version that is only a link in a chain of deltas.
       verifiedPosition = integrity.verifiedPosition();
-      // And with no origin in reach, a step that was verified before the restart is trusted.
-      return !inService(to.version()) || (lastServed.took(step) && parts.recentTick() == null);
+      if (inService(to.version())) {
+        // With no origin in reach, a step that was verified before the restart is trusted.
+        return lastServed.took(step) && parts.recentTick() == null;
+      }
+      return step.kind() != Step.Kind.DELTA || lastServed.took(step) || soundLink(to, staged);
     }
     if (comparison.matches()) {
       verifiedPosition = comparison.position();
@@ -335,6 +399,19 @@ final class Staging {
     return false;
   }
 
+  /** The origins state no digests for a link in a chain, so only its manifest can vouch for it. */
+  private boolean soundLink(Manifest.Table to, Stage staged) {
+    if (staged.position() != to.position()) {
+      return false;
+    }
+    if (!staged.digest().equals(to.digest())) {
+      end(new Mismatched());
+      return false;
+    }
+    verifiedPosition = to.position();
+    return true;
+  }
+
   private boolean inService(long version) {
     Catalog catalog = parts.feed().catalog();
     return catalog == null
@@ -342,29 +419,30 @@ final class Staging {
         || (catalog.rollout() != null && version == catalog.rollout().version());
   }
 
-  /**
-   * Whether the host has no objection. It is asked about each new version, once, and about a first
-   * load only if it has vetoed that version before.
-   */
-  private boolean accepted(Manifest.Table to, Stage staged) {
-    boolean asked = sameHistory ? to.version() != table.version() : lastServed.vetoed(to);
-    if (!asked || step.kind() == Step.Kind.CHECKPOINT || lastServed.took(step)) {
+  /** Whether the host may serve it. It is asked about every version that it does not hold. */
+  private boolean admitted(Stage staged) {
+    if (takenBefore() || step.version() == admission.held()) {
       return true;
     }
+    Catalog catalog = parts.feed().catalog();
+    if (catalog == null || !admission.admits(catalog, step.version())) {
+      return false;
+    }
     if (review == null) {
+      staged.keepViews(true);
       review = parts.observer().review(staged.newView());
       review.whenCompleteAsync((veto, error) -> wake(), parts.env().loop());
     }
     if (!review.isDone()) {
       return false;
     }
-    Optional<String> veto =
-        review.exceptionally(e -> Optional.of("the review failed: " + e)).join();
-    if (veto.isPresent()) {
-      lastServed.veto(to);
-      end(new Vetoed(veto.get()));
+    staged.keepViews(false);
+    if (review.isCompletedExceptionally()) {
+      fail(review.exceptionNow());
+      return false;
     }
-    return veto.isEmpty();
+    review.resultNow().ifPresent(reason -> end(new Vetoed(reason)));
+    return review.resultNow().isEmpty();
   }
 
   private void fail(Throwable error) {

@@ -10,6 +10,9 @@ sealed interface Target {
   /** The version to serve now; 0 if there is none. */
   long wanted(Catalog catalog);
 
+  /** Whether the origins let it switch to this version now, if only on its way to another. */
+  boolean opens(Catalog catalog, long version);
+
   /** The version to download ahead of its turn; 0 if there is none. */
   long coming(Catalog catalog);
 
@@ -27,6 +30,11 @@ sealed interface Target {
     @Override
     public long wanted(Catalog catalog) {
       return catalog.versionFor(name);
+    }
+
+    @Override
+    public boolean opens(Catalog catalog, long version) {
+      return catalog.opens(version, name);
     }
 
     @Override
@@ -55,6 +63,11 @@ sealed interface Target {
     @Override
     public long wanted(Catalog catalog) {
       return served.number();
+    }
+
+    @Override
+    public boolean opens(Catalog catalog, long version) {
+      return version <= served.number();
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
@@ -13,6 +14,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Rot;
@@ -86,7 +88,11 @@ class StagingTest {
   }
 
   private Staging begin(Step step) {
-    var staging = new Staging(parts, step, LastServed.NONE, false, ends::add);
+    feed.catalog = new Catalog(WholeLog.ID, 2, List.of(), List.of(), 2, null, 0, 0);
+    feed.agreed = List.of(new StateDigest(2, 1, digestOf(row("new"))));
+    var admission = new Admission(parts);
+    admission.update(feed.catalog, new Target.ByRollout("s"), true);
+    var staging = new Staging(parts, step, admission, LastServed.NONE, false, ends::add);
     staging.begin();
     staging.release();
     return staging;

@@ -30,6 +30,7 @@ final class WholeLog implements Feed {
   final List<Batch> log = new ArrayList<>();
   Catalog catalog = new Catalog(ID, 1, List.of(), List.of(), 0, null, 0, 0);
   @Nullable Tick tick;
+  List<StateDigest> agreed = List.of();
 
   /** How often a stretch of log has been priced. */
   int pricings;
@@ -89,7 +90,7 @@ final class WholeLog implements Feed {
 
   @Override
   public List<StateDigest> agreedDigests() {
-    return List.of();
+    return agreed;
   }
 
   @Override

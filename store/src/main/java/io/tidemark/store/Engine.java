@@ -25,6 +25,9 @@ final class Engine {
   final RowWriter rows;
   final Upkeep upkeep;
 
+  /** See {@link Stage#keepViews}. */
+  boolean keepsViews;
+
   private final long capBytes;
   private final long viewLifetimeNanos;
 
@@ -61,7 +64,7 @@ final class Engine {
   }
 
   int reclaim(int budget) {
-    return reclaimer.reclaim(budget, viewLifetimeNanos);
+    return reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
   }
 
   /** Makes room for changes, at the expense of slow views and then of scans if it must. */

@@ -222,6 +222,11 @@ public final class Stage {
     return new TableView(engine, published);
   }
 
+  /** While this is set and the stage lasts, views expire only when memory is short. */
+  public void keepViews(boolean keep) {
+    engine.keepsViews = keep;
+  }
+
   /** As {@link Table#scan}, of the staged state, which must be {@link #whole}. */
   public Scan scan() {
     requireWhole();
@@ -262,6 +267,7 @@ public final class Stage {
   private void end(Shard[] losers) {
     phase = Phase.ENDED;
     published.current = null;
+    engine.keepsViews = false;
     engine.allocator.endStaging();
     for (int i = 0; i < Shards.COUNT; i++) {
       if (forked(i)) {

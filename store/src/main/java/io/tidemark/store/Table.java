@@ -107,6 +107,11 @@ public final class Table implements AutoCloseable {
     return taken + engine.allocator.spares.bytes();
   }
 
+  /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */
+  public boolean folding() {
+    return engine.upkeep.folding();
+  }
+
   /** How many tag names have an id. */
   public int names() {
     return engine.dictionary.names().size();

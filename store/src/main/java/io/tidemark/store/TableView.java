@@ -83,6 +83,11 @@ public final class TableView implements AutoCloseable {
     return step != Pins.NO_STEP;
   }
 
+  /** Whether it is open, but has been held for so long that its reads fail. */
+  public boolean expired() {
+    return isOpen() && !engine.pins.stillValid(step);
+  }
+
   public long version() {
     return state().version();
   }

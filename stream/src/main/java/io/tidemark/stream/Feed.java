@@ -40,6 +40,9 @@ public interface Feed {
     return after;
   }
 
+  /** A reader has found that this node's disk holds another history: reads none of it any more. */
+  default void setFormerLogAside() {}
+
   /** The latest tick at or below this position, on this node's clock; null if there is none. */
   @Nullable Tick tickAt(long position);
 

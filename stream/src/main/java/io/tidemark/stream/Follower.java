@@ -12,6 +12,7 @@ import io.tidemark.stream.tree.Uplink;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +60,21 @@ public final class Follower extends LocalFeed {
     env.loop().execute(() -> trim(position));
   }
 
-  /** While this holds, the log is not given up for one that has replaced it. Asked on the loop. */
-  public void keepFormerLogWhile(BooleanSupplier needed) {
-    uplink.keepFormerLogWhile(needed);
+  /**
+   * Guards a log that the origins have lost, of which this may be the last copy. Both are asked on
+   * the loop.
+   *
+   * @param reading while this holds, the log is not given up for one that has replaced it
+   * @param provenAsOfNanos when the reader's table was last known to be of the origins' history.
+   *     The former log stays on the disk until that is later than its replacement
+   */
+  public void keepFormerLog(BooleanSupplier reading, LongSupplier provenAsOfNanos) {
+    uplink.keepFormerLog(reading, provenAsOfNanos);
+  }
+
+  @Override
+  public void setFormerLogAside() {
+    uplink.setFormerLogAside();
   }
 
   /** Makes the log that has arrived durable. */

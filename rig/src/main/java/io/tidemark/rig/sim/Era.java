@@ -60,6 +60,20 @@ final class Era {
     }
   }
 
+  /** Whether the version had been stopped or rolled back from when this catalog was made. */
+  boolean isUndone(long version, @Nullable Catalog known) {
+    ControlState.Applied state =
+        known == null || !truth.isNamed(known.logId()) ? null : states.get(known.revision());
+    return state != null
+        && state.control().history().all().stream()
+            .anyMatch(each ->
+                each.status().stopped()
+                    ? each.number() == version
+                    : each.number() > version
+                        && each.terms().rollbackOf() != 0
+                        && each.terms().rollbackOf() < version);
+  }
+
   /** The newest that any origin has applied. */
   Control control() {
     return newest.control();

@@ -7,6 +7,8 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Terms;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.StreamSettings;
@@ -128,6 +130,25 @@ final class Fleet {
   private void publish(boolean oneWave, Pipeline.Rows rows) {
     if (!pipeline().isBusy()) {
       servingOrigin().ifPresent(origin -> pipeline().publish(origin, oneWave, rows));
+    }
+  }
+
+  /** Rolls back with no target, unless that is refused. */
+  void rollBack(boolean oneWave) {
+    OriginHost.Life life = servingOrigin().map(OriginHost::life).orElse(null);
+    if (life == null) {
+      return;
+    }
+    try {
+      long target = control().releases().rollbackTarget(0).number();
+      Published.Status status = control().history().get(target).orElseThrow().status();
+      if (status != Published.Status.LIVE && status != Published.Status.RETIRED) {
+        throw new AssertionError("ROLLS_BACK: the default is version " + target + ", " + status);
+      }
+      var terms = new Terms("undo-" + sim.events() + "-" + sim.nanos(), target, false, oneWave);
+      pipeline().rollBack(life, control().history().next(), terms);
+    } catch (RefusedException _) {
+      // There is nothing to go back to.
     }
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -26,6 +27,9 @@ final class Reader {
   /** One pass of the scrub over a small table, and a little more. */
   private static final long NOTICE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The age of a tick that still counts as recent. */
+  private static final long ROLLED_FORWARD_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final long STALENESS_CHECK_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Fleet fleet;
@@ -34,6 +38,10 @@ final class Reader {
   private final Table table;
   private final TableView view;
   private final Traffic traffic;
+  private final Verdicts verdicts;
+
+  /** The versions that this host has held, also in earlier processes. */
+  private final Set<String> shown;
 
   /** For each row that was spoiled, how much longer the running process may take to notice. */
   private final Map<String, Long> spoiled = new TreeMap<>();
@@ -45,7 +53,9 @@ final class Reader {
   private long freshAsOfNanos;
   private long checkedAtNanos;
 
-  Reader(Fleet fleet, SimHost host, Replica replica) {
+  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts, Set<String> shown) {
+    this.verdicts = verdicts;
+    this.shown = shown;
     this.fleet = fleet;
     this.host = host;
     this.replica = replica;
@@ -93,6 +103,17 @@ final class Reader {
     require(reported >= real, "HONEST_STALENESS: it reports " + reported + " ns of " + real);
     if (!sameLog || view.version() != version) {
       requireAllRows(truth, false);
+      require(
+          verdicts.accepted(served, view.version()),
+          "ACCEPTED: its host vetoed this version, or was not asked");
+      require(
+          !shown.add(served + "/" + view.version())
+              || !fleet.eraOf(served).isUndone(view.version(), replica.catalog())
+              || !replica.ready(),
+          "NOT_UNDONE: it knew that this version had been stopped or rolled back");
+      require(
+          sameLog || !replica.ready() || logId == null || real < ROLLED_FORWARD_NANOS,
+          "ROLLED_FORWARD: it adopted a state that is " + real + " ns old");
     }
     for (int i = 0; moved && i < SAMPLED_KEYS; i++) {
       requireRow(truth, traffic.hotKey(), false);
@@ -112,11 +133,11 @@ final class Reader {
   private void requireRow(Truth truth, String key, boolean strict) {
     try {
       Row row = view.get(key.getBytes(UTF_8));
-      var shown = Optional.ofNullable(row).map(it -> it.tags().toMap());
+      var seen = Optional.ofNullable(row).map(it -> it.tags().toMap());
       var right = truth.row(view.version(), key, view.position());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;
       require(
-          shown.equals(right) || excused, "RIGHT_ROWS: " + key + " is " + shown + ", not " + right);
+          seen.equals(right) || excused, "RIGHT_ROWS: " + key + " is " + seen + ", not " + right);
     } catch (DivergedException e) {
       require(everSpoiled && !strict, "NO_FALSE_ALARM: it refuses to read " + key);
     }

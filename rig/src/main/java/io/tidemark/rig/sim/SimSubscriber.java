@@ -9,7 +9,9 @@ import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The production subscriber on a simulated host, with a {@link Reader} beside it. */
@@ -26,6 +28,8 @@ final class SimSubscriber extends Member {
 
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
+  private final Verdicts verdicts = new Verdicts();
+  private final Set<String> shown = new HashSet<>();
 
   SimSubscriber(Fleet fleet, int number, String zone) {
     super(fleet, Role.SUBSCRIBER, number, zone);
@@ -37,10 +41,13 @@ final class SimSubscriber extends Member {
     Env env = host.env();
     var settings =
         new Subscription.Settings(table, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
+    Observer noted =
+        verdicts.noting(
+            observer, () -> Objects.requireNonNull(subscription().replica().catalog()).logId());
     subscription =
         new Subscription(
-            env, host.env(), host.disk(), node, fleet.directory(this, env), settings, observer);
-    reader = new Reader(fleet, host, subscription.replica());
+            env, host.env(), host.disk(), node, fleet.directory(this, env), settings, noted);
+    reader = new Reader(fleet, host, subscription.replica(), verdicts, shown);
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class BatchLog {
 
   // Guarded by this.
   private boolean keepFiles;
+  private @Nullable Segments aside;
   private List<Batch> waiting = new ArrayList<>();
   private long waitingBytes;
   private int jobs;
@@ -82,6 +83,24 @@ public final class BatchLog {
     keepFiles = keep;
     waiting = new ArrayList<>();
     waitingBytes = 0;
+  }
+
+  /** Makes its files durable and leaves them be: it holds nothing until it becomes a log again. */
+  public synchronized void setAside() {
+    Segments former = segments;
+    List<Batch> unwritten = waiting;
+    become("none", false);
+    aside = segments;
+    problem = null;
+    env.offload(() -> {
+      synchronized (diskLock) {
+        if (former.equals(opened)) {
+          former.write(unwritten);
+          former.sync();
+        }
+      }
+      return null;
+    });
   }
 
   /** The positions that are written. */
@@ -138,7 +157,9 @@ public final class BatchLog {
 
   /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
   public synchronized void add(List<Batch> batches) {
-    if (closed || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
+    if (closed
+        || isAside(segments)
+        || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
       return;
     }
     waiting.addAll(batches);
@@ -302,7 +323,7 @@ public final class BatchLog {
 
   private Segments open(Segments target) throws IOException {
     Segments previous = opened;
-    if (!target.equals(previous)) {
+    if (!target.equals(previous) && !isAside(target)) {
       opened = null;
       if (previous != null) {
         previous.close();
@@ -311,6 +332,10 @@ public final class BatchLog {
       opened = target;
     }
     return target;
+  }
+
+  private synchronized boolean isAside(Segments target) {
+    return target.equals(aside);
   }
 
   private synchronized boolean keepsFiles() {

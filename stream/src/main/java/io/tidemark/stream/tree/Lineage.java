@@ -5,6 +5,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.Directory;
+import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * majority of origins behind it. So a relay left on a dead log pulls nobody back. For a log of
  * another id the {@link Directory} must name it too; for another history of the same id, as after a
  * restore, the node's own must have stopped. And a subscriber first reads back what it needs of it.
+ *
+ * <p>A subscriber's disk changes logs only when its table has. Until then the new log is followed
+ * in memory alone, and a restart finds the former log and its catalog as they were.
  */
 final class Lineage {
   private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
@@ -61,6 +66,9 @@ final class Lineage {
   private long primaryLevelNanos;
   private volatile @Nullable String problem;
   private volatile BooleanSupplier stillNeeded = () -> false;
+  private volatile @Nullable LongSupplier provenAsOfNanos;
+  private boolean aside;
+  private long asideSinceNanos;
   private int era;
 
   Lineage(
@@ -108,8 +116,38 @@ final class Lineage {
     return problem;
   }
 
-  void keepWhile(BooleanSupplier needed) {
+  void keepFormer(BooleanSupplier needed, LongSupplier proven) {
     stillNeeded = needed;
+    provenAsOfNanos = proven;
+  }
+
+  /** Leaves the log and the catalog on the disk as they are, and reads no more of them. */
+  void setAside() {
+    if (!aside) {
+      log.setAside();
+    }
+    aside = true;
+    asideSinceNanos = env.clock().nanos();
+    era++;
+    history.forget();
+  }
+
+  private void giveUp(Catalog catalog) {
+    if (provenAsOfNanos == null) {
+      forgetHeld(catalog);
+    } else {
+      setAside();
+    }
+  }
+
+  private void resumeDiskIfDue() {
+    LongSupplier proven = provenAsOfNanos;
+    Catalog catalog = live.catalog();
+    if (aside && proven != null && catalog != null && proven.getAsLong() > asideSinceNanos) {
+      aside = false;
+      forgetHeld(catalog);
+      file.save(catalog);
+    }
   }
 
   boolean isOfThisLog(Catalog theirs) {
@@ -119,6 +157,7 @@ final class Lineage {
 
   /** Asks the directory at the start, on meeting another log, and now and then while cut off. */
   void review(boolean rooted) {
+    resumeDiskIfDue();
     long now = env.clock().nanos();
     boolean fresh = isFresh(live.newestTickNanos());
     if (!doubting && (rooted || fresh)) {
@@ -158,7 +197,7 @@ final class Lineage {
           theirs.logId());
       listener.onReplaced();
       live.forget();
-      forgetHeld(theirs);
+      giveUp(theirs);
       hint = null;
       adopt(theirs);
     } else if (!named) {
@@ -180,7 +219,12 @@ final class Lineage {
           if (era != askedIn) {
             return;
           }
-          if (failure != null) {
+          boolean forked =
+              failure == null
+                  ? batches.getFirst().after() != position
+                      || batches.getFirst().chainBefore() != chain
+                  : Failures.cause(failure) instanceof InsideBatchException;
+          if (forked ? stillNeeded.getAsBoolean() : failure != null) {
             env.loop()
                 .schedule(
                     env.jitter(SEAM_RETRY),
@@ -189,10 +233,9 @@ final class Lineage {
                         checkSeam(position, chain);
                       }
                     });
-          } else if (batches.getFirst().after() != position
-              || batches.getFirst().chainBefore() != chain) {
+          } else if (forked) {
             LOG.warn("the log through position {} is of another history: forgetting it", position);
-            forgetHeld(Objects.requireNonNull(live.catalog()));
+            giveUp(Objects.requireNonNull(live.catalog()));
           }
         });
   }
@@ -243,7 +286,9 @@ final class Lineage {
   }
 
   private void adopt(Catalog catalog) {
-    file.save(catalog);
+    if (!aside) {
+      file.save(catalog);
+    }
     announce(catalog);
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +112,13 @@ public final class Uplink {
   }
 
   /** See {@link Lineage}. Safe on any thread. */
-  public void keepFormerLogWhile(BooleanSupplier needed) {
-    lineage.keepWhile(needed);
+  public void keepFormerLog(BooleanSupplier reading, LongSupplier provenAsOfNanos) {
+    lineage.keepFormer(reading, provenAsOfNanos);
+  }
+
+  /** Reads no more of what the disk holds. */
+  public void setFormerLogAside() {
+    lineage.setAside();
   }
 
   /** Counts these children in reports, and drops them when the log is replaced. */

@@ -1,0 +1,294 @@
+package io.tidemark.rig.sim;
+
+import static io.tidemark.core.Health.State.LIVE;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.origin.control.Command;
+import io.tidemark.replica.Observer;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.TableView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which versions a host comes to serve, when it has been away, objects, or changes logs. */
+class AdmissionStoriesTest {
+  private Simulation sim = new Simulation(5);
+  private Fleet fleet = new Fleet(sim, 1, 2, 2);
+  private final Set<Long> bad = new TreeSet<>();
+  private final List<Long> reviewed = new ArrayList<>();
+  private final List<Long> switches = new ArrayList<>();
+  private boolean checking = true;
+
+  private void start() {
+    host().observer =
+        new Observer() {
+          @Override
+          public void onSwitched(long version, long position) {
+            assertThat(ready()).as("views open when it hears of a switch").isTrue();
+            switches.add(version);
+          }
+
+          @Override
+          public CompletableFuture<Optional<String>> review(TableView staged) {
+            try (var view = staged.open()) {
+              reviewed.add(view.version());
+              return CompletableFuture.completedFuture(
+                  Optional.of("it is bad").filter(_ -> bad.contains(view.version())));
+            }
+          }
+        };
+    fleet.start();
+    sim.afterEachEvent(() ->
+        fleet.subscribers().stream()
+            .map(SimSubscriber::reader)
+            .filter(reader -> checking && reader != null)
+            .forEach(Reader::check));
+    until(() -> host().health().state() == LIVE);
+    sim.runFor(ofSeconds(2));
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  @Test
+  void aRestartTakesTheSnapshotRoundALinkThatItVetoes() {
+    start();
+    bad.add(2L);
+    restartAfterTwoNights();
+    until(() -> ready() && host().health().version() == 3);
+    assertThat(reviewed).containsExactly(1L, 2L, 3L);
+    assertThat(switches).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aRestartChecksEachLinkAtItsOwnPositionAndNeedsNoSnapshot() {
+    start();
+    restartAfterTwoNights();
+    until(() -> ready() && host().health().version() == 3);
+    assertThat(reviewed).containsExactly(1L, 2L, 3L);
+    assertThat(host().subscription().replica().counts().snapshotLoads()).isZero();
+  }
+
+  /** With so little log between them that the deltas are the cheaper way. */
+  private void restartAfterTwoNights() {
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    host().host.kill();
+    for (int night = 0; night < 2; night++) {
+      fleet.write(List.of(Change.increment(Traffic.key(0), "nights", 1)));
+      until(fleet::isIdle);
+      refresh();
+    }
+    fleet.writing(true);
+    sim.runFor(ofSeconds(2));
+    host().start();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLinkOverAWrongTableIsNeverServed(boolean writing) {
+    start();
+    checking = false;
+    fleet.writing(writing);
+    sim.runFor(ofSeconds(2));
+    fleet.isolate(List.of(host()));
+    refresh();
+    refresh();
+    sim.runFor(ofSeconds(10));
+    var table = host().subscription().replica().table();
+    table.apply(List.of(Change.increment("never-written", "seen", 1)), table.position());
+    fleet.healNetwork();
+    until(() -> host().health().state() == LIVE && host().health().version() == 3);
+    assertThat(switches).containsExactly(1L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itGoesStraightToARollbackThatIsStillRolling(boolean oneWave) {
+    start();
+    fleet.isolate(List.of(host()));
+    refresh();
+    fleet.subscribers().getLast().host.pause();
+    fleet.rollBack(oneWave);
+    until(() -> fleet.catalog().rollout() != null);
+    fleet.command(new Command.Steer(3, true));
+    sim.runFor(ofSeconds(1));
+    fleet.healNetwork();
+    until(() -> host().health().version() == 3);
+    assertThat(fleet.catalog().live()).isEqualTo(2);
+    assertThat(switches).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aFirstLoadIsReviewedAndWaitsForAVersionThatItAccepts() {
+    start();
+    host().host.kill();
+    host().wipe();
+    bad.add(2L);
+    refresh();
+    host().start();
+    sim.runFor(ofSeconds(5));
+    assertThat(ready()).isFalse();
+    assertThat(host().health().reason()).contains("version 2 was vetoed");
+    refresh();
+    until(this::ready);
+    assertThat(reviewed).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aHostWithAReviewKeepsItsTableForASmallVersionThatFitsOnlyInItsPlace() {
+    start();
+    fleet.writing(false);
+    fleet.publish(blobs("large", 800));
+    until(() -> fleet.isSettled() && host().health().version() == 2);
+    long taken = host().subscription().replica().counts().memoryBytes();
+    sim.runFor(ofSeconds(30));
+    host().table = host().table.withMemoryCapBytes(taken + (6 << 20));
+    host().start();
+    until(this::ready);
+    bad.add(3L);
+    fleet.publish(blobs("small", 190));
+    until(() -> host().health().reason().contains("memory"));
+    sim.afterEachEvent(() -> assertThat(ready()).isTrue());
+    sim.runFor(ofSeconds(40));
+  }
+
+  private static Map<String, Map<String, String>> blobs(String name, int count) {
+    return IntStream.range(0, count)
+        .boxed()
+        .collect(toMap(i -> name + i, _ -> Map.of("blob", "x".repeat(60_000))));
+  }
+
+  @Test
+  void anAdoptionIsReviewedAndRolledForwardBeforeItIsServed() {
+    start();
+    UUID former = host().health().logId();
+    bad.add(1L);
+    fleet.recreateLog();
+    until(fleet::isSettled);
+    fleet.adopt();
+    until(() -> host().health().reason().contains("vetoed"));
+    assertThat(host().health().logId()).isEqualTo(former);
+
+    fleet.isolate(List.of(host()));
+    refresh();
+    sim.runFor(ofSeconds(10));
+    long saved = fleet.truth().head();
+    fleet.healNetwork();
+    until(() -> !former.equals(host().health().logId()));
+    assertThat(host().health().position()).isGreaterThanOrEqualTo(saved);
+  }
+
+  @Test
+  void besideRecreatedOriginsEveryRestartRebuildsTheLastState() {
+    start();
+    refresh();
+    fleet.writing(false);
+    sim.runFor(ofSeconds(1));
+    long served = host().health().position();
+    fleet.recreateLog();
+    for (int restart = 0; restart < 3; restart++) {
+      until(() -> ready() && host().health().reason().contains("adopt"));
+      assertThat(host().health().version()).isEqualTo(2);
+      assertThat(host().health().position()).isEqualTo(served);
+      sim.runFor(ofSeconds(1));
+      host().host.powerLoss();
+      host().start();
+    }
+    until(fleet::isSettled);
+    fleet.adopt();
+    until(() -> fleet.truth().logId().equals(host().health().logId()));
+  }
+
+  @Test
+  void restartedFromACheckpointOlderThanALossItAwaitsAdoption() {
+    start();
+    checking = false;
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    long served = host().health().position();
+    host().host.kill();
+    fleet.restoreFirstDay();
+    fleet.writing(true);
+    until(() -> fleet.truth().head() > 3 * served);
+    for (int restart = 0; restart < 2; restart++) {
+      host().host.disk().rate(5_000);
+      host().start();
+      until(this::ready);
+      sim.runFor(ofSeconds(3));
+      assertThat(host().health().position()).isEqualTo(served);
+      assertThat(host().health().reason()).contains("adopt");
+    }
+    host().host.disk().rate(0);
+    fleet.adopt();
+    until(() -> host().health().state() == LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void absencesVetoesQueuedBuildsAndRollbacksKeepEveryInvariant(long seed) {
+    sim = new Simulation(seed);
+    fleet = new Fleet(sim, 1, 1, 3);
+    start();
+    var random = sim.random();
+    for (int step = 0; step < 50; step++) {
+      SimSubscriber some = fleet.subscribers().get(random.nextInt(3));
+      switch (random.nextInt(12)) {
+        case 0 -> some.host.kill();
+        case 1 -> fleet.isolate(List.of(some));
+        case 2 -> fleet.healNetwork();
+        case 3, 4 -> some.start();
+        case 5, 6 -> fleet.rollBack(random.nextBoolean());
+        case 7 -> bad.add(fleet.control().history().next());
+        default -> fleet.refresh(0.1, random.nextBoolean());
+      }
+      sim.runFor(ofMillis(random.nextLong(1500)));
+    }
+    fleet.healNetwork();
+    fleet.subscribers().stream().filter(each -> !each.host.isUp()).forEach(Member::start);
+    sim.runUntil(fleet::isSettled, ofMinutes(5));
+    bad.removeIf(version -> version >= fleet.control().history().next());
+    refresh();
+    until(() ->
+        fleet.subscribers().stream()
+            .map(SimSubscriber::health)
+            .allMatch(each -> each.state() == LIVE && each.version() == fleet.catalog().live()));
+  }
+
+  private SimSubscriber host() {
+    return fleet.subscribers().getFirst();
+  }
+
+  private boolean ready() {
+    return host().subscription().replica().ready();
+  }
+
+  private void refresh() {
+    fleet.refresh(0.1);
+    until(fleet::isSettled);
+  }
+
+  private void until(BooleanSupplier condition) {
+    sim.tryUntil(condition, ofSeconds(90));
+    assertThat(condition.getAsBoolean()).as("%s", host().health()).isTrue();
+  }
+}

@@ -167,7 +167,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     } catch (Failure outcomeUnknown) {
       throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);
     } catch (RefusedException e) {
-      if (!e.code().equals("not_newer")) {
+      if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
         throw e;
       }
     }

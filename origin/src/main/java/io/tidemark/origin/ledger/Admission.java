@@ -34,7 +34,7 @@ record Admission(
           "too_many_sources", "the stamp would pass the cap of " + Sources.CAP + " sources");
     }
     for (Source source : stampable()) {
-      refusal = refusal != null ? refusal : judge(source, stamp(offsets, source), build.premises());
+      refusal = refusal != null ? refusal : judge(source, stamp(offsets, source), build);
     }
     return refusal != null ? refusal : judgeFormerLog(build.premises());
   }
@@ -69,7 +69,8 @@ record Admission(
         || (seed != null && (id.equals(seed.id()) || id.startsWith(seed.id() + "-v")));
   }
 
-  private @Nullable Refusal judge(Source source, long offset, Premises premises) {
+  private @Nullable Refusal judge(Source source, long offset, Build build) {
+    Premises premises = build.premises();
     String name = "\"" + source.name() + "\"";
     Coverage coverage = sources.coverage(source.name());
     boolean wrote = source.offset() != offset || sources.lastChange(source.name()) >= 0;
@@ -99,15 +100,16 @@ record Admission(
           "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, so the table would lack those between. Build again from later input, or to go without them add %s"
               .formatted(offset, name, coverage.floor(), Guess.GAP.flag()));
     }
-    return judgeReplays(name, coverage, offset, premises);
+    return judgeReplays(name, coverage, offset, build);
   }
 
   private static @Nullable Refusal judgeReplays(
-      String name, Coverage coverage, long offset, Premises premises) {
+      String name, Coverage coverage, long offset, Build build) {
+    Premises premises = build.premises();
     Span replayed = coverage.replayedWithin(offset);
-    if (replayed == null || premises.followed() != null) {
+    if (replayed == null) {
       return null;
-    } else if (!premises.forces(Guess.REPLAYED)) {
+    } else if (premises.followed() == null && !premises.forces(Guess.REPLAYED)) {
       return new Refusal(
           "replayed_records",
           "the build has read past what was set aside and replayed at %s of the source %s, so its own reading of that takes the replay's place. If the job uses such records, add %s. If it skips them, add that too, and then send the mended records to the topic"
@@ -118,8 +120,9 @@ record Admission(
                   name,
                   Guess.REPLAYED.flag()));
     }
-    // The new version would take that replay from the log, on top of the job's reading.
-    return coverage.replayedAt() > premises.position()
+    // A followed table lacks a replay that came after it was cut, which its offsets would claim.
+    // A job's would take one that came after the build from the log, on top of its own reading.
+    return coverage.replayedAt() > (premises.followed() == null ? premises.position() : build.at())
         ? new Refusal(
             "replayed_records",
             "a record of the source %s was replayed during this publish: publish again"

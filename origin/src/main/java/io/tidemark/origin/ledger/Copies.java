@@ -31,26 +31,56 @@ record Copies(Sources sources) {
   private @Nullable Outcome settle(Copy.Reach reach) {
     // A mark shows that a connector here has read the source. An offset may then name two records.
     return reach.rewound() && sources.isMarked(reach.source())
-        ? new Outcome.Refused(
-            Outcome.Reason.IDENTITY_TAKEN,
-            "the source "
-                + reach.source()
-                + " has gone back in the followed cluster while a connector here reads it too, so its records could be applied twice: finish the move without the follower")
+        ? wentBack(reach.source())
         : sources.settle(moving(reach));
+  }
+
+  private static Outcome wentBack(String source) {
+    return new Outcome.Refused(
+        Outcome.Reason.IDENTITY_TAKEN,
+        "the source "
+            + source
+            + " has gone back in the followed cluster while a connector here reads it too, so its records could be applied twice: finish the move without the follower");
+  }
+
+  /** A refusal if a source has used offsets again that a connector here may have read, or null. */
+  @Nullable Outcome settle(Claim.Copied claim, List<Write> writes) {
+    return writes.stream()
+        .filter(write -> !sources.earlier() && isRepeated(write) && !isReplay(write, claim))
+        .filter(write -> sources.coverage(write.source()).mayHaveReadFrom(write.offsets().getFirst()))
+        .findFirst()
+        .map(write -> wentBack(write.source()))
+        .orElse(null);
   }
 
   /** The changes of a copy that are to be saved, which the caller then must do. */
   List<Write> take(Claim.Copied claim, List<Write> writes, long head) {
-    List<Write> lacking = writes.stream().map(this::lacking).toList();
-    if (sources.earlier()) {
-      return lacking;
-    }
-    noteHoles(claim, lacking);
     var taken = new ArrayList<Write>();
-    for (Write write : lacking) {
-      if (write.offsets().isEmpty() || takes(write, isReplay(write, claim), head + 1)) {
-        taken.add(write);
+    for (Write write : writes) {
+      if (sources.earlier() || write.offsets().isEmpty()) {
+        taken.add(lacking(write));
+      } else if (isRepeated(write)) {
+        if (takes(write, isReplay(write, claim), head + 1)) {
+          taken.add(write);
+        }
+      } else {
+        // Release 0.2.0 does not mark the replay of a source's latest record. It falls in a hole.
+        Coverage coverage = sources.coverage(write.source());
+        int from = 0;
+        while (from < write.offsets().size() && coverage.isHole(write.offsets().get(from))) {
+          int to = write.offsets().lastIndexOf(write.offsets().get(from)) + 1;
+          taken.add(slice(write, from, to));
+          takes(taken.getLast(), true, head + 1);
+          from = to;
+        }
+        Write rest = lacking(slice(write, from, write.offsets().size()));
+        if (!rest.offsets().isEmpty() && takes(rest, false, head + 1)) {
+          taken.add(rest);
+        }
       }
+    }
+    if (!sources.earlier()) {
+      noteHoles(claim, taken);
     }
     return taken;
   }
@@ -62,17 +92,21 @@ record Copies(Sources sources) {
     }
     long last = sources.lastChange(write.source());
     int from = (int) write.offsets().stream().takeWhile(offset -> offset <= last).count();
-    int to = write.changes().size();
+    return slice(write, from, write.changes().size());
+  }
+
+  private static Write slice(Write write, int from, int to) {
     return new Write(
         write.changes().subList(from, to), write.source(), write.offsets().subList(from, to));
   }
 
-  /**
-   * The replay of a source's latest record looks like any other write, and so is not among them.
-   */
+  private static boolean isRepeated(Write write) {
+    return write.gap() < 0 && !write.offsets().isEmpty();
+  }
+
+  /** Whether a repeated write is one record's, and not the first after its source went back. */
   private boolean isReplay(Write write, Claim.Copied claim) {
-    return write.gap() < 0
-        && !write.offsets().isEmpty()
+    return write.offsets().getFirst().equals(write.offsets().getLast())
         && !sources.isReused(write.source(), write.offsets().getFirst())
         && claim.sources().stream()
             .noneMatch(reach -> reach.rewound() && reach.source().equals(write.source()));

@@ -33,7 +33,7 @@ final class Coverage {
   /** While this cluster follows another: from the first to the last offset that was read here. */
   private @Nullable Span readHere;
 
-  /** The latest stretches since then that a copy passed with no change, and nothing here read. */
+  /** The latest stretches that a copy passed with no change, and nothing here read. */
   private final List<Span> holes = new ArrayList<>();
 
   void passedUnread(long offset) {
@@ -45,6 +45,7 @@ final class Coverage {
 
   void rewound(long offset) {
     floor = Math.min(floor, offset);
+    holes.removeIf(hole -> hole.through() > offset);
   }
 
   void startedBy(long version) {
@@ -94,7 +95,7 @@ final class Coverage {
   }
 
   void copyPassed(long from, long through) {
-    if (readHere != null && from <= through) {
+    if (from <= through) {
       holes.add(new Span(from, through));
       if (holes.size() > MOST_HOLES) {
         holes.removeFirst();
@@ -104,9 +105,17 @@ final class Coverage {
 
   /** Errs towards yes. */
   boolean wasReadHere(long offset) {
-    return readHere != null
-        && readHere.contains(offset)
-        && holes.stream().noneMatch(hole -> hole.contains(offset));
+    return readHere != null && readHere.contains(offset) && !isHole(offset);
+  }
+
+  /** Whether a feed here has come as far as this offset. */
+  boolean mayHaveReadFrom(long offset) {
+    return readHere != null && readHere.through() >= offset;
+  }
+
+  /** Whether this log is known to have passed the offset with no change, in a copy or its seed. */
+  boolean isHole(long offset) {
+    return holes.stream().anyMatch(hole -> hole.contains(offset));
   }
 
   SourcePast past(Timeline timeline) {

@@ -88,6 +88,8 @@ public final class Ledger {
         Outcome settled = settle(save.claim(), entry);
         if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
           settled = new Replays(sources, control).settle(resolve, save.parts());
+        } else if (settled == null && save.claim() instanceof Claim.Copied copied) {
+          settled = new Copies(sources).settle(copied, save.parts());
         }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);

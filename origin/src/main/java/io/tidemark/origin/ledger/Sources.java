@@ -268,8 +268,10 @@ final class Sources {
           plain ? after + write.changes().size() : write.offsets().getLast(),
           Math::max);
     }
-    return new Write(
-        write.changes(), write.source(), write.offsets(), write.firstPlace(after) - 1 - previous);
+    long gap = write.firstPlace(after) - 1 - previous;
+    // A follower knows a replay by its negative gap, even one of the source's latest record.
+    boolean replay = !earlier && !plain && write.offsets().getFirst() <= offset(write.source());
+    return new Write(write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
   }
 
   /** The highest offset at which a source has had a change; -1 if there is none. */
@@ -328,6 +330,7 @@ final class Sources {
     List<SetAside.Kept> before = byName.getOrDefault(from.name(), Source.unused("")).kept();
     SourcePast past = Objects.requireNonNullElse(from.past(), SourcePast.NONE);
     coverages.put(from.name(), Coverage.of(past));
+    coverage(from.name()).copyPassed(from.lastChange() + 1, from.offset());
     byName.put(
         from.name(),
         new Source(

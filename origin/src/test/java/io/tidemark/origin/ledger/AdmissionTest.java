@@ -364,10 +364,14 @@ class AdmissionTest {
   }
 
   private void copy(Write write, long reach) {
+    assertThat(refusal(copying(write, reach))).isNull();
+  }
+
+  private Proposal copying(Write write, long reach) {
     long after = Math.max(0, ledger.offset(Copy.SOURCE));
     var own = new Claim.Offsets(Copy.SOURCE, ledger.offset(Copy.SOURCE), after + 1, 0, "log");
     var claim = new Claim.Copied(own, List.of(new Copy.Reach("t", "", reach, false)));
-    assertThat(refusal(new Proposal.Save(claim, List.of(write), false, List.of()))).isNull();
+    return new Proposal.Save(claim, List.of(write), false, List.of());
   }
 
   private void copyReplay(long offset) {
@@ -381,6 +385,43 @@ class AdmissionTest {
     copy(change(1), 1);
     assertThat(ledger.head()).isEqualTo(2);
     assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void theReplayOfASourcesLatestRecordIsMarkedToo() {
+    feed(0);
+    apply(move(0, 1, List.of(), junk(1)));
+    apply(replay());
+    assertThat(output.batches.getLast().writes().getFirst().gap()).isNegative();
+  }
+
+  @Test
+  void anUnmarkedReplayIsCopiedThoughAConnectorHereHasSavedLaterRecords() {
+    copy(change(0), 1);
+    feed(3);
+    var both = List.of(Change.delete("replayed"), Change.delete("saved here"));
+    copy(new Write(both, "t", List.of(1L, 3L)), 3);
+    assertThat(output.batches.getLast().changes()).containsExactly(both.getFirst());
+  }
+
+  @Test
+  void aWriteThatReachesPastALostTailIsNotTakenForAReplay() {
+    copy(change(0), 0);
+    feed(5);
+    var again = List.of(Change.delete("a"), Change.delete("b"));
+    assertThat(refusal(copying(new Write(again, "t", List.of(4L, 9L), -1), 9)))
+        .isEqualTo(Reason.IDENTITY_TAKEN);
+  }
+
+  @Test
+  void aFollowedTableByOffsetsIsRefusedIfAReplayWasCopiedSinceItsCut() {
+    copy(change(2), 2);
+    copyReplay(1);
+    for (long at : List.of(1L, 2L)) {
+      var terms = new Terms("", 0, false, true, new Basis(at, Map.of("t", 2L), 0, ""));
+      var premises = new Premises(2, Set.of(), false, Set.of(Guess.values()), false, 7L);
+      assertThat(publish(terms, premises)).isEqualTo(at == 1 ? "replayed_records" : TAKEN);
+    }
   }
 
   @Test

@@ -79,6 +79,19 @@ class SeamStoriesTest {
   }
 
   @Test
+  void recordsAreReplayedInTheOrderOfTheirOffsets() {
+    origin.write(
+        """
+        {"source": "t", "after": 99, "through": 101, "changes": [], "unusable": [
+          {"offset": 101, "error": "tombstone", "key": "k"},
+          {"offset": 100, "error": "not_a_number", "value": "%s"}]}\
+        """
+            .formatted(ADD.formatted(1, "").replace("\"", "\\\"")));
+    assertThat(origin.run("set-aside", "replay", "--all", "--tombstones", "delete").code()).isZero();
+    assertThat(origin.rows()).isEmpty();
+  }
+
+  @Test
   void aReplayCountsOnceWhicheverComesFirst() throws IOException {
     feedJunkAfter(99);
     assertThat(publish(111, 101).code()).isZero();

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
@@ -80,7 +81,7 @@ public final class SetAsideCommand extends Action {
     @Option(names = "--all", description = "Every record that is set aside now.")
     boolean all;
 
-    /** Oldest first. */
+    /** Each source's in the order of their offsets. */
     final List<JsonNode> chosen(Origins origins) {
       if (all != ids.isEmpty()) {
         throw usage("give the records' ids, or else --all");
@@ -95,6 +96,10 @@ public final class SetAsideCommand extends Action {
       if (!missing.isEmpty()) {
         throw new Failure("nothing is set aside under %s, so nothing was done".formatted(missing));
       }
+      // The connector sets refused records aside after malformed ones, so ids are not in order.
+      chosen.sort(
+          Comparator.comparing((JsonNode record) -> record.path("source").asString())
+              .thenComparingLong(record -> record.path("offset").asLong()));
       return chosen;
     }
   }

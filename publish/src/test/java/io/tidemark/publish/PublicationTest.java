@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.origin.control.Terms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -138,6 +139,21 @@ class PublicationTest {
       publication.finish(0, Digest.ZERO.toString());
       assertThat(origin.premises.unheard()).containsExactly("tags-0");
     }
+  }
+
+  @Test
+  void noVersionTakesAMajorityOfDisksBelowTheirReserve() throws IOException {
+    publish(table(100, 10), Stamp.at(0));
+    publish(table(100, 11), Stamp.at(0));
+    var rollback = new Terms("", 1, false, false);
+
+    origin.spareBytes = 10;
+    assertRefused(table(100, 12), Stamp.at(0), "above its reserve");
+    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback)).hasMessageContaining("above its reserve");
+    assertThat(origin.chunks.openWriters).hasValue(0);
+
+    origin.spareBytes = 0;
+    assertThat(new Publisher(origin.site).rebuild(3, rollback).number()).as("writes have stopped anyway").isEqualTo(3);
   }
 
   @Test

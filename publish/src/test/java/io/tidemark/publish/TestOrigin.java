@@ -59,6 +59,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   /** Those of the latest commit, which a real ledger would have judged. */
   Premises premises;
 
+  long spareBytes = Long.MAX_VALUE;
+
   private volatile Erasures erasures = Erasures.NONE;
   private final UUID logId = UUID.randomUUID();
   private final List<Published> published = new ArrayList<>();
@@ -250,6 +252,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public CompletableFuture<?> list(Catalog.Transfer list, long keys) {
     erasures = new Erasures(list, keys, list.position(), erasures.last(), List.of());
     return completedFuture(null);
+  }
+
+  @Override
+  public long spareBytes() {
+    return spareBytes;
   }
 
   @Override

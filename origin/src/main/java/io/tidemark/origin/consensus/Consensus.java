@@ -359,6 +359,11 @@ public final class Consensus {
         : sickness;
   }
 
+  /** What this member's disk has free above its reserve. */
+  public long spareBytes() {
+    return room.spareBytes();
+  }
+
   /** What ails each member that this one finds sick. A leader knows the most. */
   public Map<String, String> sick() {
     return replication.status().sick();

@@ -13,6 +13,7 @@ final class DiskRoom {
   private final Disk disk;
   private final long reserveBytes;
   private volatile boolean low;
+  private volatile long spareBytes = Long.MAX_VALUE;
   private boolean looking;
 
   DiskRoom(Env env, Disk disk, long reserveBytes) {
@@ -36,6 +37,7 @@ final class DiskRoom {
   }
 
   private void judge(long free) {
+    spareBytes = Math.max(0, free - reserveBytes);
     // The margin keeps a disk that hovers at the reserve from flapping.
     boolean now = free < (low ? reserveBytes + reserveBytes / 8 : reserveBytes);
     if (now != low) {
@@ -43,6 +45,11 @@ final class DiskRoom {
           "The disk {}: {} MiB are free", now ? "is nearly full" : "has room again", free >> 20);
       low = now;
     }
+  }
+
+  /** What is free above the reserve; unbounded until that is known. Safe on any thread. */
+  long spareBytes() {
+    return spareBytes;
   }
 
   /** Safe on any thread. */

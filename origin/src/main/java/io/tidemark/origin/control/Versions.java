@@ -40,6 +40,9 @@ public interface Versions {
 
   List<Hold> holds();
 
+  /** What a majority of the origins has free on disk above its reserve. */
+  long spareBytes();
+
   /**
    * The exact current state of a version in service, once it is loaded here and a majority of the
    * origins has the same digest for it. The caller closes it.

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** One frame between origins on the control plane. Any may be lost. */
 record Gossip(String from, Body body) {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   sealed interface Body {}
 

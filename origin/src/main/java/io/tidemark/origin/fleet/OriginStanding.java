@@ -15,6 +15,7 @@ import java.util.Set;
  * @param problem why it is not ready, or what else is wrong; otherwise empty
  * @param sick what it finds wrong with any origin's disk or links, by name
  * @param stored the retained manifests whose chunks are all durable on it
+ * @param spareBytes what its disk has free above its reserve
  */
 public record OriginStanding(
     Outfit outfit,
@@ -24,12 +25,13 @@ public record OriginStanding(
     int children,
     String problem,
     Map<String, String> sick,
-    Set<ChunkId> stored) {
+    Set<ChunkId> stored,
+ long spareBytes) {
   void encode(Encoder out) {
     outfit.encode(out);
     out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
     out.list(sick.entrySet(), (each, to) -> to.string(each.getKey()).string(each.getValue()));
-    out.list(stored, ChunkId::encode);
+    out.list(stored, ChunkId::encode).varint(spareBytes);
   }
 
   static OriginStanding decode(Decoder in) {
@@ -42,6 +44,7 @@ public record OriginStanding(
         in.string(),
         in.list(each -> Map.entry(each.string(), each.string())).stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
-        Set.copyOf(in.list(ChunkId::decode)));
+        Set.copyOf(in.list(ChunkId::decode)),
+ in.varint());
   }
 }

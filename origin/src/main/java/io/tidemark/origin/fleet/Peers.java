@@ -1,5 +1,7 @@
 package io.tidemark.origin.fleet;
 
+import java.util.Comparator;
+import java.util.Objects;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
@@ -113,6 +115,18 @@ public final class Peers {
             .filter(standing -> standing != null && standing.stored().containsAll(manifests))
             .count()
         >= majority;
+  }
+
+  /** What a majority has free above its reserve; unbounded while no majority is heard. */
+  public long spareBytes() {
+    return heard.keySet().stream()
+        .map(this::standing)
+        .filter(Objects::nonNull)
+        .map(OriginStanding::spareBytes)
+        .sorted(Comparator.reverseOrder())
+        .skip(majority - 1L)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether, within about this time, the quorum turns out to share this origin's digest. */

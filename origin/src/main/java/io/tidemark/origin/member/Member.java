@@ -122,7 +122,8 @@ public final class Member implements Peers.Local {
         feed.children(),
         problem(),
         consensus.sick(),
-        keeper.stored());
+        keeper.stored(),
+ consensus.spareBytes());
   }
 
   @Override

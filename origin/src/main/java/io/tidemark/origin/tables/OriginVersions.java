@@ -85,6 +85,11 @@ public record OriginVersions(
   }
 
   @Override
+  public long spareBytes() {
+    return peers.spareBytes();
+  }
+
+  @Override
   public List<Hold> holds() {
     return state.control().holds().all();
   }

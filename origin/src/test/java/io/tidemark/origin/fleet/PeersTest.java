@@ -63,7 +63,7 @@ class PeersTest {
 
     @Override
     public OriginStanding standing() {
-      return new OriginStanding(OUTFIT, equals(c), true, 50, 0, "", Map.of(), stored);
+      return new OriginStanding(OUTFIT, equals(c), true, 50, 0, "", Map.of(), stored, equals(c) ? 1 : equals(a) ? 300 : 20);
     }
 
     @Override
@@ -144,7 +144,7 @@ class PeersTest {
             new Gossip.Reports(List.of(report("x"), report("y"))),
             new Gossip.Stands(
                 new OriginStanding(
-                    OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE))),
+                    OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE), 7)),
             new Gossip.AskDigest(1, 50),
             new Gossip.Digested(RIGHT));
     int refused = 0;

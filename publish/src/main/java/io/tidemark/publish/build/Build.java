@@ -76,7 +76,7 @@ final class Build implements AutoCloseable {
   }
 
   /** {@code instalments} hears of the snapshot's chunks as they come on offer. */
-  void run(RollForward log, Workers workers, Job job, Consumer<ChunkId> instalments) {
+  void run(RollForward log, Workers workers, DiskBudget room, Job job, Consumer<ChunkId> instalments) {
     long bytes = inputs.stream().mapToLong(input -> input.rows().bytes()).sum();
     workers.eachPartition(
         job,
@@ -90,10 +90,19 @@ final class Build implements AutoCloseable {
         },
         part -> {
           add(part);
+          room.check(expectedBytes(part.partition() + 1));
           if (part.partition() % (Partitions.COUNT / MOST_INSTALMENTS) == 0) {
             output(0).offer().ifPresent(instalments);
           }
         });
+  }
+
+  /** What has been written, and once the trend shows, what the rest of the snapshot will add. */
+  private long expectedBytes(int partitions) {
+    long snapshot = output(0).bytes();
+    boolean telling = partitions > Partitions.COUNT / 16 && snapshot > TELLING_BYTES;
+    return outputs.stream().mapToLong(ChunkOutput::bytes).sum()
+        + (telling ? snapshot / partitions * (Partitions.COUNT - partitions) : 0);
   }
 
   private Part write(int partition, List<Rows> tables, RollForward log) {

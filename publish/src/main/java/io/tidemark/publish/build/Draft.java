@@ -82,7 +82,8 @@ public final class Draft implements AutoCloseable {
     try (var fresh = new RollForward(site, after)) {
       RollForward log = sorted != null && sorted.suits(after, position) ? sorted : fresh;
       log.extend(position, job);
-      build.run(log, site.workers(), job, vanguard::add);
+      DiskBudget room = DiskBudget.now(site);
+      build.run(log, site.workers(), room, job, vanguard::add);
       UUID logId = site.catalog().logId();
       BuildTotals totals = totals();
       for (int i = 0; i < inputs.size(); i++) {
@@ -99,6 +100,7 @@ public final class Draft implements AutoCloseable {
                 totals.bytes());
         manifests.add(build.output(i).manifest(table));
       }
+      room.check(manifests.stream().mapToLong(Manifest::bytes).sum());
     } catch (IOException | RuntimeException | Error e) {
       close();
       throw e;

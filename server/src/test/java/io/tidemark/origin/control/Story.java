@@ -149,7 +149,7 @@ public final class Story implements Clock {
         () -> head,
         name ->
             new OriginStanding(
-                Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of()),
+                Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of(), 0),
         () -> sources,
         List::of,
         () -> null,

@@ -7,8 +7,10 @@ follower went on.
 
 **Cause:** The first write reached past the lost tail, so it was not marked as a rewind, and passed for a replay.
 
-**Fix:** A repeated write is a replay only if it has one offset, which the source has not used again here. Any other is refused if
+**Fix:** A repeated write is a replay only if it has one offset, which the source has not used again here. Any other that is not marked as a rewind is refused if
 a feed here has come that far, and the follower stops as documented.
+
+**Tried and dropped:** Refusing marked rewinds by the same rule stopped a follower whose local feed had long ended, in `FollowTest`.
 
 **Test:** `AdmissionTest.aWriteThatReachesPastALostTail…`, which fails without the fix.
 

@@ -11,6 +11,6 @@ got 507. A rollback with no room was built again and again, with 16 elections, a
 as soon as its size, or its trend, passes what a majority has. Where writes have stopped already it need only fit on the disk. The
 snapshots that origins cut by themselves are not covered.
 
-**Test:** `PublicationTest.noVersionTakesAMajority…`.
+**Test:** `PublicationTest.noVersionTakesAMajority…` and `PeersTest.theRoomThatCounts…`.
 
 **Cost:** Gossip of format 3. A rollback can be refused until an operator makes room.

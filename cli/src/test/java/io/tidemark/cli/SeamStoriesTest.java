@@ -87,7 +87,8 @@ class SeamStoriesTest {
           {"offset": 100, "error": "not_a_number", "value": "%s"}]}\
         """
             .formatted(ADD.formatted(1, "").replace("\"", "\\\"")));
-    assertThat(origin.run("set-aside", "replay", "--all", "--tombstones", "delete").code()).isZero();
+    assertThat(origin.run("set-aside", "replay", "--all", "--tombstones", "delete").code())
+        .isZero();
     assertThat(origin.rows()).isEmpty();
   }
 

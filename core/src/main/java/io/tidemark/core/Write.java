@@ -10,7 +10,8 @@ import java.util.List;
  * @param offsets each change's offset in its source; empty when there is no source
  * @param gap how many offsets just before its first held no change of its source; with no source,
  *     how many positions just before it held only erasures and changes that have one. The origins
- *     set it, and it shows that a log whose start is gone lost nothing there. It is negative for a replay, and where a source has gone back
+ *     set it, and it shows that a log whose start is gone lost nothing there. It is negative for a
+ *     replay, and where a source has gone back
  */
 public record Write(List<Change> changes, String source, List<Long> offsets, long gap) {
   public Write {

@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import io.tidemark.origin.control.Terms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -18,6 +17,7 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.export.Export;
@@ -149,11 +149,14 @@ class PublicationTest {
 
     origin.spareBytes = 10;
     assertRefused(table(100, 12), Stamp.at(0), "above its reserve");
-    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback)).hasMessageContaining("above its reserve");
+    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback))
+        .hasMessageContaining("above its reserve");
     assertThat(origin.chunks.openWriters).hasValue(0);
 
     origin.spareBytes = 0;
-    assertThat(new Publisher(origin.site).rebuild(3, rollback).number()).as("writes have stopped anyway").isEqualTo(3);
+    assertThat(new Publisher(origin.site).rebuild(3, rollback).number())
+        .as("writes have stopped anyway")
+        .isEqualTo(3);
   }
 
   @Test

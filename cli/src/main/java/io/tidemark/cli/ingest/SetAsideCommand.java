@@ -1,6 +1,5 @@
 package io.tidemark.cli.ingest;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -26,7 +26,7 @@ public record OriginStanding(
     String problem,
     Map<String, String> sick,
     Set<ChunkId> stored,
- long spareBytes) {
+    long spareBytes) {
   void encode(Encoder out) {
     outfit.encode(out);
     out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
@@ -45,6 +45,6 @@ public record OriginStanding(
         in.list(each -> Map.entry(each.string(), each.string())).stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
         Set.copyOf(in.list(ChunkId::decode)),
- in.varint());
+        in.varint());
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.origin.fleet;
 
-import java.util.Comparator;
-import java.util.Objects;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
@@ -15,8 +13,10 @@ import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

@@ -43,11 +43,19 @@ record Copies(Sources sources) {
             + " has gone back in the followed cluster while a connector here reads it too, so its records could be applied twice: finish the move without the follower");
   }
 
-  /** A refusal if a source has used offsets again that a connector here may have read, or null. */
+  /**
+   * A refusal, or null. A write that reaches past a source's lost tail is not marked as a rewind,
+   * and a connector here may have read its records.
+   */
   @Nullable Outcome settle(Claim.Copied claim, List<Write> writes) {
     return writes.stream()
-        .filter(write -> !sources.earlier() && isRepeated(write) && !isReplay(write, claim))
-        .filter(write -> sources.coverage(write.source()).mayHaveReadFrom(write.offsets().getFirst()))
+        .filter(write ->
+            !sources.earlier()
+                && isRepeated(write)
+                && !isReplay(write, claim)
+                && !isRewound(write, claim))
+        .filter(
+            write -> sources.coverage(write.source()).mayHaveReadFrom(write.offsets().getFirst()))
         .findFirst()
         .map(write -> wentBack(write.source()))
         .orElse(null);
@@ -108,8 +116,12 @@ record Copies(Sources sources) {
   private boolean isReplay(Write write, Claim.Copied claim) {
     return write.offsets().getFirst().equals(write.offsets().getLast())
         && !sources.isReused(write.source(), write.offsets().getFirst())
-        && claim.sources().stream()
-            .noneMatch(reach -> reach.rewound() && reach.source().equals(write.source()));
+        && !isRewound(write, claim);
+  }
+
+  private static boolean isRewound(Write write, Claim.Copied claim) {
+    return claim.sources().stream()
+        .anyMatch(reach -> reach.rewound() && reach.source().equals(write.source()));
   }
 
   /** Ends the wait of whatever a connector here has set aside at the offsets of a write. */

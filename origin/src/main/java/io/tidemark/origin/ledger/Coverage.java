@@ -46,6 +46,9 @@ final class Coverage {
   void rewound(long offset) {
     floor = Math.min(floor, offset);
     holes.removeIf(hole -> hole.through() > offset);
+    if (readHere != null && readHere.through() > offset) {
+      readHere = readHere.from() > offset ? null : new Span(readHere.from(), offset);
+    }
   }
 
   void startedBy(long version) {

@@ -271,7 +271,8 @@ final class Sources {
     long gap = write.firstPlace(after) - 1 - previous;
     // A follower knows a replay by its negative gap, even one of the source's latest record.
     boolean replay = !earlier && !plain && write.offsets().getFirst() <= offset(write.source());
-    return new Write(write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
+    return new Write(
+        write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
   }
 
   /** The highest offset at which a source has had a change; -1 if there is none. */

@@ -123,7 +123,7 @@ public final class Member implements Peers.Local {
         problem(),
         consensus.sick(),
         keeper.stored(),
- consensus.spareBytes());
+        consensus.spareBytes());
   }
 
   @Override

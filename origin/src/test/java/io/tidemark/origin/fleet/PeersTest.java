@@ -63,7 +63,16 @@ class PeersTest {
 
     @Override
     public OriginStanding standing() {
-      return new OriginStanding(OUTFIT, equals(c), true, 50, 0, "", Map.of(), stored, equals(c) ? 1 : equals(a) ? 300 : 20);
+      return new OriginStanding(
+          OUTFIT,
+          equals(c),
+          true,
+          50,
+          0,
+          "",
+          Map.of(),
+          stored,
+          equals(c) ? 1 : equals(a) ? 300 : 20);
     }
 
     @Override
@@ -88,6 +97,12 @@ class PeersTest {
       assertThat(origin.watch.survey().heard("sub-0")).isEqualTo(report("sub-0"));
       assertThat(origin.watch.survey().sightings()).hasSize(10);
     }
+  }
+
+  @Test
+  void theRoomThatCountsIsWhatAMajorityHas() {
+    sim.runFor(Duration.ofSeconds(2));
+    assertThat(c.peers.spareBytes()).isEqualTo(20);
   }
 
   @Test

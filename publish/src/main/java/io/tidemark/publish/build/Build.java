@@ -76,7 +76,8 @@ final class Build implements AutoCloseable {
   }
 
   /** {@code instalments} hears of the snapshot's chunks as they come on offer. */
-  void run(RollForward log, Workers workers, DiskBudget room, Job job, Consumer<ChunkId> instalments) {
+  void run(
+      RollForward log, Workers workers, DiskBudget room, Job job, Consumer<ChunkId> instalments) {
     long bytes = inputs.stream().mapToLong(input -> input.rows().bytes()).sum();
     workers.eachPartition(
         job,

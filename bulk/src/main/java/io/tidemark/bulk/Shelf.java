@@ -91,7 +91,12 @@ final class Shelf {
           }
           then.accept(outcome);
         },
-        _ -> then.accept(sound.get() ? Outcome.NOT_STORED : Outcome.CORRUPT));
+        // On a disk that hangs, the work may never have begun.
+        _ ->
+            then.accept(
+                sound.get() || ChunkId.of(bytes).equals(chunk.id())
+                    ? Outcome.NOT_STORED
+                    : Outcome.CORRUPT));
   }
 
   /** No chunk waits for this, so a slow disk does not slow the download. */
@@ -188,7 +193,7 @@ final class Shelf {
   }
 
   private <T> void run(Work<T> work, Consumer<T> then, Consumer<Exception> failed) {
-    site.offload(
+    site.disk.call(
         () -> work.on(chunks()),
         value -> {
           if (!closed) {

@@ -12,14 +12,17 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Chunks on disks that fill, break, crawl and lose power. */
@@ -82,6 +85,35 @@ class DiskTest {
     await(load.download.stored());
     subscriber.restart();
     assertHoldsTheTable(subscriber);
+  }
+
+  @Test
+  void aSubscriberWhoseDiskHangsSaysSoAndLoadsFromMemory() {
+    var held = new ArrayList<Runnable>();
+    var hangs = new AtomicBoolean(true);
+
+    subscriber.tamper =
+        env ->
+            new Env(
+                env.clock(),
+                env.loop(),
+                task -> {
+                  if (hangs.get()) {
+                    held.add(() -> env.workers().execute(task));
+                  } else {
+                    env.workers().execute(task);
+                  }
+                },
+                env.network(),
+                env.random());
+    assertThat(fleet.finish(subscriber.restart().load(table))).isLessThan(15);
+    assertThat(subscriber.bulk.problem()).contains("does not answer");
+
+    fleet.sim.runFor(Duration.ofSeconds(3));
+    hangs.set(false);
+    held.forEach(Runnable::run);
+    fleet.sim.runUntil(() -> subscriber.bulk.problem() == null, Fleet.LIMIT);
+    await(subscriber.fetch(table).stored());
   }
 
   @Test

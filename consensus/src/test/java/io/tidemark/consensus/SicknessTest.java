@@ -222,6 +222,28 @@ class SicknessTest {
   }
 
   @Test
+  void aFollowerThatTheLeaderCannotReachIsNamedByAll() {
+    var fleet = new Fleet(seed, 3).settle();
+    Origin leader = fleet.leader();
+    Origin leftOut = fleet.follower();
+    fleet.sim.network().block(List.of(leader.host), List.of(leftOut.host));
+    fleet.sim.runFor(ofSeconds(5));
+    assertThat(fleet.origins).allMatch(origin -> origin.status().sick().containsKey(leftOut.name));
+
+    fleet.sim.network().heal();
+    fleet.sim.runUntil(() -> leader.status().sick().isEmpty(), ofSeconds(15));
+  }
+
+  @Test
+  @ExpectedToFail("when few packets happen to be lost at first, a lossy leader stays for over 2 s")
+  void aLossyLeaderIsReplacedInTimeHoweverTheLossesFall() {
+    for (int size : new int[] {3, 5}) {
+      var fleet = new Fleet(174, size).settle();
+      endure(fleet, fleet.leader(), Sickness.LOSSY_LINK);
+    }
+  }
+
+  @Test
   void aLeaderThatHearsNobodyMakesWay() {
     var fleet = new Fleet(seed, 3).settle();
     Origin deaf = fleet.leader();

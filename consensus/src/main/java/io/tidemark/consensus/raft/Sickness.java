@@ -48,6 +48,7 @@ final class Sickness {
   /** A leader that has been prompt for so long shows that changing leaders helps. */
   private static final long CALM = 5 * SECOND;
 
+  private static final long LEFT_OUT = 3 * SECOND;
   private static final long RESIGNED = 2 * SECOND;
   private static final long TRY_AGAIN = 60 * SECOND;
 
@@ -74,6 +75,13 @@ final class Sickness {
   private long gaveUpAt = Time.LONG_AGO;
   private int vainChanges;
 
+  /** Where this log and the furthest of the peers' last ended, and since when. */
+  private EntryId ownLast = EntryId.NONE;
+
+  private EntryId peersLast = EntryId.NONE;
+  private long keptUpAt;
+  private long peersMovedAt = Time.LONG_AGO;
+
   Sickness(Self self) {
     this.self = self;
     this.time = self.time;
@@ -99,6 +107,7 @@ final class Sickness {
       PeerWatch watch = watches[peer];
       grades[peer] = (byte) (watch == null ? 0 : watch.grade());
     }
+    compareLogs();
     commonHiccups = commonHiccups * COMMON_FADE + fewestHiccups() * (1 - COMMON_FADE);
     for (int member = 0; member < self.size; member++) {
       if (hasPoorLinks(member)) {
@@ -121,6 +130,24 @@ final class Sickness {
               self.life, time.clock(), time.unbroken(), echo, trouble, grades, self.log.last()));
     }
     return true;
+  }
+
+  private void compareLogs() {
+    EntryId furthest = EntryId.NONE;
+    for (int peer : self.peers) {
+      PeerWatch watch = watches[peer];
+      furthest = watch == null ? furthest : furthest.max(watch.pulse().last());
+    }
+    if (!furthest.equals(peersLast)) {
+      peersLast = furthest;
+      peersMovedAt = time.now();
+    }
+    if (!self.log.last().equals(ownLast)
+        || !ownLast.isBelow(furthest)
+        || time.since(peersMovedAt) > GONE) {
+      ownLast = self.log.last();
+      keptUpAt = time.now();
+    }
   }
 
   void onPulse(int from, Pulse pulse) {
@@ -232,7 +259,14 @@ final class Sickness {
 
   private @Nullable String ownTrouble() {
     String disk = self.storage.trouble();
-    return disk == null && self.isCrowded() ? "it has long been unable to take a snapshot" : disk;
+    if (disk != null) {
+      return disk;
+    }
+    if (self.isCrowded()) {
+      return "it has long been unable to take a snapshot";
+    }
+    // It may hear all but the leader, and be heard by all, so that no pulse shows it.
+    return time.since(keptUpAt) > LEFT_OUT ? "its link from the leader brings no entries" : null;
   }
 
   /** What is wrong with a member, in words, or null. */

@@ -22,6 +22,9 @@ public record Status(
     boolean leading,
     @Nullable String waitingFor,
     Map<String, String> sick) {
+  /** The words for a member whose disk hangs. */
+  public static final String HUNG_DISK = "its disk does not answer";
+
   public static final Status OPENING =
       new Status(null, false, 0, null, false, "its journal to be read", Map.of());
 }

@@ -212,7 +212,7 @@ final class Storage {
     }
     boolean busy = ballots.busy || entries.busy;
     if (busy && time.since(promptUntil) > SLOW_FOR) {
-      return "its disk does not answer";
+      return Status.HUNG_DISK;
     }
     boolean overdue = busy && time.now() > promptUntil;
     return (overdue ? slowForNow() : slowFor) > SLOW_FOR ? "its disk is slow" : null;

@@ -23,6 +23,7 @@ import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.history.LostLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -275,6 +276,11 @@ public final class Consensus {
   }
 
   private CompletableFuture<byte[]> commit(Proposal proposal) {
+    if (Status.HUNG_DISK.equals(sickness()) && !caughtUp()) {
+      // Builds, exports and their polls all pass here, and would wait for the disk for ever.
+      return CompletableFuture.failedFuture(
+          new IOException("this origin is out of service: " + Status.HUNG_DISK));
+    }
     CompletableFuture<byte[]> answer =
         submit(proposal, COMMAND_DEADLINE)
             .thenCompose(outcome -> {

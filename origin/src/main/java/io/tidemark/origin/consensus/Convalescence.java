@@ -1,12 +1,14 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.consensus.raft.Status;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a sick member out of service while its own ticks are late, so that its callers and children
- * go elsewhere. It returns once it is well, or its ticks have been prompt for a while.
+ * Takes a sick member out of service while its own ticks are late or its disk hangs, so that its
+ * callers and children go elsewhere. It returns once it is well, or its ticks have been prompt for
+ * a while.
  */
 final class Convalescence {
   private static final long LATE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -27,7 +29,7 @@ final class Convalescence {
     // If all are sick, callers have nowhere better to go.
     if (sickness == null || (members > 1 && sick.size() == members)) {
       restUntilNanos = Long.MIN_VALUE;
-    } else if (lastTickNanos < nowNanos - LATE_NANOS) {
+    } else if (lastTickNanos < nowNanos - LATE_NANOS || sickness.equals(Status.HUNG_DISK)) {
       restUntilNanos = nowNanos + REST_NANOS;
     }
     return nowNanos < restUntilNanos ? sickness : null;

@@ -2,6 +2,7 @@ package io.tidemark.origin.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.consensus.raft.Status;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,12 @@ class ConvalescenceTest {
     assertThat(member.review(CHOKED, 0, 2 * SECOND)).isEqualTo("choked");
     assertThat(member.review(CHOKED, 3 * SECOND, 3 * SECOND)).isEqualTo("choked");
     assertThat(member.review(CHOKED, 6 * SECOND, 6 * SECOND)).isNull();
+  }
+
+  @Test
+  void aHungDiskKeepsAMemberOutThoughItTicksFromMemory() {
+    assertThat(member.review(Map.of("a", Status.HUNG_DISK), SECOND, SECOND))
+        .isEqualTo(Status.HUNG_DISK);
   }
 
   @Test

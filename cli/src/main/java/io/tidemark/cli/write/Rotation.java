@@ -109,6 +109,11 @@ final class Rotation {
   private Plan copied(FeedFile copy, @Nullable FeedFile self, List<FeedFile> chain)
       throws IOException, Doubt {
     OpenFeed feed = feeds.of(copy);
+    if (mayHaveMissedFiles(copy, chain)) {
+      throw new Doubt(
+          "%s has been rotated several times, and the files that were saved last are gone, so others may be missing before %s. Put those back. Or save the rotated files with `tidemark write`, oldest first, and then, as for %s, %s"
+              .formatted(folder.path, copy, folder.path, ANEW));
+    }
     if (self != null && feeds.of(self).startsWithAllOf(feed)) {
       var doubt =
           new Doubt(
@@ -131,6 +136,15 @@ final class Rotation {
       }
     }
     return planAt(new Spot(copy, feed), chain);
+  }
+
+  /** Whether nothing shows that the oldest file left is the current one, and not a later one. */
+  private boolean mayHaveMissedFiles(FeedFile oldest, List<FeedFile> chain) {
+    return !survey.isWatched()
+        && !mark.telling()
+        && !survey.finished.isEmpty()
+        && survey.finished.stream().allMatch(spot -> spot.file() == null)
+        && chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
   }
 
   private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {

@@ -29,11 +29,22 @@ class TailTest extends FeedStory {
   @MethodSource("seeds")
   void ordinaryRotationsSaveEveryLineOnceWithNoQuestion(long seed) throws IOException {
     var random = new Random(seed * 7919);
+    int kept = random.nextBoolean() ? 4 : 30;
+    try {
+      rotateForDays(seed, random, kept);
+    } catch (Failure question) {
+      // The one fair question: it was down until every file that it knew had been removed.
+      assertThat(question).hasMessageContaining("may be missing");
+      assertThat(kept).isEqualTo(4);
+      assertThat(saved).isEqualTo(written.subList(0, saved.size()));
+    }
+  }
+
+  private void rotateForDays(long seed, Random random, int kept) throws IOException {
     boolean copies = (seed & 1) != 0;
     boolean dated = (seed & 2) != 0;
     boolean alike = (seed & 4) != 0;
     long packs = (seed >> 3) % 3;
-    int kept = random.nextBoolean() ? 4 : 30;
     Path delayed = null;
     int missed = 0;
     follow();
@@ -169,6 +180,23 @@ class TailTest extends FeedStory {
     stamp(Files.write(rotated(2), Files.readAllBytes(packed)));
     Files.delete(packed);
     assertAllSavedOnce();
+  }
+
+  @Test
+  void filesThatWereRemovedBeforeTheyWereReadAreAQuestion() throws IOException {
+    append(feed, "a");
+    follow();
+    pack(rename(rotated(1)));
+    follow();
+    stop();
+    for (int day = 0; day < 3; day++) {
+      append(feed, "day-" + day);
+      shift(2);
+      pack(rename(rotated(1)));
+    }
+
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    assertThat(saved).hasSize(1);
   }
 
   @Test

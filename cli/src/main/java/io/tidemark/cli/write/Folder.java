@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,14 @@ final class Folder {
             .map(FeedFile::rank)
             .collect(Collectors.toSet());
     rotated.removeIf(file -> file.isPacked() && plain.contains(file.rank()));
+    // The path may be a link to the current dated file. Later dates are then still to come.
+    for (FeedFile target : List.copyOf(rotated)) {
+      if (live != null && target.id().mayBe(live.id())) {
+        rotated.removeIf(file -> file.equals(target) || Order.isLaterDate(file, target));
+      }
+    }
+    var ids = new HashSet<FileId>();
+    rotated.removeIf(file -> !ids.add(file.id()));
     return new Listing(rotated, live);
   }
 

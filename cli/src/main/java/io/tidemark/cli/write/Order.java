@@ -30,6 +30,10 @@ enum Order implements Comparator<FeedFile> {
     return TIMES;
   }
 
+  static boolean isLaterDate(FeedFile file, FeedFile than) {
+    return all(List.of(file, than), DATE) && NAMES.compare(file, than) > 0;
+  }
+
   /** Whether the names of all these files can be compared in this way. */
   boolean ranks(List<FeedFile> files) {
     return this != TIMES && (all(files, NUMBER) || (this == NAMES && all(files, DATE)));

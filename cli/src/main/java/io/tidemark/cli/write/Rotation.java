@@ -149,7 +149,11 @@ final class Rotation {
 
   private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {
     int after = chain.indexOf(current.file()) + 1;
-    return new Plan(current, after < chain.size() ? checked(chain.get(after)) : null);
+    // A link may still lead to a file that is finished.
+    boolean ends =
+        after == chain.size()
+            || place.finished().stream().anyMatch(old -> chain.get(after).id().isSurely(old.file()));
+    return new Plan(current, ends ? null : checked(chain.get(after)));
   }
 
   /** A file is begun at its first line only if it is no copy of one that was saved. */

@@ -199,6 +199,27 @@ class TailTest extends FeedStory {
     assertThat(saved).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aPathThatIsALinkToTheCurrentDatedFileIsReadOnce(boolean hard, boolean alike) throws IOException {
+    for (int day = 1; day < 9; day++) {
+      Path dated = stamp(Files.createFile(dir.resolve("feed-2027-01-0" + day + ".jsonl")));
+      if (day % 3 == 0) {
+        append(dated, alike ? "same" : "early-" + day);
+        followFor(10);
+      } else if (day % 4 == 0) {
+        stop();
+      }
+      Files.delete(feed);
+      var _ = hard ? Files.createLink(feed, dated) : Files.createSymbolicLink(feed, dated);
+      if (day != 2) {
+        append(dated, alike ? "same" : "day-" + day);
+      }
+      follow();
+    }
+    assertAllSavedOnce();
+  }
+
   @Test
   void numbersThatRiseAreFollowedToo() throws IOException {
     append(feed, "start");

@@ -152,7 +152,8 @@ final class Rotation {
     // A link may still lead to a file that is finished.
     boolean ends =
         after == chain.size()
-            || place.finished().stream().anyMatch(old -> chain.get(after).id().isSurely(old.file()));
+            || place.finished().stream()
+                .anyMatch(old -> chain.get(after).id().isSurely(old.file()));
     return new Plan(current, ends ? null : checked(chain.get(after)));
   }
 

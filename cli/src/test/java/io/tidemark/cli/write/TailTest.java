@@ -201,7 +201,8 @@ class TailTest extends FeedStory {
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void aPathThatIsALinkToTheCurrentDatedFileIsReadOnce(boolean hard, boolean alike) throws IOException {
+  void aPathThatIsALinkToTheCurrentDatedFileIsReadOnce(boolean hard, boolean alike)
+      throws IOException {
     for (int day = 1; day < 9; day++) {
       Path dated = stamp(Files.createFile(dir.resolve("feed-2027-01-0" + day + ".jsonl")));
       if (day % 3 == 0) {

@@ -36,7 +36,7 @@ final class Session {
 
   private static final Duration SURELY_KEPT = Duration.ofHours(23);
 
-  private static final Pattern ID = Pattern.compile("(.*/)(\\d{1,18})");
+  private static final Pattern ID = Pattern.compile("(.*/)(\\d{1,18})(-.*)?");
 
   private final Carrier carrier;
   private final Runnable onWentBack;

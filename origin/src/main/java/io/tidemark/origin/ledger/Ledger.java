@@ -125,8 +125,9 @@ public final class Ledger {
             case Proposal.FinishSeed finish -> finishSeed(finish.id());
             case Proposal.Proof proof -> prove(proof);
             case Proposal.Beat beat -> beat(beat);
-            case Proposal.OpenWriter _ ->
-                new Outcome.Answered(index, writers.open(id, wallMillis).getBytes(UTF_8));
+            case Proposal.OpenWriter open ->
+                new Outcome.Answered(
+                    index, writers.open(id, open.drawn(), wallMillis).getBytes(UTF_8));
             case Proposal.Command command ->
                 new Outcome.Answered(
                     index,

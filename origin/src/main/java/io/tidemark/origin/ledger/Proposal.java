@@ -37,8 +37,13 @@ public sealed interface Proposal {
     }
   }
 
-  /** Asks for a new generated writer id. */
-  record OpenWriter() implements Proposal {}
+  /**
+   * Asks for a new generated writer id.
+   *
+   * @param drawn random, since origins that go back to old copies count the same ids again; 0 in an
+   *     entry of an earlier release
+   */
+  record OpenWriter(long drawn) implements Proposal {}
 
   /**
    * A member's tick, stamped before it was proposed.
@@ -111,7 +116,8 @@ public sealed interface Proposal {
         p.claim.encode(out.u8(90));
         p.refusal.encodeFields(out);
       }
-      case OpenWriter _ -> out.u8(2);
+      case OpenWriter p when p.drawn == 0 -> out.u8(2);
+      case OpenWriter p -> out.u8(52).i64(p.drawn);
       case Beat p -> {
         p.member.encode(out.u8(3));
         out.i64(p.clockId).i64(p.atNanos).bool(p.diskLow).list(p.digests, StateDigest::encode);
@@ -138,7 +144,8 @@ public sealed interface Proposal {
               Claim.decode(in), in.list(Write::decode), in.bool(), in.list(Receipt.Fault::decode));
       case 1 -> new Decline(Claim.decode(in), Outcome.Refused.decodeWithoutFaults(in));
       case 90 -> new Decline(Claim.decode(in), Outcome.Refused.decodeFields(in));
-      case 2 -> new OpenWriter();
+      case 2 -> new OpenWriter(0);
+      case 52 -> new OpenWriter(in.i64());
       case 3 ->
           new Beat(Node.decode(in), in.i64(), in.i64(), in.bool(), in.list(StateDigest::decode));
       case 4 -> new Command(in.bytes());

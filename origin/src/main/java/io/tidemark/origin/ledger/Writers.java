@@ -31,11 +31,16 @@ final class Writers {
 
   private long opened;
 
-  String open(UUID logId, long nowMillis) {
+  String open(UUID logId, long drawn, long nowMillis) {
     if (generated.size() >= GENERATED_CAP) {
       generated.pollFirstEntry();
     }
-    String id = GENERATED_PREFIX + logId + "/" + ++opened;
+    String id =
+        GENERATED_PREFIX
+            + logId
+            + "/"
+            + ++opened
+            + (drawn == 0 ? "" : "-" + Long.toHexString(drawn));
     generated.put(id, new WriterHistory(Submission.NUMBERS_KEPT, nowMillis));
     return id;
   }

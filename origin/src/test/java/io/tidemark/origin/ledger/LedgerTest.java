@@ -155,7 +155,7 @@ class LedgerTest {
     var member = new TestLedger();
     String oldest = member.open();
     member.apply(
-        Collections.nCopies(Writers.GENERATED_CAP, new Proposal.OpenWriter())
+        Collections.nCopies(Writers.GENERATED_CAP, new Proposal.OpenWriter(0))
             .toArray(Proposal[]::new));
     for (int i = 0; i < 5; i++) {
       assertThat(member.refusal(write("w" + i, 1, 1))).isNull();
@@ -207,7 +207,7 @@ class LedgerTest {
             LOG,
             5,
             5,
-            List.of(write("w", 1, 2), source, declined, beat("a", 1), new Proposal.OpenWriter()));
+            List.of(write("w", 1, 2), source, declined, beat("a", 1), new Proposal.OpenWriter(7)));
     member.apply(entry);
     var encoded = new Encoder();
     entry.encode(encoded);

@@ -34,7 +34,7 @@ public class TestLedger implements Ledger.Output, ReplicatedState {
 
   String open() {
     return new String(
-        ((Outcome.Answered) apply(new Proposal.OpenWriter()).getFirst()).answer(), UTF_8);
+        ((Outcome.Answered) apply(new Proposal.OpenWriter(0)).getFirst()).answer(), UTF_8);
   }
 
   Reason refusal(Proposal proposal) {

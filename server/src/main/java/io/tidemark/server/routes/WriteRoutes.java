@@ -21,6 +21,7 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
 import io.tidemark.origin.ledger.Source;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class WriteRoutes {
   /** JSON spells the largest write in more bytes than it counts as. */
   static final int JSON_BYTES = 4 * Limits.WRITE_BYTES;
 
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Consensus member;
   private final Function<Proposal, @Nullable Proposal> screen;
   private final Supplier<@Nullable String> awaited;
@@ -55,7 +58,9 @@ public final class WriteRoutes {
           "/v1/copies",
           (_, body) -> submit(CopyBody.fromBytes(body)).thenApply(WriteRoutes::positions),
           "/v1/writers",
-          (_, _) -> submit(new Proposal.OpenWriter()).thenApply(WriteRoutes::writerId));
+          (_, _) ->
+              submit(new Proposal.OpenWriter(RANDOM.nextLong() | 1))
+                  .thenApply(WriteRoutes::writerId));
 
   /** Parses and submits one kind of write, without waiting. */
   private interface Kind {

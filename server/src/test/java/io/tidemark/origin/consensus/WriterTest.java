@@ -308,6 +308,27 @@ class WriterTest {
     }
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void originsThatWentBackGiveNoIdTwice() throws Exception {
+    try (var cluster = TestCluster.started(root.resolve("cluster"), 1)) {
+      cluster.stop("a");
+      TestCluster.copy(cluster.folder("a"), root.resolve("copy"));
+      byte[] first = newId(cluster.startAll());
+      cluster.stop("a");
+      cluster.wipe("a");
+      TestCluster.copy(root.resolve("copy"), cluster.folder("a"));
+
+      assertThat(newId(cluster.startAll())).isNotEqualTo(first);
+    }
+  }
+
+  private static byte[] newId(TestCluster cluster) {
+    try (var origins = new Origins(cluster.urls(), null)) {
+      return origins.call(Call.post("/v1/writers"));
+    }
+  }
+
   private static void assertLossIsTold(Writer writer) {
     assertThatThrownBy(writer.write(Change.delete("refused"))::join)
         .cause()

@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Refusing an adoption when most subscribers hold another log than the seed's was weighed and not built: it would refuse the usual second `adopt`, for those that were away.
 
-**Test.** `AdoptionTest`.
+**Test.** `AdoptionTest`. The two cases that first showed the bug fail on 0.2.0, and now hold.
 
 **Cost.** Where only a person can choose, `furthest` in the answer is null.

@@ -8,6 +8,6 @@
 
 **Fix.** With `count=true` the origin ends with a line that counts the others, and every command requires it. `follow` knows from the positions how many changes must come. A caller that speaks HTTP/1.0 and does not ask for the count is refused. Earlier releases state no end, so they are asked twice and must give as many lines.
 
-**Test.** `CutOffStreamsTest`, through a proxy that ends a cut answer properly, also as release 0.2.0 would answer.
+**Test.** `CutOffStreamsTest`, through a proxy that ends a cut answer properly, also as release 0.2.0 would answer. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** Both ends count line feeds. A table from an earlier release is read twice, and `log` from one that is taking writes needs `--through`.

@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Times alone were to show where two histories part. The test showed that a lone origin's clock goes back with its disk, so times now only add evidence, and chains decide.
 
-**Test.** `OldCopiesTest.aRowThatEitherHistoryErasedIsNotRestored`, and `ErasedRestoreTest.aStandbysListLeavesOutOnlyWhatTheBackupDoesNotReflect`.
+**Test.** `OldCopiesTest.aRowThatEitherHistoryErasedIsNotRestored`, and `ErasedRestoreTest.aStandbysListLeavesOutOnlyWhatTheBackupDoesNotReflect`. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** The list and `backup.json` have format 2, and the list grows by about 30 bytes for each write that erases. One case can still pass unseen: a subscriber's backup, a list that ends before its last erasure, and a lone origin that went back. `restore` then says that the list is incomplete, but not that the histories differ.

@@ -8,6 +8,6 @@
 
 **Fix.** The file is deleted as soon as it is opened, and is used through `/proc/self/fd`.
 
-**Test.** `ReloadTest.theTableIsInNoFolderWhileItIsCopied`.
+**Test.** `ReloadTest.theTableIsInNoFolderWhileItIsCopied`. Without the fix that fails.
 
 **Cost.** `du` does not show the space that it takes. Files that release 0.2.0 left, `tidemark-follow-*.jsonl`, are the operator's to delete.

@@ -8,6 +8,6 @@
 
 **Fix.** `DurableFiles.rename` syncs the file, renames it and syncs its folder.
 
-**Test.** `CutOffStreamsTest.aStampAndAnOutputAreSyncedBeforeTheyGetTheirNames`, which records the JVM's syncs.
+**Test.** `CutOffStreamsTest.aStampAndAnOutputAreSyncedBeforeTheyGetTheirNames`, which records the JVM's syncs. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** The commands wait for the disk.

@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Refusing such writes while following was weighed and not built: a side-by-side upgrade moves its writers while the follower runs.
 
-**Test.** `ReloadTest.writesThatWereMadeAtTheStandbyAreDroppedOnlyOnRequest`. A replay during a reload had no test, and now has `aRecordThatIsReplayedDuringAReloadBesideAConnectorIsAppliedOnce`.
+**Test.** `ReloadTest.writesThatWereMadeAtTheStandbyAreDroppedOnlyOnRequest`, which fails without the fix. A replay during a reload had no test, and now has `aRecordThatIsReplayedDuringAReloadBesideAConnectorIsAppliedOnce`.
 
 **Cost.** A stray write stops the standby at its next reload. Writes that release 0.2.0 saved are not counted.

@@ -8,6 +8,6 @@
 
 **Fix.** A reload that breaks is begun again after a pause of 1 to 60 s, while the log is still copied. One that a newer version overtakes is dropped. Its cuts are released however it ends.
 
-**Test.** `ReloadTest.aBrokenExportIsAskedForAgainAndLeavesNoCut` and `aBuildThatIsRolledBackJustBeforeItsExportIsPassedOver`.
+**Test.** `ReloadTest.aBrokenExportIsAskedForAgainAndLeavesNoCut` and `aBuildThatIsRolledBackJustBeforeItsExportIsPassedOver`. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A backup's list says where each source stood, and which source and offset each erasure came from. The seed's list keeps those for the keys that were erased since the backup. Every origin turns such a record into a change that does nothing before it proposes it.
 
-**Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`.
+**Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`. Without the fix that fails.
 
-**Cost.** Changes to such a key that another source sent between its erasure and the taking of the list are dropped too, as nothing says which came first. After a start, an origin of a seeded cluster takes no write with a source until it has read the list. Lists of release 0.2.0 have no offsets, and named writers that send again are not screened. A backup that is restored with no newer list cannot know of later erasures.
+**Cost.** Changes to such a key that another source sent between its erasure and the taking of the list are dropped too, as nothing says which came first. After a start, an origin of a seeded cluster takes no write with a source until it has read the list. Lists of release 0.2.0 have no offsets, and named writers and `write` that send again are not screened. A backup that is restored with no newer list cannot know of later erasures.

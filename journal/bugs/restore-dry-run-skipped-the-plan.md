@@ -8,6 +8,6 @@
 
 **Fix.** Both make the same plan and print its counts, with `erased_since`.
 
-**Test.** `ErasedRestoreTest.aDryRunMakesThePlanAndCountsTheListThatIsUsed`.
+**Test.** `ErasedRestoreTest.aDryRunMakesThePlanAndCountsTheListThatIsUsed`. Without the fix that fails.
 
 **Cost.** A dry run of such a backup needs `--erasures` or `--forget-erasures`, as the restore does.

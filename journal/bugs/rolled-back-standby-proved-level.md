@@ -8,6 +8,6 @@
 
 **Fix.** Each round and each proof reads the standby's versions, passes over those that were stopped, and resolves rollbacks. Freshness is proved only while the served one stands for the primary's live version, and `--until-end` fails otherwise.
 
-**Test.** `ReloadTest.aStandbyThatWasRolledBackIsNotProvedLevel`.
+**Test.** `ReloadTest.aStandbyThatWasRolledBackIsNotProvedLevel`. Without the fix that fails.
 
 **Cost.** One more call a round and a proof, for the last 16 versions.

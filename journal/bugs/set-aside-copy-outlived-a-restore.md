@@ -8,6 +8,6 @@
 
 **Fix.** `/v1/cursors` looks for the keys that are not folded yet, and leaves those copies out. A backup of release 0.2.0 with erasures loses all its copies.
 
-**Test.** `ErasedRestoreTest.aBackupHasNoSetAsideCopyThatNamesAKeyWhichWasJustErased`.
+**Test.** `ErasedRestoreTest.aBackupHasNoSetAsideCopyThatNamesAKeyWhichWasJustErased`. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** While any copy is kept, that call reads the list and the unfolded log.

@@ -8,6 +8,6 @@
 
 **Fix.** The commit refuses a followed version that is not above the last. A follower also drops a table that the primary has replaced, and asks the standby in every round which version it has.
 
-**Test.** `ReloadTest.theSlowerOfTwoFollowersDoesNotBringARolledBackBuildBack`, which holds the slow one after its own checks.
+**Test.** `ReloadTest.theSlowerOfTwoFollowersDoesNotBringARolledBackBuildBack`, which holds the slow one after its own checks. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `cut` writes the log's hash chain at its position into the stamp. `publish`, `export` and `log` send it, and the origin refuses another with `another_history`. A backup's export is tied to its cursors in the same way.
 
-**Test.** `OldCopiesTest.aStampCountsOnlyInTheHistoryThatItWasCutFrom`.
+**Test.** `OldCopiesTest.aStampCountsOnlyInTheHistoryThatItWasCutFrom`. Without the fix that fails.
 
 **Cost.** The stamp file has format 2. One of format 1, and a typed position, have no chain and are checked as before.

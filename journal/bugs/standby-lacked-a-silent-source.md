@@ -8,6 +8,6 @@
 
 **Fix.** A source that the standby lacks is carried at once.
 
-**Test.** `ReloadTest.aSourceThatHasNotWrittenIsCarried`.
+**Test.** `ReloadTest.aSourceThatHasNotWrittenIsCarried`. Without the fix that fails.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Each copy saves the followed log's chain as the mark of `tidemark.followed`. Every round and every proof of freshness compares it. Behind earlier releases the mark is a hash of the last 64 changes. A followed version's id carries the time at which it was published there.
 
-**Test.** `OldCopiesTest.aFollowerStopsAtALogThatHasTakenOtherChanges` and `aFollowerStopsAtAnotherVersionWithTheSameNumber`.
+**Test.** `OldCopiesTest.aFollowerStopsAtALogThatHasTakenOtherChanges` and `aFollowerStopsAtAnotherVersionWithTheSameNumber`. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** Each round and each proof makes two more calls to the followed cluster and one to its own. The body of a copy has format 2. Behind an earlier release, two histories that end in the same 64 changes at the same position look alike.

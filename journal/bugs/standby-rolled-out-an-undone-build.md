@@ -8,6 +8,6 @@
 
 **Fix.** The follower first rolls the standby back to its own copy of the restored version, and then takes the table.
 
-**Test.** `ReloadTest.aRollbackThereIsOneHereBeforeItsTableHasCome`.
+**Test.** `ReloadTest.aRollbackThereIsOneHereBeforeItsTableHasCome`. Without the fix that fails.
 
 **Cost.** A rollback makes two versions on the standby. One that no longer keeps the restored table waits for the copy, as before.

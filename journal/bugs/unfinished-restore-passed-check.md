@@ -8,6 +8,6 @@
 
 **Fix.** It is a critical finding of `check`, and the origins' `reason`, which raises `tidemark_origin_problem`.
 
-**Test.** `BackupTest.aRestoreThatStoppedAfterAnyStepLetsNoWriteInAndIsFinishedByTheNext`.
+**Test.** `BackupTest.aRestoreThatStoppedAfterAnyStepLetsNoWriteInAndIsFinishedByTheNext`. Without the fix that fails. The case that first showed the bug now holds.
 
 **Cost.** `check` is critical for as long as a restore runs.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing of an erased key comes back through a restore, and nothing else is lost to it. */
 class ErasedRestoreTest {
@@ -111,6 +112,21 @@ class ErasedRestoreTest {
       assertThat(restored.call(Call.get("/v1/set-aside")).toString()).doesNotContain("Oslo");
       send(restored, "tags-0", 7, "increment", "ann");
       assertThat(restored.rows()).contains(row("ann", 1));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("only writes with a source are screened")
+  void aNamedWriterThatSendsAgainDoesNotBringAnErasedRowBack() throws IOException {
+    Path backup = backUp();
+    String put = "{\"op\": \"put\", \"key\": \"ann\", \"tags\": {\"n\": \"2\"}}";
+    String write = "{\"writer\": \"clerk\", \"seq\": 1, \"changes\": [" + put + "]}";
+    former.write(write);
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      restored.write(write);
+      assertThat(restored.rows()).doesNotContain(row("ann", 2));
     }
   }
 

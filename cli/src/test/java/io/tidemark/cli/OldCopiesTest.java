@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two origins start from one disk, so they have one log id and two histories. */
 class OldCopiesTest {
@@ -167,6 +168,21 @@ class OldCopiesTest {
       if (!fromSubscriber) {
         assertThat(restored.rows()).contains(row("shared").strip());
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a list that ends before the backup's last erasure is taken for its history's")
+  void aListThatEndsBeforeASubscribersLastErasureIsKnownToBeOfAnotherHistory() throws Exception {
+    // As a lone origin's clock goes back with its disk, the later history can have earlier times.
+    write(copy, Change.erase("bob"));
+    ok(copy.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+    write(lost, add("carl"), add("carl"));
+    write(lost, Change.erase("ann"));
+    Path backup = backUp(lost, "backup", true);
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", dir.resolve("list")));
+      assertThat(restored.rows()).noneMatch(row -> row.contains("bob"));
     }
   }
 

@@ -140,6 +140,29 @@ class ReloadTest {
     assertThat(standby.call(Call.get("/v1/sources")).at("/sources/0/offset").asLong()).isEqualTo(9);
   }
 
+  @Test
+  void aSourcesMarkIsCarriedAndOutlastsARewindThatHasNoChangeYet() {
+    String marked = "{\"source\": \"t-0\", \"mark\": ";
+    primary.write(
+        marked
+            + "\"3@0\", \"after\": -1, \"through\": 9, \"changes\": [{"
+            + ADD
+            + ", \"offset\": 9}]}");
+    ok(reload(link.url()));
+    primary.write(
+        marked
+            + "\"4@5\", \"after\": 9, \"through\": 4, \"generation\": 0, \"rewind\": true, \"changes\": []}");
+    ok(reload(link.url()));
+    var source = standby.call(Call.get("/v1/sources")).at("/sources/0");
+    assertThat(source.path("offset").asLong()).isEqualTo(9);
+    assertThat(source.path("mark").asString()).isEqualTo("copied:3@0");
+
+    // A copied mark does not pass for a connector here, which would stop the follower.
+    count(primary, 5);
+    ok(reload(link.url()));
+    awaitRow("good", 2);
+  }
+
   private static byte[] longSilent(byte[] sources) {
     return new String(sources, UTF_8).replaceAll("(silent_ms.:)[0-9]+", "$160000").getBytes(UTF_8);
   }

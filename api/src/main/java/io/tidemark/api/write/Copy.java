@@ -23,21 +23,39 @@ public record Copy(
   /** The id of the seed with which a cluster begins to follow another. */
   public static final String SEED = "follow";
 
+  /** Starts a source's mark that no feed of this cluster has left. */
+  public static final String COPIED = "copied:";
+
   private static final int FORMAT = 2;
 
   /**
    * How far one of the other cluster's sources had come by the end of the stretch, at least.
    *
    * @param rewound whether it had gone back, and so may stand before where it does here
+   * @param mark its feed's note on that offset or a later one, as {@link #copied}; or empty
    */
-  public record Reach(String source, String identity, long offset, boolean rewound) {
+  public record Reach(String source, String identity, long offset, boolean rewound, String mark) {
+    public Reach(String source, String identity, long offset, boolean rewound) {
+      this(source, identity, offset, rewound, "");
+    }
+
     public void encode(Encoder out) {
-      out.string(source).string(identity).varint(offset).bool(rewound);
+      out.string(source).string(identity).varint(offset).bool(rewound).string(mark);
     }
 
     public static Reach decode(Decoder in) {
+      return new Reach(in.string(), in.string(), in.varint(), in.bool(), in.string());
+    }
+
+    /** As release 0.2.0 wrote it. */
+    public static Reach decodeUnmarked(Decoder in) {
       return new Reach(in.string(), in.string(), in.varint(), in.bool());
     }
+  }
+
+  /** The other cluster's mark of a source, as this one keeps it. */
+  public static String copied(String mark) {
+    return mark.isEmpty() || mark.startsWith(COPIED) ? mark : COPIED + mark;
   }
 
   public byte[] toBytes() {

@@ -114,7 +114,7 @@ record Baseline(
     }
   }
 
-  /** Keeps only what copies keep current: not a source's feed, mark or unusable records. */
+  /** Keeps only what copies keep current: not a source's feed or unusable records. */
   private static Baseline of(
       String cut,
       UUID log,
@@ -136,7 +136,7 @@ record Baseline(
                     each.lastChange(),
                     0,
                     each.retired(),
-                    "",
+                    Copy.copied(each.mark()),
                     "",
                     List.of(),
                     each.past()))

@@ -65,6 +65,9 @@ final class Copier {
       place = Place.find(position, upstream, look);
     }
     if (through > position) {
+      // A look's sources are older than its head, and a mark says nothing of later offsets.
+      boolean marked = look.sources().stream().anyMatch(source -> !source.mark().isEmpty());
+      List<Upstream.Source> later = marked ? upstream.look().sources() : List.of();
       var stretch =
           new Stretch(
               upstream::wasHead,
@@ -74,7 +77,7 @@ final class Copier {
                   throw new UnavailableException(
                       "a record with an old offset waits for the new table", null);
                 }
-                save(look, piece);
+                save(look, later, piece);
               });
       try (Reply log = upstream.log(look, position, through)) {
         // Only now, or the origin could go back between the check and the changes.
@@ -86,7 +89,7 @@ final class Copier {
     } else {
       place.require(upstream, look);
       if (isContactDue() || look.sources().stream().anyMatch(this::isNew)) {
-        save(look, List.of());
+        save(look, look.sources(), List.of());
       }
     }
   }
@@ -101,7 +104,7 @@ final class Copier {
     return System.nanoTime() - contactNanos >= 0;
   }
 
-  private void save(Upstream.Look look, List<LoggedChange> piece) {
+  private void save(Upstream.Look look, List<Upstream.Source> later, List<LoggedChange> piece) {
     long position = place.position();
     long through = position + piece.size();
     if (!piece.isEmpty() && piece.getLast().position() != through) {
@@ -110,7 +113,13 @@ final class Copier {
     List<Write> writes = Stretch.writes(piece);
     Place end = piece.isEmpty() ? place : Place.after(piece);
     var copy =
-        new Copy(look.log(), position, through, end.mark(), reaches(look, piece, through), writes);
+        new Copy(
+            look.log(),
+            position,
+            through,
+            end.mark(),
+            reaches(look, later, piece, through),
+            writes);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
         System.nanoTime() + RETRY_LIMIT.toNanos(),
@@ -118,7 +127,8 @@ final class Copier {
     place = end;
   }
 
-  private List<Copy.Reach> reaches(Upstream.Look look, List<LoggedChange> piece, long through) {
+  private List<Copy.Reach> reaches(
+      Upstream.Look look, List<Upstream.Source> later, List<LoggedChange> piece, long through) {
     Map<String, Long> offsets = new TreeMap<>();
     Map<String, String> identities = new HashMap<>();
     boolean contactDue = isContactDue();
@@ -144,13 +154,20 @@ final class Copier {
     if (contactDue) {
       contactNanos = System.nanoTime() + CONTACT.toNanos();
     }
+    Map<String, String> marks = new HashMap<>();
+    for (Upstream.Source source : later) {
+      if (source.offset() >= offsets.getOrDefault(source.name(), Long.MAX_VALUE)) {
+        marks.put(source.name(), Copy.copied(source.mark()));
+      }
+    }
     return offsets.entrySet().stream()
         .map(end ->
             new Copy.Reach(
                 end.getKey(),
                 identities.getOrDefault(end.getKey(), ""),
                 end.getValue(),
-                rewound.contains(end.getKey())))
+                rewound.contains(end.getKey()),
+                marks.getOrDefault(end.getKey(), "")))
         .toList();
   }
 }

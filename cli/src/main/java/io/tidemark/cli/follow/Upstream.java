@@ -33,7 +33,13 @@ final class Upstream {
 
   /** One of its sources, as of that source's latest write. */
   record Source(
-      String name, String identity, long offset, long position, long silentMs, boolean retired) {}
+      String name,
+      String identity,
+      long offset,
+      long position,
+      long silentMs,
+      boolean retired,
+      String mark) {}
 
   /** One origin's view, which holds all that was saved before it was asked for. */
   record Look(URI origin, UUID log, long version, long head, List<Source> sources) {}
@@ -79,7 +85,8 @@ final class Upstream {
               source.path("offset").asLong(),
               source.path("position").asLong(),
               source.path("silent_ms").asLong(),
-              source.path("retired").asBoolean(false)));
+              source.path("retired").asBoolean(false),
+              source.path("mark").stringValue("")));
     }
     JsonNode status = status(origin);
     long head = status.path("head").asLong();

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.api.write.Copy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,8 @@ record Epochs(List<Start> starts) {
   record Start(int epoch, long offset) {}
 
   /** A mark that another kind of feed has left says nothing of epochs. */
-  static Epochs parse(String mark) {
+  static Epochs parse(String kept) {
+    String mark = kept.startsWith(Copy.COPIED) ? kept.substring(Copy.COPIED.length()) : kept;
     var starts = new ArrayList<Start>();
     if (mark.matches(ENTRY + "(," + ENTRY + ")*")) {
       for (String entry : mark.split(",", -1)) {

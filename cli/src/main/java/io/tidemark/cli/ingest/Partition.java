@@ -54,7 +54,8 @@ final class Partition {
     exists = standing != null;
     offset = standing == null ? -1 : standing.offset();
     generation = standing == null ? 0 : standing.generation();
-    epochs = standing == null ? Epochs.UNKNOWN : Epochs.parse(standing.mark());
+    // A mark that a follower has copied may reach past the offset.
+    epochs = standing == null ? Epochs.UNKNOWN : Epochs.parse(standing.mark()).through(offset);
   }
 
   long offset() {

@@ -122,7 +122,7 @@ public sealed interface Claim {
       case 60 ->
           new Copied(
               new Offsets(in.string(), in.varint(), in.varint(), 0, in.string()),
-              in.list(Copy.Reach::decode));
+              in.list(Copy.Reach::decodeUnmarked));
       case 61 -> {
         if (!(decode(in) instanceof Offsets own)) {
           throw new MalformedException("a copy moves no source");

@@ -280,10 +280,12 @@ final class Sources {
     return lastChanges.getOrDefault(name, -1L);
   }
 
-  /** Whether a source's feed has left a note on the record at its offset. */
+  /** Whether a source's feed here has left a note on the record at its offset. */
   boolean isMarked(String name) {
     Source source = byName.get(name);
-    return source != null && !source.timeline().mark().isEmpty();
+    return source != null
+        && !source.timeline().mark().isEmpty()
+        && !source.timeline().mark().startsWith(Copy.COPIED);
   }
 
   boolean has(String name) {

@@ -21,6 +21,7 @@ final class CopyBody {
     for (Copy.Reach reach : copy.sources()) {
       require(named.add(WriteBody.checkedName("source", reach.source())), "names a source twice");
       require(reach.offset() >= -1, "has an offset below -1");
+      require(reach.mark().length() <= 2 * Claim.NAME_BYTES, "has too long a mark");
       if (!reach.identity().isEmpty()) {
         WriteBody.checkedName("source's identity", reach.identity());
       }

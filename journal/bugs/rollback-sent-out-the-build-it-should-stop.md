@@ -8,6 +8,6 @@
 
 **Fix.** The default goes by state: the live version if a later one exists, or else the newest retired one. One that has been rolled back from is refused. An origin keeps the target of an id, builds again by itself when a publish takes the number, and states the target in its 202, which the command then passes as `to`.
 
-**Test.** `RolloutTest.withBuildsQueued…`, `.aBuildQueuedBehindARollback…` and `.aRollbackKeepsItsTarget…` failed without the fix.
+**Test.** `RolloutTest.withBuildsQueued…`, `.aBuildQueuedBehindARollback…` and `.aRollbackKeepsItsTarget…`. The independent scripts failed on 0.2.0, and hold now.
 
 **Cost.** None. An HTTP caller that repeats an id at another origin must pass `to` itself.

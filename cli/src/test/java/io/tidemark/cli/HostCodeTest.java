@@ -8,6 +8,7 @@ import io.tidemark.client.Listener;
 import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.client.http.Call;
 import io.tidemark.net.FolderLock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -128,6 +129,21 @@ class HostCodeTest {
       await().atMost(LIMIT).until(() -> subscriber.status().health().stalenessMillis() > 1000);
       assertThatThrownBy(() -> subscriber.awaitPosition(1, Duration.ofMillis(100)))
           .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void aLateResumeOfAnEarlierRolloutDoesNotReleaseAHeldBuild() throws Exception {
+    try (Subscriber _ = ready(builder())) {
+      Path table = Files.writeString(dir.resolve("held.jsonl"), TABLE);
+      Outcome held = origin.run("publish", table, "--at", 0, "--force", "--hold", "--json");
+      Call late =
+          Call.post("/v1/rollout/resume").query("version", held.json().get("version").asLong() - 1);
+      try {
+        assertThatThrownBy(() -> origin.call(late)).hasMessageContaining("no rollout");
+      } finally {
+        assertThat(origin.run("rollout", "resume").code()).isZero();
+      }
     }
   }
 

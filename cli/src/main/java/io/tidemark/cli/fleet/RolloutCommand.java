@@ -44,7 +44,10 @@ public final class RolloutCommand extends Action {
   public Integer call() throws IOException {
     try (Origins origins = cluster.connect()) {
       if (verb != Verb.STATUS) {
-        origins.call(Call.post("/v1/rollout/" + verb.name().toLowerCase(Locale.ROOT)));
+        long version = Replies.tree(origins.call(Call.get("/v1/rollout"))).path("version").asLong();
+        origins.call(
+            Call.post("/v1/rollout/" + verb.name().toLowerCase(Locale.ROOT))
+                .query("version", version));
       }
       JsonNode answer = Replies.tree(origins.call(Call.get("/v1/rollout")));
       RolloutStatus rollout = Replies.as(RolloutStatus.class, answer);

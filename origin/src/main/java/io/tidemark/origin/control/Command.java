@@ -54,7 +54,16 @@ public sealed interface Command {
   /** Sets how much of the fleet stages the version before its turn. */
   record Stage(long version, int step, int percent) implements Command {}
 
-  record Halt(long version, String reason) implements Command {}
+  /**
+   * Stops a rollout.
+   *
+   * @param heedsWaits false only in the entries of 0.2.0 and before, which started any queued build
+   */
+  record Halt(long version, String reason, boolean heedsWaits) implements Command {
+    public Halt(long version, String reason) {
+      this(version, reason, true);
+    }
+  }
 
   record Steer(long version, boolean pause) implements Command {}
 
@@ -96,7 +105,7 @@ public sealed interface Command {
       case AddSnapshot c -> c.snapshot.encode(out.u8(5).varint(c.version));
       case Draft c -> out.u8(6).varint(c.version).list(c.canaries, text);
       case Advance c -> out.u8(7).varint(c.version).varint(c.fromStep);
-      case Halt c -> out.u8(8).varint(c.version).string(c.reason);
+      case Halt c -> out.u8(c.heedsWaits ? 28 : 8).varint(c.version).string(c.reason);
       case Steer c -> out.u8(9).varint(c.version).bool(c.pause);
       case Sweep c -> out.u8(10).varint(c.oldThrough).varint(c.retentionMillis);
       case Adopt c -> out.u8(11).varint(c.fromStep).varint(c.toStep);
@@ -131,7 +140,8 @@ public sealed interface Command {
       case 5 -> new AddSnapshot(in.varint(), Transfer.decode(in));
       case 6 -> new Draft(in.varint(), in.list(Decoder::string));
       case 7 -> new Advance(in.varint(), in.upTo(Wave.LAST_STEP));
-      case 8 -> new Halt(in.varint(), in.string());
+      case 8 -> new Halt(in.varint(), in.string(), false);
+      case 28 -> new Halt(in.varint(), in.string(), true);
       case 9 -> new Steer(in.varint(), in.bool());
       case 10 -> new Sweep(in.varint(), in.varint());
       case 11 -> new Adopt(in.upTo(Wave.LAST_STEP), in.upTo(Wave.LAST_STEP));

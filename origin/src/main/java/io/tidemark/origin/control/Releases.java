@@ -132,12 +132,31 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
         : new Releases(history, wave.staging(percent));
   }
 
-  Releases halt(long version, String reason, long nowMillis) {
-    if (wave == null || wave.version() != version) {
+  /**
+   * A queued build goes out in the halted one's place, unless that would end an operator's pause,
+   * or stop at the canaries while others serve a vetoed table. The queue is then withdrawn, and the
+   * live table restored.
+   */
+  Releases halt(Command.Halt command, long nowMillis) {
+    if (wave == null || wave.version() != command.version()) {
       return this;
     }
-    Published halted = rolling().orElseThrow().with(Status.HALTED, nowMillis, reason);
-    return new Releases(history.replace(halted), null).startNext(wave.canaries(), nowMillis);
+    boolean pastCanaries = wave.step() > 0 || lastHalted().isPresent();
+    boolean nextIsHeld = !queued().isEmpty() && queued().getFirst().terms().hold();
+    boolean withdraw = command.heedsWaits() && (wave.paused() || (pastCanaries && nextIsHeld));
+    String why = "withdrawn when version " + wave.version() + " was halted: publish it again";
+    VersionHistory stopped =
+        history.map(old ->
+            switch (old.status()) {
+              case ROLLING -> old.with(Status.HALTED, nowMillis, command.reason());
+              case QUEUED -> withdraw ? old.with(Status.WITHDRAWN, nowMillis, why) : old;
+              case LIVE, RETIRED, HALTED, WITHDRAWN -> old;
+            });
+    return new Releases(stopped, null).startNext(wave.canaries(), nowMillis);
+  }
+
+  private Optional<Published> lastHalted() {
+    return history.newest(version -> version.status() == Status.HALTED);
   }
 
   Releases steer(long version, boolean pause) {
@@ -161,7 +180,13 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
 
   /** Whether a rollout was halted and nothing has been published to take its canaries off it. */
   public boolean needsRollback() {
-    return !history.all().isEmpty() && history.all().getLast().status() == Status.HALTED;
+    Published halted = lastHalted().orElse(null);
+    if (halted == null) {
+      return false;
+    }
+    // A held build that took the rollback's number does not reach those on the halted version.
+    return wave == null
+        || (wave.held() && rolling().orElseThrow().publishedMillis() > halted.statusMillis());
   }
 
   /**

@@ -38,8 +38,8 @@ public record AdminRoutes(
   private static final long ANSWER_SECONDS = 2;
 
   public void register(HttpServer http) {
-    post(http, "/v1/rollout/pause", _ -> steer(true));
-    post(http, "/v1/rollout/resume", _ -> steer(false));
+    post(http, "/v1/rollout/pause", request -> steer(request, true));
+    post(http, "/v1/rollout/resume", request -> steer(request, false));
     post(http, "/v1/rollback", this::rollback);
     post(
         http,
@@ -64,9 +64,10 @@ public record AdminRoutes(
         });
   }
 
-  private Response steer(boolean pause) {
+  /** A request that names its version cannot reach a later rollout, however late it is read. */
+  private Response steer(Request request, boolean pause) {
     Wave wave = state.control().releases().wave();
-    long version = wave == null ? 0 : wave.version();
+    long version = request.queryLong("version", wave == null ? 0 : wave.version());
     ControlAnswers.await(proposer.propose(new Command.Steer(version, pause)));
     return Response.json(Map.of("version", version, "paused", pause));
   }

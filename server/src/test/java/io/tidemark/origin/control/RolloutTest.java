@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest {
   private static final Duration LONG = Duration.ofMinutes(10);
@@ -349,5 +350,47 @@ class RolloutTest {
     story.apply(new Command.Halt(4, "vetoed"));
     assertThat(LongStream.rangeClosed(2, 5).filter(v -> story.catalog().opens(v, "late")))
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aVetoInALateWaveIsRolledBackThoughAHeldBuildIsQueued() {
+    Story story = serving(50);
+    story.publish();
+    story.publish(new Terms("", 0, true, false));
+    story.runUntil(() -> story.control().releases().wave().step() == 2);
+    story.apply(new Command.Halt(2, "vetoed"));
+    assertThat(story.version(3).status()).isEqualTo(Status.WITHDRAWN);
+    assertThat(story.control().releases().needsRollback()).isTrue();
+
+    story.run(Duration.ofSeconds(1));
+    story.publish(new Terms("", 0, true, false));
+    assertThat(story.control().releases().needsRollback()).as("after losing its number").isTrue();
+    story.rollback(1);
+    assertThat(story.control().releases().needsRollback()).isFalse();
+  }
+
+  @Test
+  void aVetoDuringAPauseStartsNoQueuedBuildUnlessAnEarlierReleaseLoggedIt() {
+    for (boolean heedsWaits : List.of(true, false)) {
+      Story story = serving(5);
+      story.publish();
+      story.publish();
+      story.apply(new Command.Steer(2, true));
+      story.apply(new Command.Halt(2, "vetoed", heedsWaits));
+      assertThat(story.version(3).status())
+          .isEqualTo(heedsWaits ? Status.WITHDRAWN : Status.ROLLING);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a resume that a frozen origin reads late ends a later pause of the same rollout")
+  void aLateCopyOfAResumeLeavesALaterPauseAlone() {
+    Story story = serving(5);
+    story.publish(new Terms("", 0, true, false));
+    var resume = new Command.Steer(2, false);
+    story.apply(resume);
+    story.apply(new Command.Steer(2, true));
+    story.apply(resume);
+    assertThat(story.control().releases().wave().paused()).isTrue();
   }
 }

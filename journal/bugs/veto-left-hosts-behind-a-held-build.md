@@ -1,0 +1,13 @@
+# A veto left hosts on the vetoed table, and ended a pause
+
+**Found by.** An independent test of rollouts.
+
+**How it showed.** After a late wave's veto, a queued build with `--hold` stopped at its canaries, so the others kept the vetoed table. After a veto during a pause, the queued build went to everyone.
+
+**Cause.** A halt always started the next queued build, unpaused, and counted on it to replace the bad one.
+
+**Fix.** In those two cases the queue is withdrawn and the live table restored. The halt has a new tag, so that earlier entries apply as before.
+
+**Test.** `RolloutTest.aVetoInALateWave…` and `.aVetoDuringAPause…`, which also shows the former rule.
+
+**Cost.** The withdrawn builds must be published again.

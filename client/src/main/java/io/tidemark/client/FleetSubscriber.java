@@ -1,20 +1,16 @@
 package io.tidemark.client;
 
-import io.tidemark.client.http.HttpDirectory;
+import static io.tidemark.client.Lives.LEAVE_TIME;
+
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
-import io.tidemark.core.Node;
-import io.tidemark.core.Role;
 import io.tidemark.core.io.Clock;
 import io.tidemark.net.Address;
-import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Shutdown;
 import io.tidemark.net.SystemClock;
-import io.tidemark.net.Transport;
-import io.tidemark.net.Urgency;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
@@ -36,16 +32,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Subscription} on real sockets and a real disk. */
+/** The host's side of a subscriber: its folder, listeners and review, around its {@link Lives}. */
 final class FleetSubscriber extends TableSubscriber {
   private static final Logger log = LoggerFactory.getLogger(FleetSubscriber.class);
-  private static final Duration LEAVE_TIME = Duration.ofSeconds(5);
 
   /** No other origins can have taken over, and saved a write, this soon after a tick. */
   private static final Duration SAME_ORIGINS = Duration.ofMillis(500);
@@ -64,10 +60,8 @@ final class FleetSubscriber extends TableSubscriber {
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final List<ListenerThread> listeners = new ArrayList<>();
-  private final Node self;
   private final @Nullable ReviewThreads reviews;
-  private final Subscription subscription;
-  private final Replica replica;
+  private final Lives lives;
   private volatile boolean closed;
 
   FleetSubscriber(Options options, List<Listener> hearers, @Nullable Review review)
@@ -84,35 +78,9 @@ final class FleetSubscriber extends TableSubscriber {
         listeners.add(new ListenerThread(hearer));
         opened.push(listeners.getLast()::close);
       }
-      var directory = new HttpDirectory(options.origins(), options.credentials());
-      var transport =
-          new Transport(
-              options.listen(),
-              options.credentials(),
-              Urgency.LIVE,
-              failure -> log.error("internal error", failure));
-      opened.push(transport);
-      String address =
-          Address.parse(transport.address()).advertised(options.advertise()).toString();
-      self =
-          new Node(
-              options.name(),
-              Role.SUBSCRIBER,
-              options.region(),
-              options.zone(),
-              address,
-              options.statusUrl());
-      subscription =
-          new Subscription(
-              transport.streamEnv(),
-              transport.bulkEnv(),
-              new FileDisk(options.directory()),
-              self,
-              directory,
-              options.settings(),
-              new Events());
-      replica = subscription.replica();
-      opened.push(() -> subscription.leave().get(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS));
+      lives = new Lives(options, new Events());
+      opened.push(lives);
+      lives.start();
       var hook = new Thread(this::leaveTheCountIfSignalled, "tidemark-leave");
       Runtime.getRuntime().addShutdownHook(hook);
       opened.push(() -> unhook(hook));
@@ -126,8 +94,9 @@ final class FleetSubscriber extends TableSubscriber {
 
   /** It goes on serving, as the host's own hooks may still be finishing their bids. */
   private synchronized void leaveTheCountIfSignalled() {
-    if (!closed && Shutdown.isBySignal()) {
-      subscription
+    Life life = lives.running();
+    if (!closed && life != null && !life.fuse.isBlown() && Shutdown.isBySignal()) {
+      life.subscription
           .announceLeaving()
           .completeOnTimeout(null, LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
           .join();
@@ -155,7 +124,11 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   Table table() {
-    return replica.table();
+    return lives.shown().table;
+  }
+
+  Lives lives() {
+    return lives;
   }
 
   @Override
@@ -165,31 +138,35 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   public boolean isReady() {
-    return !closed && replica.ready();
+    return !closed && lives.isReady();
   }
 
   @Override
   boolean followedOriginsAt(long nanos) {
-    return replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+    return lives.shown().replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
   }
 
   @Override
   public Scan scan() {
-    return pinned(replica::scan);
+    return pinned(Replica::scan);
   }
 
   @Override
   public Capture capture() {
-    ExactState state = pinned(replica::capture);
+    ExactState state = pinned(Replica::capture);
     Cursors cursors = state.cursors();
     boolean level = cursors != null && cursors.position() == state.scan().position();
     return new Capture(state.scan(), state.logId(), level ? cursors : null);
   }
 
-  private <T> T pinned(Supplier<CompletableFuture<T>> pin) {
+  private <T> T pinned(Function<Replica, CompletableFuture<T>> pin) {
     requireReady();
+    Life life = lives.shown();
+    if (life.fuse.isBlown()) {
+      throw new NotReadyException("the table cannot be scanned: " + status().health().reason());
+    }
     try {
-      return pin.get().orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
+      return pin.apply(life.replica).orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
@@ -199,22 +176,7 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   public Status status() {
-    Replica.Counts counts = replica.counts();
-    var bulk = subscription.bulk();
-    return new Status(
-        self,
-        isReady(),
-        subscription.health(),
-        replica.upstream(),
-        counts.snapshotLoads(),
-        counts.repairs(),
-        counts.anomalies(),
-        replica.rows(),
-        counts.rowBytes(),
-        counts.memoryBytes(),
-        bulk.bytesSent(),
-        bulk.bytesReceived(),
-        bulk.bytesReceived(Role.SUBSCRIBER));
+    return lives.status();
   }
 
   @Override
@@ -232,27 +194,58 @@ final class FleetSubscriber extends TableSubscriber {
     }
   }
 
-  /** Takes the replica's events off its loop. */
-  private final class Events implements Observer {
+  /** Takes the shown life's events off its loop. */
+  private final class Events implements Lives.Audience {
+    @Override
+    public Observer observer(BooleanSupplier shown) {
+      return new LifeEvents(shown);
+    }
+
+    @Override
+    public void onStopped(Health health) {
+      tell(listener -> listener.onHealth(health), List.of());
+      listeners.forEach(ListenerThread::gap);
+    }
+
+    @Override
+    public void onResumed(Health health) {
+      tell(listener -> listener.onSwitch(health.version(), health.position()), List.of());
+      tell(listener -> listener.onHealth(health), List.of());
+    }
+  }
+
+  private void tell(Consumer<Listener> call, List<Change> changes) {
+    signal();
+    listeners.forEach(listener -> listener.offer(call, changes));
+  }
+
+  private final class LifeEvents implements Observer {
+    private final BooleanSupplier shown;
+
+    LifeEvents(BooleanSupplier shown) {
+      this.shown = shown;
+    }
+
     @Override
     public void onApplied(long version, long position, List<Change> changes) {
       List<Change> shared = Collections.unmodifiableList(changes);
-      tell(listener -> listener.onChanges(version, position, shared), changes);
+      tellIfShown(listener -> listener.onChanges(version, position, shared), changes);
     }
 
     @Override
     public void onSwitched(long version, long position) {
-      tell(listener -> listener.onSwitch(version, position), List.of());
+      tellIfShown(listener -> listener.onSwitch(version, position), List.of());
     }
 
     @Override
     public void onHealth(Health health) {
-      tell(listener -> listener.onHealth(health), List.of());
+      tellIfShown(listener -> listener.onHealth(health), List.of());
     }
 
-    private void tell(Consumer<Listener> call, List<Change> changes) {
-      signal();
-      listeners.forEach(listener -> listener.offer(call, changes));
+    private void tellIfShown(Consumer<Listener> call, List<Change> changes) {
+      if (shown.getAsBoolean()) {
+        tell(call, changes);
+      }
     }
 
     @Override

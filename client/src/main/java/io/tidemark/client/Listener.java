@@ -23,6 +23,9 @@ public interface Listener {
   /** The state, the version or the reason has changed. */
   default void onHealth(Health health) {}
 
-  /** Events were dropped because this listener was too slow. Any row may have changed. */
+  /**
+   * Events were dropped, because this listener was too slow, or memory ran out in it, or the
+   * subscriber has to reload after a failure. Any row may have changed.
+   */
   default void onGap() {}
 }

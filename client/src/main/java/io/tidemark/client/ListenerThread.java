@@ -3,9 +3,10 @@ package io.tidemark.client;
 import io.tidemark.core.Change;
 import io.tidemark.net.Urgency;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,14 +20,19 @@ final class ListenerThread {
 
   private static final int MIN_WEIGHT = (int) (MAX_WEIGHT / 200_000);
 
+  private static final long PAUSE_NANOS = 10_000_000;
+
   private record Event(Consumer<Listener> call, long weight) {}
 
-  private final BlockingQueue<Event> queue = new LinkedBlockingQueue<>();
+  private static final Event GAP = new Event(Listener::onGap, 0);
+
+  private final Queue<Event> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong weight = new AtomicLong();
   private final Listener listener;
   private final Thread thread;
   private volatile boolean dropping;
   private volatile boolean closed;
+  private boolean gapDue;
   private boolean hasThrown;
 
   ListenerThread(Listener listener) {
@@ -45,32 +51,53 @@ final class ListenerThread {
       return;
     }
     if (weight.get() > MAX_WEIGHT) {
-      dropping = true;
-      queue.add(new Event(this::resume, 0));
+      gap();
       return;
     }
     long size = changes.isEmpty() ? MIN_WEIGHT : 0;
     for (Change change : changes) {
       size += Math.max(MIN_WEIGHT, change.size());
     }
-    weight.addAndGet(size);
     queue.add(new Event(call, size));
+    weight.addAndGet(size);
+    LockSupport.unpark(thread);
   }
 
-  private void resume(Listener to) {
-    dropping = false;
-    to.onGap();
+  /** Drops events until the listener has had those before, and then its gap. Takes no memory. */
+  void gap() {
+    dropping = true;
+    LockSupport.unpark(thread);
   }
 
   private void run() {
-    while (!closed) {
+    while (true) {
+      // A listener may have set the flag. Closing sets it too, but only after its own.
+      Thread.interrupted();
+      if (closed) {
+        queue.clear();
+        return;
+      }
       try {
-        deliver(queue.take());
-      } catch (InterruptedException e) {
-        // Only closing ends the thread: a listener may also have set the flag.
+        deliverNext();
+      } catch (Throwable e) {
+        gapDue = true;
+        LockSupport.parkNanos(PAUSE_NANOS);
       }
     }
-    queue.clear();
+  }
+
+  private void deliverNext() {
+    boolean dropped = dropping;
+    Event event = gapDue ? GAP : queue.poll();
+    gapDue = false;
+    if (event != null) {
+      deliver(event);
+    } else if (dropped) {
+      dropping = false;
+      gapDue = true;
+    } else {
+      LockSupport.park(this);
+    }
   }
 
   private void deliver(Event event) {
@@ -78,11 +105,16 @@ final class ListenerThread {
       event.call().accept(listener);
     } catch (Throwable e) {
       if (!hasThrown) {
+        hasThrown = true;
         report(e);
       }
-      hasThrown = true;
+      // It is the host's other work that has cost the listener this event.
+      if (e instanceof OutOfMemoryError lack) {
+        throw lack;
+      }
+    } finally {
+      weight.addAndGet(-event.weight());
     }
-    weight.addAndGet(-event.weight());
   }
 
   private static void report(Throwable thrown) {

@@ -4,12 +4,14 @@ import io.tidemark.core.Health;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** Views and waits over a table, whoever writes it. */
 abstract sealed class TableSubscriber implements Subscriber
@@ -19,6 +21,7 @@ abstract sealed class TableSubscriber implements Subscriber
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
+  private final UnaryOperator<TableView> reopening = this::reopen;
 
   abstract Table table();
 
@@ -32,7 +35,21 @@ abstract sealed class TableSubscriber implements Subscriber
   @Override
   public View view() {
     requireReady();
-    return new View(table().newView().open(), clock());
+    return new View(reopen(table().newView()), reopening, clock());
+  }
+
+  /** Opens the view, or a new one if another table has taken the place of its own. */
+  private TableView reopen(TableView view) {
+    view.close();
+    Table table = table();
+    try {
+      return (table.owns(view) ? view : table.newView()).open();
+    } catch (NotReadyException e) {
+      if (table.equals(table())) {
+        throw e;
+      }
+      return reopen(view);
+    }
   }
 
   final void requireReady() {

@@ -6,6 +6,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,20 @@ import org.jspecify.annotations.Nullable;
  * and one row a thread, and use {@link #reopen} and {@link #get(byte[], int, int, Row)}.
  */
 public final class View implements AutoCloseable {
-  private final TableView view;
+  private final UnaryOperator<TableView> reopening;
   private final Clock clock;
+  private TableView view;
 
   View(TableView view, Clock clock) {
+    this(view, TableView::open, clock);
+  }
+
+  /**
+   * @param reopening opens the view again, or one of a table that has taken its table's place
+   */
+  View(TableView view, UnaryOperator<TableView> reopening, Clock clock) {
     this.view = view;
+    this.reopening = reopening;
     this.clock = clock;
   }
 
@@ -67,7 +77,7 @@ public final class View implements AutoCloseable {
 
   /** Moves to the current state, whether it was open or closed. Its earlier rows expire. */
   public View reopen() {
-    view.open();
+    view = reopening.apply(view);
     return this;
   }
 

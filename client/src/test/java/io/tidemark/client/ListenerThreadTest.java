@@ -26,6 +26,29 @@ class ListenerThreadTest {
   }
 
   @Test
+  void aListenerThatHadNoHeapForAnEventOrItsGapStillHearsOfTheGap() {
+    var thread =
+        new ListenerThread(
+            new Listener() {
+              @Override
+              public void onGap() {
+                heard.add("gap");
+                if (heard.size() == 1) {
+                  throw new OutOfMemoryError("injected");
+                }
+              }
+            });
+    thread.offer(
+        _ -> {
+          throw new OutOfMemoryError("injected");
+        },
+        List.of());
+    thread.offer(_ -> heard.add("next"), List.of());
+    await().untilAsserted(() -> assertThat(heard).containsExactly("gap", "gap", "next"));
+    thread.close();
+  }
+
+  @Test
   void aBlockedListenerHoldsBoundedMemoryAndIsToldOfTheGap() {
     var unblock = new CompletableFuture<Void>();
     var thread =

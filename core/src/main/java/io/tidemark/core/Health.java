@@ -81,7 +81,11 @@ public record Health(
 
   /** The same, with one more reason if there is one. */
   public Health withReason(@Nullable String more) {
-    String all = more == null ? reason : reason.isEmpty() ? more : reason + "; " + more;
+    return withOnlyReason(more == null ? reason : reason.isEmpty() ? more : reason + "; " + more);
+  }
+
+  /** The same, with this reason in the place of any others. */
+  public Health withOnlyReason(String all) {
     return new Health(
         state,
         logId,

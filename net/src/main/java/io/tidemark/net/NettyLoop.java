@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loop on one Netty thread. Netty runs queued tasks for up to a second before it looks at sockets
@@ -23,17 +24,34 @@ final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop thread;
   private final Consumer<Throwable> onFailure;
+  private final @Nullable Fuse fuse;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnDue = new AtomicBoolean();
   private final Runnable turn = this::takeTurn;
+  private final Runnable giveWay = this::giveWay;
   private volatile boolean closed;
+  private volatile boolean ended;
 
-  NettyLoop(String name, Urgency urgency, Consumer<Throwable> onFailure) {
-    this.group = Sockets.loops(name, 1, urgency::around);
-    this.thread = group.next();
+  NettyLoop(String name, Urgency urgency, Consumer<Throwable> onFailure, @Nullable Fuse fuse) {
+    this.fuse = fuse;
     this.onFailure = onFailure;
+    this.group = Sockets.loops(name, 1, life -> watched(urgency.around(life)), onFailure);
+    this.thread = group.next();
     // This starts the thread now, before a less urgent one could.
     thread.execute(() -> {});
+  }
+
+  /** Netty's own word that a loop has ended takes heap. */
+  private Runnable watched(Runnable life) {
+    return () -> {
+      try {
+        life.run();
+      } catch (Throwable e) {
+        onFailure.accept(e);
+      } finally {
+        ended = true;
+      }
+    };
   }
 
   EventLoop thread() {
@@ -42,16 +60,19 @@ final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    if (closed) {
+    if (isClosed()) {
       return;
     }
-    tasks.add(task);
-    if (turnDue.compareAndSet(false, true)) {
-      try {
+    try {
+      tasks.add(task);
+      if (turnDue.compareAndSet(false, true)) {
         thread.execute(turn);
-      } catch (RejectedExecutionException e) {
-        tasks.clear(); // Closed meanwhile.
       }
+    } catch (RejectedExecutionException e) {
+      tasks.clear(); // Closed meanwhile.
+    } catch (Error e) {
+      sawError(e);
+      throw e;
     }
   }
 
@@ -64,6 +85,16 @@ final class NettyLoop implements Loop, AutoCloseable {
       return () -> timer.cancel(false);
     } catch (RejectedExecutionException e) {
       return () -> {}; // Closed.
+    } catch (Error e) {
+      sawError(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void sawError(Error error) {
+    if (fuse != null) {
+      fuse.blow(error);
     }
   }
 
@@ -84,10 +115,10 @@ final class NettyLoop implements Loop, AutoCloseable {
   /** Runs a task now, handing what it throws to the owner. */
   void guard(Runnable task) {
     try {
-      if (!closed) {
+      if (!isClosed()) {
         task.run();
       }
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       onFailure.accept(e);
     }
   }
@@ -97,7 +128,11 @@ final class NettyLoop implements Loop, AutoCloseable {
   }
 
   boolean isClosed() {
-    return closed;
+    return closed || (fuse != null && fuse.isBlown());
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   private void takeTurn() {
@@ -112,18 +147,22 @@ final class NettyLoop implements Loop, AutoCloseable {
       } else {
         guard(task);
         if (System.nanoTime() - start > TURN_NANOS && !tasks.isEmpty()) {
-          // Netty collects due timers only after it has served the sockets.
-          thread.schedule(turn, 0, TimeUnit.NANOSECONDS);
+          guard(giveWay);
           return;
         }
       }
     }
   }
 
+  /** Netty collects due timers only after it has served the sockets. */
+  private void giveWay() {
+    schedule(Duration.ZERO, turn);
+  }
+
   /** Lets the tasks that are already queued run, such as those that close their owners. */
   @Override
   public void close() {
-    if (!thread.inEventLoop() && !closed) {
+    if (!thread.inEventLoop() && !isClosed()) {
       var reached = new CompletableFuture<Boolean>();
       execute(() -> reached.complete(true));
       reached.completeOnTimeout(false, 2, TimeUnit.SECONDS).join();

@@ -223,8 +223,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     } catch (MalformedException e) {
       fail(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
-      fail("failed on a frame: " + e);
       loop.fail(e);
+      fail("failed on a frame: " + e);
     } finally {
       in.release();
     }
@@ -237,6 +237,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error error) {
+      loop.sawError(error);
+    }
     fail(SocketFailures.describe(cause));
   }
 

@@ -8,9 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -32,19 +30,25 @@ public final class Sockets {
       new PooledByteBufAllocator(true, 1, 4, 8192, 6, 64, 8, false);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int BIND_SECONDS = 30;
 
   private Sockets() {}
 
-  /** Event loops whose threads start when first used. */
+  /** Event loops whose threads start when first used, and outlive any failure. */
   public static EventLoopGroup loops(String name, int threads) {
-    return loops(name, threads, UnaryOperator.identity());
+    return loops(name, threads, UnaryOperator.identity(), _ -> {});
   }
 
-  /** The same, with the whole life of each thread wrapped. */
-  static EventLoopGroup loops(String name, int threads, UnaryOperator<Runnable> around) {
+  /**
+   * The same, with the whole life of each thread wrapped.
+   *
+   * @param onFailure is given what escapes Netty, and must not throw
+   */
+  static EventLoopGroup loops(
+      String name, int threads, UnaryOperator<Runnable> around, Consumer<Throwable> onFailure) {
     var plain = new DefaultThreadFactory("tidemark-" + name, true);
     ThreadFactory wrapped = life -> plain.newThread(around.apply(life));
-    return new MultiThreadIoEventLoopGroup(threads, wrapped, EpollIoHandler.newFactory());
+    return new LastingLoops(threads, wrapped, onFailure);
   }
 
   /** Stops the loops and closes their sockets. Waits briefly, unless called from one of them. */
@@ -98,8 +102,13 @@ public final class Sockets {
                     accepted.accept(channel);
                   }
                 }))
-            .bind()
-            .awaitUninterruptibly();
+            .bind();
+    // A loop that had no heap for the task never answers. Counting waits leaves out any pause.
+    for (int waits = 1; !bound.awaitUninterruptibly(1, TimeUnit.SECONDS); waits++) {
+      if (waits == BIND_SECONDS) {
+        throw new IOException("cannot listen on " + address + ": its thread does not answer");
+      }
+    }
     if (!bound.isSuccess()) {
       throw new IOException(
           "cannot listen on " + address + ": " + SocketFailures.describe(bound.cause()),

@@ -1,6 +1,7 @@
 package io.tidemark.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.unix.UnixChannel;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Validity;
 import io.tidemark.core.io.Env;
@@ -9,6 +10,7 @@ import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -36,6 +38,7 @@ public final class Transport implements AutoCloseable {
   private final @Nullable Credentials credentials;
   private final Urgency bulk;
   private final Consumer<Throwable> onFailure;
+  private final @Nullable Fuse fuse;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ForkJoinPool> pools = new CopyOnWriteArrayList<>();
   private final Membership membership = new Membership();
@@ -52,6 +55,12 @@ public final class Transport implements AutoCloseable {
     this(listen, credentials, Urgency.BULK, onFailure);
   }
 
+  /** For a library. Whatever is thrown on one of its threads blows the fuse. */
+  public Transport(Address listen, @Nullable Credentials credentials, Fuse fuse)
+      throws IOException {
+    this(listen, credentials, Urgency.LIVE, fuse::blow, fuse);
+  }
+
   /**
    * Starts to listen. The caller has judged the address with {@link Address#requireSafeToListen}.
    *
@@ -59,7 +68,7 @@ public final class Transport implements AutoCloseable {
    * @param credentials null for plain connections
    * @param bulk how the bulk loop and all workers give way
    * @param onFailure is given whatever a task or a receiver throws, which is a broken invariant.
-   *     The loops run on: a server exits here, and a library stops applying and reports
+   *     The loops run on: a server exits here
    */
   public Transport(
       @Nullable Address listen,
@@ -67,22 +76,33 @@ public final class Transport implements AutoCloseable {
       Urgency bulk,
       Consumer<Throwable> onFailure)
       throws IOException {
+    this(listen, credentials, bulk, onFailure, null);
+  }
+
+  private Transport(
+      @Nullable Address listen,
+      @Nullable Credentials credentials,
+      Urgency bulk,
+      Consumer<Throwable> onFailure,
+      @Nullable Fuse fuse)
+      throws IOException {
+    this.fuse = fuse;
     this.credentials = credentials;
     this.bulk = bulk;
     this.onFailure = onFailure;
     this.acceptor = new Acceptor(credentials, membership, new MemoryBudget(CALLERS_BYTES));
-    this.streamEnv = newEnv("stream");
-    this.bulkEnv = newEnv("bulk", bulk, bulk);
-    if (listen == null) {
-      this.listener = null;
-      this.address = "";
-      return;
-    }
     try {
+      this.streamEnv = newEnv("stream");
+      this.bulkEnv = newEnv("bulk", bulk, bulk);
+      if (listen == null) {
+        this.listener = null;
+        this.address = "";
+        return;
+      }
       // Strangers knock on the bulk loop, where they cannot delay the stream.
       this.listener =
           Sockets.listen(listen, loops.getLast().thread(), MAX_CONNECTIONS, acceptor::accepted);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       loops.forEach(NettyLoop::close);
       throw e;
     }
@@ -110,7 +130,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private Env newEnv(String name, Urgency urgency, Urgency ofWorkers) {
-    var loop = new NettyLoop(name, urgency, onFailure);
+    var loop = new NettyLoop(name, urgency, onFailure, fuse);
     loops.add(loop);
     // Look-ups and handshakes are as urgent as their loop, and never wait behind a disk.
     Executor helpers = workers(name + "-connect", 4, urgency);
@@ -177,29 +197,63 @@ public final class Transport implements AutoCloseable {
     pools.add(pool);
     return task -> {
       try {
-        pool.execute(task);
+        pool.execute(fuse == null ? task : () -> runUnlessBlown(task, fuse));
       } catch (RejectedExecutionException e) {
         if (!pool.isShutdown()) {
           throw e;
         }
+      } catch (Error e) {
+        if (fuse != null) {
+          fuse.blow(e);
+        }
+        throw e;
       }
     };
+  }
+
+  /**
+   * The pool would tell of a failure only once the thread had ended, and only with heap to spare.
+   */
+  private static void runUnlessBlown(Runnable task, Fuse fuse) {
+    try {
+      if (!fuse.isBlown()) {
+        task.run();
+      }
+    } catch (Throwable e) {
+      fuse.blow(e);
+    }
+  }
+
+  /** Whether its loops have ended, some time after {@link #close}. */
+  public boolean loopsHaveEnded() {
+    return loops.stream().allMatch(NettyLoop::hasEnded);
+  }
+
+  /** Whether its workers have ended too, so that nothing of it touches the disk any more. */
+  public boolean hasEnded() {
+    return loopsHaveEnded() && pools.stream().allMatch(ForkJoinPool::isTerminated);
   }
 
   /** Runs the tasks already queued, closes every link, and waits briefly for the workers. */
   @Override
   public void close() {
-    if (listener != null && listener.isOpen()) {
+    if (listener != null && listener.isOpen() && !loopsHaveEnded()) {
       listener.close();
     }
     loops.forEach(NettyLoop::close);
     pools.forEach(ForkJoinPool::shutdown);
     try {
+      if (listener instanceof UnixChannel socket && loopsHaveEnded()) {
+        // Netty tries only once, and keeps the port if it had no heap just then.
+        socket.fd().close();
+      }
       for (ForkJoinPool pool : pools) {
         pool.awaitTermination(3, TimeUnit.SECONDS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -245,8 +245,11 @@ final class Allocator {
    */
   synchronized void close() {
     spares.close();
-    for (Slab slab : slabsByUnit) {
+    for (int unit = 0; unit < slabsByUnit.length; unit++) {
+      Slab slab = slabsByUnit[unit];
       if (slab != null) {
+        // Should this fail part-way and run again, the unit may be another table's by then.
+        slabsByUnit[unit] = null;
         giveBack(slab);
       }
     }

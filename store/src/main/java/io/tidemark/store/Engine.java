@@ -39,6 +39,11 @@ final class Engine {
   @SuppressWarnings({"FieldCanBeLocal", "UnusedVariable"})
   private @Nullable Executor helper;
 
+  /** See {@link Table#shareCap}. */
+  volatile long sharedBytes;
+
+  volatile @Nullable Runnable freeShared;
+
   Engine(TableSettings settings, Clock clock) {
     capBytes = settings.memoryCapBytes();
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
@@ -88,6 +93,11 @@ final class Engine {
   }
 
   private boolean makeRoom(long bytes, long limit, long lifetimeNanos) {
+    Runnable free = freeShared;
+    if (free != null && takenBytes() + bytes + sharedBytes > limit) {
+      free.run();
+      freeShared = null;
+    }
     boolean more = true;
     while (more && takenBytes() + bytes > limit) {
       more = reclaimer.reclaim(1000, lifetimeNanos) <= 0;
@@ -96,6 +106,7 @@ final class Engine {
   }
 
   void close() {
+    freeShared = null;
     reclaimer.close();
     allocator.close();
   }

@@ -87,6 +87,10 @@ final class Reclaimer {
     return false;
   }
 
+  boolean isScanned() {
+    return holds.stream().anyMatch(hold -> !hold.scan.finished());
+  }
+
   /** Ends the scans that keep memory from being freed. */
   void expireScans() {
     holds.stream().filter(hold -> !hold.parked.isEmpty()).forEach(hold -> hold.scan.close());

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #newView}, {@link #prepare} and {@link #prepareMemory} are safe on any thread;
  * everything else belongs to the writer. A table gets its rows from a {@link Stage}. The writer
  * must call {@link #work} now and then, also when idle.
+ *
+ * <p>If a change fails part-way, the table is <em>torn</em>: views go on showing the last whole
+ * state, and it takes no more changes.
  */
 public final class Table implements AutoCloseable {
   /** The freshness of a state that has never been known to be the head. */
@@ -40,6 +43,8 @@ public final class Table implements AutoCloseable {
   private @Nullable Stage stage;
   private boolean loaded;
   private boolean closed;
+  private boolean torn;
+  private Runnable midway = () -> {};
   private long version;
   private long position;
   private long freshAsOfNanos = UNKNOWN;
@@ -55,6 +60,17 @@ public final class Table implements AutoCloseable {
   /** Has these threads, and not the writer, take memory from the system and give it back. */
   public void helpedBy(Executor workers) {
     engine.helpedBy(workers);
+  }
+
+  /**
+   * Counts memory that another table holds against the cap. Safe on any thread.
+   *
+   * @param free gives that memory back, and is run by the writer once it needs the room. Null ends
+   *     the sharing
+   */
+  public void shareCap(long bytes, @Nullable Runnable free) {
+    engine.sharedBytes = bytes;
+    engine.freeShared = free;
   }
 
   /**
@@ -169,6 +185,7 @@ public final class Table implements AutoCloseable {
    * @throws TableFullException if they might not fit; neither table nor stage has then changed
    */
   public void apply(List<Change> changes, long through) {
+    requireWhole();
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
     List<RowChanges> rows = RowChanges.group(changes);
@@ -179,9 +196,11 @@ public final class Table implements AutoCloseable {
       bytes += row.bytesAfter(shards[row.shard()]) + (level == null ? 0 : level.ownBytesAfter(row));
     }
     engine.requireRoomToApply(bytes);
+    torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
     steps.add(position, engine.reclaimer.step());
     for (RowChanges row : rows) {
+      midway.run();
       Shard shard = shards[row.shard()];
       Shard sharer = stage == null ? null : stage.takeOrShare(row, level != null);
       long anomaliesBefore = engine.rows.anomalies();
@@ -197,7 +216,9 @@ public final class Table implements AutoCloseable {
     if (level != null) {
       level.advanceTo(through);
     }
+    torn = false;
     publish();
+    midway.run();
     engine.reclaim(2 * rows.size() + 16);
   }
 
@@ -221,6 +242,7 @@ public final class Table implements AutoCloseable {
 
   /** Starts to stage a version, which may be the served one, from chunks as of a position. */
   public Stage stage(long stagedVersion, long stagedPosition) {
+    requireWhole();
     require(!closed, "the table is closed");
     require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
@@ -234,6 +256,7 @@ public final class Table implements AutoCloseable {
   }
 
   Scan scan(State.Source source, Totals sums) {
+    requireWhole();
     State state = source.current;
     if (state == null) {
       throw new NotReadyException("no version is loaded");
@@ -279,10 +302,13 @@ public final class Table implements AutoCloseable {
     if (closed) {
       return false;
     }
+    requireWhole();
+    torn = true;
     int left = engine.upkeep.work(shards, engine.reclaim(budget));
     if (stage == null && !engine.upkeep.folding()) {
       left = engine.renewal.work(shards, engine.rows, left);
     }
+    torn = false;
     if (engine.reclaimer.hasRetired()) {
       publish();
       return true;
@@ -307,16 +333,45 @@ public final class Table implements AutoCloseable {
     Block.write(last, value, 0, 1);
   }
 
+  /** Injects a fault: {@link #apply} runs this before each row, and once views show them all. */
+  public void runMidway(Runnable fault) {
+    midway = fault;
+  }
+
   /** Frees all memory. Open views and scans expire. */
   @Override
   public void close() {
-    if (stage != null) {
-      stage.abandon();
-    }
     closed = true;
+    withdraw();
+    try {
+      if (stage != null) {
+        stage.abandon();
+      }
+    } finally {
+      stage = null;
+      engine.close();
+    }
+  }
+
+  /** Lets no more views open, for good, and says whether any is still open. */
+  public boolean withdraw() {
     loaded = false;
     published.current = null;
-    engine.close();
+    return engine.pins.oldest(Long.MAX_VALUE) != Long.MAX_VALUE;
+  }
+
+  /** Whether any scan has yet to finish. */
+  public boolean isScanned() {
+    return engine.reclaimer.isScanned();
+  }
+
+  /** Whether the view is one of this table's. Safe on any thread. */
+  public boolean owns(TableView view) {
+    return view.isOf(published);
+  }
+
+  private void requireWhole() {
+    require(!torn, "an earlier change to the table failed part-way");
   }
 
   Dictionary dictionary() {
@@ -340,6 +395,8 @@ public final class Table implements AutoCloseable {
   }
 
   void switchTo(Shard[] staged, long stagedVersion, long stagedPosition, boolean otherLog) {
+    requireWhole();
+    torn = true;
     if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
@@ -361,11 +418,15 @@ public final class Table implements AutoCloseable {
     version = stagedVersion;
     position = stagedPosition;
     loaded = true;
+    torn = false;
     dropStage();
   }
 
   /** Ends a step. The one write of the new state is what readers see of all that the step did. */
   void publish() {
+    if (torn) {
+      return;
+    }
     long step = engine.reclaimer.step();
     if (loaded) {
       published.current =

@@ -79,6 +79,10 @@ public final class TableView implements AutoCloseable {
     }
   }
 
+  boolean isOf(State.Source states) {
+    return source.equals(states);
+  }
+
   public boolean isOpen() {
     return step != Pins.NO_STEP;
   }

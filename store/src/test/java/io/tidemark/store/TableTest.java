@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,30 @@ class TableTest {
   @AfterEach
   void close() {
     table.close();
+  }
+
+  @Test
+  void aChangeThatFailsPartWayIsNeverShownNorAppliedAgain() {
+    var both = List.of(Change.increment("a", "n", 1), Change.increment("b", "n", 1));
+    table.apply(both, 2);
+    Stage stage = table.stage(2, 2);
+    var rows = new AtomicInteger();
+    table.runMidway(() -> {
+      if (rows.incrementAndGet() == 2) {
+        throw new OutOfMemoryError("injected");
+      }
+    });
+    assertThatThrownBy(() -> table.apply(both, 4)).hasMessage("injected");
+
+    table.freshAsOf(1);
+    stage.abandon();
+    try (TableView view = table.newView().open()) {
+      assertThat(view.position()).isEqualTo(2);
+      assertThat(view.get(both.getFirst().key()).tag("n")).isEqualTo("1");
+    }
+    assertThatThrownBy(() -> table.apply(both, 4)).hasMessageContaining("part-way");
+    assertThatThrownBy(() -> table.work(1)).hasMessageContaining("part-way");
+    assertThatThrownBy(table::scan).hasMessageContaining("part-way");
   }
 
   @Test

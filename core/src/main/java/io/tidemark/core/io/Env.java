@@ -23,6 +23,9 @@ public record Env(
         T value = work.call();
         loop.execute(() -> result.complete(value));
       } catch (Exception | Error e) {
+        if (e instanceof Error error) {
+          loop.sawError(error);
+        }
         loop.execute(() -> result.completeExceptionally(e));
       }
     });

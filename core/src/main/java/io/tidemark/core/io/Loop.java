@@ -23,4 +23,7 @@ public interface Loop extends Executor {
   default Timer afterInput(Runnable task) {
     return schedule(Duration.ZERO, task);
   }
+
+  /** Tells of an error that goes on into a future, where it could pass for a bad disk or peer. */
+  default void sawError(Error error) {}
 }

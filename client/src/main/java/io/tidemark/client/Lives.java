@@ -1,0 +1,292 @@
+package io.tidemark.client;
+
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Health;
+import io.tidemark.net.Fuse;
+import io.tidemark.replica.Observer;
+import io.tidemark.stream.Directory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does for a subscriber what a process supervisor does for a server. After any failure it mends
+ * nothing, and starts a new {@link Life} from the disk. The host is shown the failed one's last
+ * whole state until the new one has passed it, or needs its memory.
+ *
+ * <p>Its thread is started beforehand, and each of its steps can be tried again, as they may meet
+ * the same lack of heap or of threads.
+ */
+final class Lives implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Lives.class);
+  private static final Duration LOOK_WHILE_WELL = Duration.ofMillis(250);
+  private static final Duration LOOK_WHILE_FAILED = Duration.ofMillis(25);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
+  /** A life as long as this was no part of a run of failures. */
+  private static final Duration LONG_LIFE = Duration.ofMinutes(10);
+
+  private static final Duration LOOKUP_TIME = Duration.ofSeconds(15);
+  static final Duration LEAVE_TIME = Duration.ofSeconds(5);
+
+  /** Who hears of the life that is shown. Never called by two threads at once. */
+  interface Audience {
+    /** For a new life, whose events count only while it is shown. */
+    Observer observer(BooleanSupplier shown);
+
+    /** Views stand still, and may show changes that were not told of. */
+    void onStopped(Health health);
+
+    /** Views show another life's table. */
+    void onResumed(Health health);
+  }
+
+  private final FleetSubscriber.Options options;
+  private final Directory directory;
+  private final Audience audience;
+  private final Thread thread =
+      Thread.ofPlatform().name("tidemark-supervisor").daemon().unstarted(this::run);
+
+  private volatile Life shown;
+  private volatile @Nullable Life running;
+  private volatile @Nullable Throwable obstacle;
+  private volatile boolean closed;
+
+  // Under the lock.
+  private @Nullable Life stopped;
+  private @Nullable Health stoppedAt;
+  private long stoppedNanos;
+  private long replacedNanos;
+  private Stall stall = new Stall();
+  private @Nullable CompletableFuture<?> lookup;
+  private long startedNanos = System.nanoTime();
+  private long nextStartNanos;
+  private long pauseNanos;
+
+  Lives(FleetSubscriber.Options options, Audience audience) throws IOException {
+    this.options = options;
+    this.audience = audience;
+    directory = new HttpDirectory(options.origins(), options.credentials());
+    shown = new Life(options, directory, new Fuse(this::wake), audience.observer(() -> true), null);
+    running = shown;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  private void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  /** The one that reads go to. */
+  Life shown() {
+    return shown;
+  }
+
+  /** Null between two lives. */
+  @Nullable Life running() {
+    return running;
+  }
+
+  boolean isReady() {
+    Life life = shown;
+    return life.isReady() || (!life.equals(shown) && isReady());
+  }
+
+  Status status() {
+    Life life = shown;
+    Status status = life.status();
+    if (!life.equals(shown)) {
+      return status();
+    }
+    Throwable failure = life.fuse.cause();
+    return failure == null || closed ? status : life.status(explain(life, failure));
+  }
+
+  private String explain(Life life, Throwable failure) {
+    Life next = running;
+    Throwable latest = obstacle;
+    String progress = next == null || next.fuse.isBlown() ? "" : next.status().health().reason();
+    return "reloading after "
+        + failure
+        + (life.isReady() ? "" : "; it has no table to serve meanwhile")
+        + (latest == null ? "" : "; the last try met " + latest)
+        + (progress.isEmpty() ? "" : "; " + progress);
+  }
+
+  private void run() {
+    while (!closed) {
+      Thread.interrupted();
+      boolean well = !shown.fuse.isBlown();
+      LockSupport.parkNanos((well ? LOOK_WHILE_WELL : LOOK_WHILE_FAILED).toNanos());
+      try {
+        tend(System.nanoTime());
+      } catch (Throwable e) {
+        obstacle = e;
+      }
+    }
+  }
+
+  private synchronized void tend(long nowNanos) throws IOException {
+    Life life = running;
+    if (closed) {
+      return;
+    } else if (life == null) {
+      startIfDue(nowNanos);
+    } else if (life.fuse.isBlown()) {
+      bury(life);
+    } else if (stall.isStalled(nowNanos, life::status)) {
+      life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
+    } else if (!life.equals(shown)) {
+      Health former = Objects.requireNonNull(stoppedAt);
+      long since = stoppedNanos;
+      replacedNanos = nowNanos;
+      life.transport.streamEnv().loop().execute(() -> showIfPast(life, former, since));
+    } else if (stopped != null) {
+      retire(stopped, life, nowNanos);
+    }
+  }
+
+  private void bury(Life life) {
+    life.transport.close();
+    if (!life.transport.loopsHaveEnded()) {
+      return;
+    }
+    Throwable failure = life.fuse.cause();
+    if (life.equals(shown) && !life.equals(stopped)) {
+      if (stopped != null) {
+        stopped.free();
+      }
+      obstacle = null;
+      stoppedAt = life.status().health();
+      stoppedNanos = System.nanoTime();
+      audience.onStopped(status().health());
+      // A failure that comes from the host says nothing of how the next life will do.
+      if (failure instanceof OutOfMemoryError
+          || stoppedNanos - startedNanos > LONG_LIFE.toNanos()) {
+        pauseNanos = 0;
+      }
+      stopped = life;
+    }
+    if (life.transport.hasEnded()) {
+      if (!life.equals(shown)) {
+        obstacle = failure;
+        life.free();
+      }
+      log.error("stopped by a failure in one of its threads; it will reload", failure);
+      pause();
+      running = null;
+    }
+  }
+
+  private void pause() {
+    pauseNanos = Math.clamp(2 * pauseNanos, FIRST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos());
+    nextStartNanos = System.nanoTime() + pauseNanos;
+  }
+
+  private void startIfDue(long nowNanos) throws IOException {
+    Life former = shown;
+    // With no source in reach a new life could be no fresher, and may cost the table that is left.
+    if (nowNanos - nextStartNanos < 0 || (former.isReady() && !sourceAnswers(nowNanos))) {
+      return;
+    }
+    stall = new Stall();
+    startedNanos = nowNanos;
+    var fuse = new Fuse(this::wake);
+    Observer observer = audience.observer(() -> shown.fuse.equals(fuse));
+    Runnable makeRoom = former::free;
+    Status before = former.status();
+    long formerBytes = former.table.memoryBytes();
+    try {
+      var life = new Life(options, directory, fuse, observer, before);
+      running = life;
+      life.table.shareCap(formerBytes, makeRoom);
+    } finally {
+      if (running == null) {
+        pause();
+      }
+    }
+  }
+
+  private boolean sourceAnswers(long nowNanos) {
+    CompletableFuture<?> asked = lookup;
+    if (asked == null) {
+      lookup = directory.lookup();
+      startedNanos = nowNanos;
+      return false;
+    }
+    if (asked.state() == Future.State.RUNNING && nowNanos - startedNanos < LOOKUP_TIME.toNanos()) {
+      return false;
+    }
+    lookup = null;
+    if (asked.state() == Future.State.FAILED) {
+      obstacle = asked.exceptionNow();
+      nextStartNanos = nowNanos + TimeUnit.SECONDS.toNanos(1);
+    }
+    return asked.state() == Future.State.SUCCESS;
+  }
+
+  /** On the life's loop, between two of its events. Reads never go back. */
+  private void showIfPast(Life life, Health former, long stoppedAtNanos) {
+    if (closed || life.equals(shown) || !life.isReady()) {
+      return;
+    }
+    Health health = life.status().health();
+    boolean past =
+        former.logId() == null
+            || (former.logId().equals(health.logId())
+                && health.version() >= former.version()
+                && health.position() >= former.position());
+    long stoppedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stoppedAtNanos);
+    long staleMillis = health.logStalenessMillis();
+    if (past || (staleMillis != Health.NONE && staleMillis < stoppedMillis)) {
+      shown = life;
+      audience.onResumed(health);
+      log.info("reloaded, and serving again from position {}", health.position());
+    }
+  }
+
+  /** Views of a replaced table have their lifetime, and its scans as long as memory allows. */
+  private void retire(Life replaced, Life heir, long nowNanos) {
+    boolean viewed = replaced.withdraw();
+    long lifetime = TimeUnit.NANOSECONDS.convert(options.settings().table().viewLifetime());
+    if ((!viewed || nowNanos - replacedNanos > lifetime) && !replaced.isScanned()) {
+      replaced.free();
+      heir.table.shareCap(0, null);
+      stopped = null;
+    }
+  }
+
+  /** Leaves the fleet if it can, and frees every table. */
+  @Override
+  public synchronized void close() throws Exception {
+    closed = true;
+    wake();
+    Life life = running;
+    shown.hide();
+    try {
+      if (life != null && !life.fuse.isBlown()) {
+        life.subscription.leave().get(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } finally {
+      if (life != null) {
+        life.transport.close();
+      }
+      for (Life each : new Life[] {life, stopped}) {
+        if (each != null && each.fuse.isBlown() && each.transport.loopsHaveEnded()) {
+          each.free();
+        }
+      }
+    }
+  }
+}

@@ -45,13 +45,12 @@ final class Application {
                 .formatted(Claim.NAME_BYTES, Seam.quote(source)));
       }
     }
-    // A position of 0 is what a stamp has by default, so a cut there shows nothing.
-    inThisLog =
-        request.logId() != null
-            || (request.at() > 0
-                && site.versions().holds().stream()
-                    .anyMatch(
-                        cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at()));
+    boolean isCut =
+        site.versions().holds().stream()
+            .anyMatch(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at());
+    // A position of 0 is what a stamp has by default, so it takes both signs.
+    boolean named = request.logId() != null;
+    inThisLog = request.at() > 0 ? named || isCut : named && isCut;
   }
 
   /**

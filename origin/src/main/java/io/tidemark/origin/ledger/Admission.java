@@ -146,21 +146,27 @@ record Admission(
     if (followed != null) {
       sources.followedVersion(followed);
     }
+    if (seed != null && build.number() == 1) {
+      // A backup has the live table, which may be older than one that has started a source.
+      long former = followed == null ? seed.formerVersion() : 0;
+      stampable().forEach(source -> sources.coverage(source.name()).renumber(former));
+      restore(1);
+    }
     if (offsets != null) {
       new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build.number()));
       if (!isCopy(build) && !build.premises().inThisLog() && build.at() == 0) {
-        sources.hadSourceless(false);
+        sources.dropFormer(build.number());
       }
     }
     for (Source source : stampable()) {
       Coverage coverage = sources.coverage(source.name());
       if (offsets != null) {
-        coverage.build(stamp(offsets, source));
+        coverage.build(stamp(offsets, source), build.number());
         unmark(source);
         moved.accept(source.name());
       } else if (followed != null && build.number() > 1) {
         // The job there may have read any record that is set aside here.
-        coverage.build(source.offset());
+        coverage.build(source.offset(), build.number());
         moved.accept(source.name());
       }
     }
@@ -178,16 +184,17 @@ record Admission(
   /** A rollback must go on, so it leaves what the restored table lacks for {@code check}. */
   @Override
   public void restore(long build) {
+    sources.restoreFormer(build);
     for (Source source : stampable()) {
       Coverage coverage = sources.coverage(source.name());
       unmark(source);
-      if (coverage.startedAfter(build)) {
+      moved.accept(source.name());
+      if (coverage.restore(build)) {
         String message =
-            "the source was started past these records by a build that held them, and a rollback has restored a table from before. The next build that is stamped past them brings them back";
+            "the source was started past these records by a build that held them, and a rollback or restore has brought back a table from before. The next build that is stamped past them brings them back";
         long floor = coverage.floor();
         sources.setAside(
             source.name(), new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null));
-        moved.accept(source.name());
       }
     }
   }

@@ -14,18 +14,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class Coverage {
   private static final int MOST_HOLES = 64;
+  private static final long LACKING = Long.MAX_VALUE;
 
   /** The highest offset that the log passed unread, so that only a build can bring its record. */
   private long floor = -1;
 
-  /** Whether the latest build was forced in below the floor, so that the table lacks those too. */
-  private boolean waived;
+  /** The version since which builds were forced in below the floor, and so lack those too; or 0. */
+  private long waivedBy;
 
-  /** The version whose commit started the source; 0 if none did. */
+  /**
+   * For a source that a commit started: the version since which tables hold its earlier records, or
+   * {@link #LACKING}. 0 for any other.
+   */
   private long startedBy;
 
   private long built = -1;
   private @Nullable Span replayed;
+
+  /** The replays that builds have passed, and the latest version to do so, for a rollback. */
+  private @Nullable Span passed;
+
+  private long passedBy;
 
   /** A position in the batch of the latest replay. */
   private long replayedAt;
@@ -39,7 +48,7 @@ final class Coverage {
   void passedUnread(long offset) {
     if (offset > floor) {
       floor = offset;
-      waived = false;
+      waivedBy = 0;
     }
   }
 
@@ -57,12 +66,27 @@ final class Coverage {
 
   /** The offset that a stamp must reach, or -1. */
   long floor() {
-    return waived ? -1 : floor;
+    return waivedBy > 0 ? -1 : floor;
   }
 
-  /** Whether the source was started past records that this build and the log both lack. */
-  boolean startedAfter(long version) {
-    return startedBy > version && floor() >= 0;
+  /**
+   * Goes back to the table of a build, which has again what later ones were forced to drop.
+   *
+   * @return whether it lacks the records that the source was started past, as the log does
+   */
+  boolean restore(long version) {
+    waivedBy = waivedBy > version ? 0 : waivedBy;
+    if (passed != null && passedBy > version) {
+      replayed = passed.joined(replayed);
+    }
+    startedBy = startedBy > version ? LACKING : startedBy;
+    return startedBy == LACKING && floor() >= 0;
+  }
+
+  /** Versions count anew in a log that took this version of a former one; 0 if that is unknown. */
+  void renumber(long formerVersion) {
+    startedBy =
+        startedBy == LACKING || (formerVersion > 0 && startedBy > formerVersion) ? LACKING : 0;
   }
 
   long built() {
@@ -70,11 +94,18 @@ final class Coverage {
   }
 
   /** Notes a build that holds the source through this offset, and so owns all up to it. */
-  void build(long offset) {
-    waived = offset < floor;
+  void build(long offset, long version) {
+    if (offset >= floor) {
+      waivedBy = 0;
+      startedBy = startedBy == LACKING ? version : startedBy;
+    } else if (waivedBy == 0) {
+      waivedBy = version;
+    }
     built = Math.max(built, offset);
     Span pending = replayed;
     if (pending != null && pending.from() <= offset) {
+      passed = pending.joined(passed);
+      passedBy = version;
       replayed = pending.through() <= offset ? null : new Span(offset + 1, pending.through());
     }
   }
@@ -122,31 +153,36 @@ final class Coverage {
   }
 
   SourcePast past(Timeline timeline) {
-    return new SourcePast(timeline.generation(), timeline.reused(), floor(), built, replayed);
+    return new SourcePast(
+        timeline.generation(), timeline.reused(), floor(), startedBy, built, replayed);
   }
 
   static Coverage of(SourcePast past) {
     var coverage = new Coverage();
     coverage.floor = past.floor();
+    coverage.startedBy = past.startedBy();
     coverage.built = past.built();
     coverage.replayed = past.replayed();
     return coverage;
   }
 
   void encode(Encoder out) {
-    out.varint(floor + 1).bool(waived).varint(startedBy).varint(built + 1);
+    out.varint(floor + 1).varint(waivedBy).varint(startedBy).varint(built + 1);
     out.optional(replayed, Span::encode).varint(replayedAt);
+    out.optional(passed, Span::encode).varint(passedBy);
     out.optional(readHere, Span::encode).list(holes, Span::encode);
   }
 
   static Coverage decode(Decoder in) {
     var coverage = new Coverage();
     coverage.floor = in.varint() - 1;
-    coverage.waived = in.bool();
+    coverage.waivedBy = in.varint();
     coverage.startedBy = in.varint();
     coverage.built = in.varint() - 1;
     coverage.replayed = in.optional(Span::decode);
     coverage.replayedAt = in.varint();
+    coverage.passed = in.optional(Span::decode);
+    coverage.passedBy = in.varint();
     coverage.readHere = in.optional(Span::decode);
     coverage.holes.addAll(in.list(Span::decode));
     return coverage;

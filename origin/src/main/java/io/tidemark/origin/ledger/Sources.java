@@ -36,8 +36,13 @@ final class Sources {
   private final SetAside setAside = new SetAside();
   private final Map<String, Coverage> coverages = new TreeMap<>();
 
-  /** Whether the table holds changes with no source that only a former log had. */
-  private boolean hadSourceless;
+  /**
+   * Whether a former log has said that it had no changes without a source. Release 0.2.0 did not.
+   */
+  private boolean formerHadNone;
+
+  /** The version that was forced in without those changes; 0 if none was. */
+  private long formerDroppedBy;
 
   /** The highest version of a followed cluster that has been published here. */
   private long followedVersion;
@@ -60,17 +65,23 @@ final class Sources {
     return coverages.computeIfAbsent(name, _ -> new Coverage());
   }
 
+  /** Whether the table may hold changes with no source that only a former log had. */
   boolean hadSourceless() {
-    return hadSourceless;
+    return seeded && !formerHadNone && formerDroppedBy == 0;
   }
 
-  void hadSourceless(boolean any) {
-    hadSourceless = any;
+  void dropFormer(long version) {
+    formerDroppedBy = formerDroppedBy == 0 ? version : formerDroppedBy;
+  }
+
+  /** Goes back to the table of a build. */
+  void restoreFormer(long version) {
+    formerDroppedBy = formerDroppedBy > version ? 0 : formerDroppedBy;
   }
 
   /** Whether the table holds any change that has no source. */
   boolean anySourceless() {
-    return hadSourceless || lastChanges.containsKey("");
+    return hadSourceless() || lastChanges.containsKey("");
   }
 
   long followedVersion() {
@@ -321,8 +332,9 @@ final class Sources {
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */
   void seed(Cursors from, long nowMillis) {
+    seeded = true;
     if (!earlier) {
-      hadSourceless = !Objects.equals(from.sourceless(), false);
+      formerHadNone = Objects.equals(from.sourceless(), false);
       setAside.goOnFrom(nowMillis);
     }
     from.sources().forEach(source -> seed(source, nowMillis));
@@ -366,7 +378,7 @@ final class Sources {
         lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
     setAside.encode(out);
     out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
-    out.bool(hadSourceless).varint(followedVersion);
+    out.bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(followedVersion);
   }
 
   /**
@@ -387,7 +399,9 @@ final class Sources {
       for (int left = in.count(); left > 0; left--) {
         sources.coverages.put(in.string(), Coverage.decode(in));
       }
-      sources.hadSourceless = in.bool();
+      sources.seeded = in.bool();
+      sources.formerHadNone = in.bool();
+      sources.formerDroppedBy = in.varint();
       sources.followedVersion = in.varint();
     }
     return sources;

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Versions that commit in a real ledger, beside feeds, replays and seeds. */
 class AdmissionTest {
@@ -184,6 +185,57 @@ class AdmissionTest {
 
     publish(999);
     assertThat(kept()).isEmpty();
+  }
+
+  private void rollBackTo(long version) {
+    assertThat(command(new Command.Commit(draft(new Terms("", version, false, true), true))))
+        .isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aRollbackTakesBackWhatALaterBuildWasForcedToDrop() {
+    apply(move(-1, 9, List.of()));
+    direct(Change.delete("k"));
+    restore(ledger.cursors(1));
+    feed(20, junk(15));
+    apply(replay());
+    publish(5, Guess.values());
+    rollBackTo(1);
+    assertThat(publish(5)).isEqualTo("stamp_before_start");
+
+    publish(20, Guess.values());
+    rollBackTo(1);
+    assertThat(publish(20)).isEqualTo("replayed_records");
+    assertThat(publish(20, Guess.REPLAYED)).isEqualTo("former_changes");
+  }
+
+  @Test
+  void buildsByPositionAndTheirRollbacksDoNotBringBackWhatASourceWasStartedPast() {
+    publish(terms("", null), premises());
+    publish(99);
+    rollBackTo(1);
+    publish(terms("", null), premises());
+    rollBackTo(4);
+    assertThat(kept()).hasSize(1);
+  }
+
+  @Test
+  void aClusterThatTheFormerReleaseRestoredIsAskedAboutDirectWritesToo() {
+    format = Entry.FORMAT_3;
+    sow("restore", Cursors.none(5));
+    command(new Command.Commit(draft(terms("restore", null), true)));
+    apply(new Proposal.FinishSeed("restore"));
+    format = 4;
+    assertThat(publish(0)).isEqualTo("former_changes");
+  }
+
+  @Test
+  @ExpectedToFail("what release 0.2.0 passed unread is in no state that it left")
+  void aSourceThatTheFormerReleasePlacedHasAFloor() {
+    format = Entry.FORMAT_3;
+    apply(move(-1, 999, List.of()));
+    format = 4;
+    assertThat(publish(499)).isEqualTo("stamp_before_start");
   }
 
   @Test

@@ -8,6 +8,7 @@
 
 **Fix.** A member whose log has stood still for 3 s while a peer's grows says that it is sick. It then leaves service, as its ticks are late.
 
-**Test.** `SicknessTest.aFollowerThatTheLeaderCannotReach…`.
+**Test.** `SicknessTest.aFollowerThatTheLeaderCannotReach…`. With the fix taken out, it fails.
+The case that showed it, on real processes, holds with the fix.
 
 **Cost.** None.

@@ -8,6 +8,7 @@
 
 **Fix.** An origin whose journal's disk does not answer is not ready, and refuses all that goes through the log with 503, so callers and their polls go to another.
 
-**Test.** `ConvalescenceTest.aHungDiskKeepsAMemberOut…`.
+**Test.** `ConvalescenceTest.aHungDiskKeepsAMemberOut…`. With the fix taken out, it fails.
+The case that showed it, on real processes, holds with the fix.
 
 **Cost.** Such an origin no longer takes writes or feeds children from memory.

@@ -8,6 +8,7 @@
 
 **Fix.** When none of a subscriber's calls has ended for 10 s, all fail, as do new ones until a trial write ends.
 
-**Test.** `DiskTest.aSubscriberWhoseDiskHangs…`.
+**Test.** `DiskTest.aSubscriberWhoseDiskHangs…`. With the fix taken out, it fails.
+The case that showed it, on real processes, holds with the fix.
 
 **Cost.** Such a subscriber takes its first new version 10 s late. It checks chunks on the bulk loop meanwhile.

@@ -10,7 +10,6 @@
 in 2 of 300 seeds too few came in 2 s, and one write waited 109 ms.
 
 **Test.** `SicknessTest.aLossyLeaderOfFiveIsReplaced…`, and the class with `-Dseed=47`. With the fix taken out, it fails.
-
 `aLossyLeaderIsReplacedInTime…` has one of the two seeds, and is expected to fail.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** Slow time adds up, and prompt time takes off twice its length. The audit's `sick` has the stalling disk again, beside the slow one.
 
 **Test.** `SicknessTest`, with `STALLING_DISK`. With the fix taken out, it fails.
+The audit's `sick` passes with the stalling disk on seed 21, which had failed.
 
 **Cost.** A disk counts as well half a second after it is mended, not at once.

@@ -31,8 +31,8 @@ final class Answers {
   private final Subscriber subscriber;
   private final ReplyBuffer out;
   private final StalenessLimit limit = new StalenessLimit();
-  private final Row row = new Row();
-  private final TagCursor tags = new TagCursor();
+  private Row row = new Row();
+  private TagCursor tags = new TagCursor();
   private final byte[] scratch = new byte[4096];
   private @Nullable View view;
   private boolean withinLimit;
@@ -165,6 +165,9 @@ final class Answers {
     if (view != null) {
       view.close();
       view = null;
+      // They point into the last row and its view, which an idle connection must not keep.
+      row = new Row();
+      tags = new TagCursor();
     }
   }
 

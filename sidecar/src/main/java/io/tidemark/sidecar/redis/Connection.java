@@ -1,5 +1,7 @@
 package io.tidemark.sidecar.redis;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -11,10 +13,19 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
 import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** Moves one connection's bytes: it reads commands only as fast as their replies are taken. */
+/**
+ * Moves one connection's bytes. It answers commands only as fast as their replies are taken, but
+ * reads ahead, since most clients send a whole pipeline before they take any.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final int FLUSH_BYTES = 32 << 10;
+  private static final int PIPELINE_BYTES = 16 << 20;
+
+  /** A client that takes no reply for this long, while it cannot send, is waiting to send. */
+  private static final int STUCK_SECONDS = 3;
 
   private final ReplyBuffer replies;
   private final MemoryBudget.Share requests;
@@ -22,6 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private boolean open = true;
   private boolean serving;
+  private @Nullable Future<?> stuck;
 
   Connection(Subscriber subscriber, MemoryBudget budget) {
     replies = new ReplyBuffer(Sockets.ALLOCATOR, budget);
@@ -31,13 +43,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (!open) {
+      ((ByteBuf) bytes).release(); // The client must finish sending before it reads the refusal.
+      return;
+    }
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) bytes);
     serve(context);
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (!serving) {
+    if (open && !serving) {
       serve(context);
     }
   }
@@ -56,7 +72,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       replies.error("ERR Protocol error: " + e.getMessage());
       open = false;
     }
-    long heldBytes = (input.isReadable() ? input.capacity() : 0) + session.heldBytes();
+    if (open && input.isReadable()) {
+      input.discardSomeReadBytes();
+    } else {
+      dropInput();
+    }
+    long heldBytes = input.capacity() + session.heldBytes();
     if (open && !requests.resize(heldBytes)) {
       replies.error("TRYAGAIN too many large commands are arriving; connect again");
       open = false;
@@ -64,14 +85,41 @@ final class Connection extends ChannelInboundHandlerAdapter {
     replies.send(context.channel());
     serving = false;
     if (!open) {
-      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    }
-    if (open && input.isReadable()) {
-      input.discardSomeReadBytes();
+      hangUp(context);
     } else {
-      dropInput();
+      // The buffer may double with the next read.
+      readOn(
+          context,
+          context.channel().isWritable()
+              || (input.readableBytes() < PIPELINE_BYTES && requests.add(input.capacity())));
     }
-    context.channel().config().setAutoRead(open && context.channel().isWritable());
+  }
+
+  private void readOn(ChannelHandlerContext context, boolean hasRoom) {
+    if (stuck != null) {
+      stuck.cancel(false);
+    }
+    stuck =
+        hasRoom
+            ? null
+            : context.executor().schedule(() -> refusePipeline(context), STUCK_SECONDS, SECONDS);
+    context.channel().config().setAutoRead(hasRoom);
+  }
+
+  private void refusePipeline(ChannelHandlerContext context) {
+    if (open) {
+      open = false;
+      replies.error("ERR the pipeline is too long; send fewer commands before reading replies");
+      replies.send(context.channel());
+      hangUp(context);
+    }
+  }
+
+  private void hangUp(ChannelHandlerContext context) {
+    dropInput();
+    requests.release();
+    readOn(context, true);
+    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   private void dropInput() {

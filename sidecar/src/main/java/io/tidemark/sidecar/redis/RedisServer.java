@@ -16,9 +16,8 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,7 @@ public final class RedisServer implements AutoCloseable {
   private final EventLoopGroup loops =
       Sockets.loops("redis", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
   private final String address;
+  private @Nullable SocketPath path;
 
   /**
    * Starts to listen.
@@ -67,11 +67,7 @@ public final class RedisServer implements AutoCloseable {
   }
 
   private String listenOn(Path socket) throws IOException {
-    // Binding removes whatever is at the path, which must then be no more than an old socket.
-    if (Files.exists(socket)
-        && !Files.readAttributes(socket, BasicFileAttributes.class).isOther()) {
-      throw new IOException("cannot listen on " + socket + ": it is not a socket");
-    }
+    path = new SocketPath(socket);
     Sockets.listen(socket, loops, MAX_CONNECTIONS, channel -> accept(channel, null));
     return socket.toString();
   }
@@ -92,6 +88,13 @@ public final class RedisServer implements AutoCloseable {
   @Override
   public void close() {
     Sockets.stop(loops);
+    if (path != null) {
+      try {
+        path.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Closes a connection whose certificate does not let it read, or no longer does. */

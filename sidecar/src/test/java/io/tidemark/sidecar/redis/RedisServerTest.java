@@ -8,8 +8,14 @@ import io.tidemark.client.FakeSubscriber;
 import io.tidemark.core.Change;
 import io.tidemark.net.Address;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
@@ -222,6 +229,68 @@ class RedisServerTest {
       assertThat(run("redis-cli", "-3", "-s", socket, "--json", "hgetall", "b"))
           .isEqualTo("{\"seen\":\"1\"}\n");
     }
+  }
+
+  /** Sends all commands before it reads, and returns the replies once the port hangs up. */
+  private String pipelineOnAUnixSocket(Path dir, int commands) throws IOException {
+    publish();
+    Path socket = dir.resolve("redis.sock");
+    try (var _ = new RedisServer(table, socket.toString(), null, false);
+        var link = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
+      Channels.newOutputStream(link)
+          .write(("HGET b seen\r\n".repeat(commands) + "QUIT\r\n").getBytes(UTF_8));
+      return new String(Channels.newInputStream(link).readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void aPipelineThatIsSentWholeBeforeAnyReplyIsReadIsAnswered(@TempDir Path dir)
+      throws IOException {
+    assertThat(pipelineOnAUnixSocket(dir, 300_000).length())
+        .isEqualTo(300_000 * "$1\r\n1\r\n".length() + "+OK\r\n".length());
+  }
+
+  @Test
+  @Timeout(30)
+  void aPipelinePastTheLimitIsRefusedAndNotLeftHanging(@TempDir Path dir) throws IOException {
+    assertThat(pipelineOnAUnixSocket(dir, 2_000_000).lines().toList().getLast())
+        .startsWith("-ERR the pipeline is too long");
+  }
+
+  @Test
+  void aUnixSocketIsTakenOnlyFromTheDead(@TempDir Path dir) throws Exception {
+    Path socket = dir.resolve("redis.sock");
+    var address = UnixDomainSocketAddress.of(socket);
+    ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address).close();
+    try (var _ = new RedisServer(table, socket.toString(), null, false)) {
+      assertThatThrownBy(() -> new RedisServer(table, socket.toString(), null, false))
+          .hasMessageContaining("another process listens there");
+      SocketChannel.open(address).close();
+    }
+    new RedisServer(table, socket.toString(), null, false).close();
+  }
+
+  @Test
+  void idleConnectionsKeepNoRow() {
+    table.publish(Map.of("wide", Map.of("t", "x".repeat(60_000), "u", "x".repeat(60_000))));
+    var pool = new ArrayList<Jedis>();
+    try {
+      long before = usedHeap();
+      while (pool.size() < 500) {
+        pool.add(new Jedis("127.0.0.1", port));
+        assertThat(pool.getLast().hlen("wide")).isEqualTo(2);
+      }
+      assertThat(usedHeap() - before).isLessThan(500L * 60_000);
+    } finally {
+      pool.forEach(Jedis::close);
+    }
+  }
+
+  private static long usedHeap() {
+    var memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   @Test

@@ -4,6 +4,8 @@ Each file holds one design decision: the problem, the options with their figures
 the build that they were taken on. [The internals](../docs/internals/overview.md) describe today's product, and
 [benchmarks](../docs/benchmarks.md) has today's figures.
 
+[bugs/](bugs) has a file for each bug that was mended for 0.3.0, or that could not be: who found it, its cause, the fix and its cost.
+
 ## The origins' log
 
 | Entry | Today |

@@ -1,0 +1,14 @@
+# A missing middle part passed under DuckDB's names
+
+**Found by:** An independent test of the nightly build.
+
+**How it showed:** `data_0` to `data_9` without `data_4` was published, a tenth short.
+
+**Cause:** Only three patterns of names were known, and an empty last part turned the check off.
+
+**Fix:** Any names that end in a number are a series, if it starts at 0 or 1 and is no date. A short last part is left out of the test for
+evenness.
+
+**Test:** `NumberedPartsTest.aMiddlePartIsMissedUnderAnyName…`. It failed without the fix. The script that showed the bug holds now.
+
+**Cost:** Evenly filled files that are numbered with a gap on purpose need `--force=parts`.

@@ -75,6 +75,17 @@ class KafkaFirstStartTest extends WithKafka {
   }
 
   @Test
+  void aLoneOriginsDowntimeDoesNotMakeOldRecordsLookNew(@TempDir Path own) throws Exception {
+    new OneOrigin(own).close();
+    Thread.sleep(Duration.ofSeconds(6));
+    try (var beside = new OneOrigin(own)) {
+      assertThat(beside.run("publish", tableThatHolds("downtime"), "--at", 0).code()).isZero();
+
+      assertThat(ingestInto(beside, "downtime").err()).contains("before the table was published");
+    }
+  }
+
+  @Test
   @ExpectedToFail("once its time has passed, the record looks like one sent after the publish")
   void aFirstStartSeesThatAnOldRecordCameFromAClockThatWasAhead(@TempDir Path own)
       throws Exception {

@@ -4,8 +4,13 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The answer of {@code GET /v1/versions}, oldest first. */
-public record VersionList(List<Entry> versions) {
+/**
+ * The answer of {@code GET /v1/versions}, oldest first.
+ *
+ * @param now on the clock that dates the versions, which stands still while a lone origin is down;
+ *     null from 0.2.0
+ */
+public record VersionList(List<Entry> versions, @Nullable Instant now) {
   /**
    * One version.
    *

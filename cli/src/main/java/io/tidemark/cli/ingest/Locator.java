@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.api.status.VersionList;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
@@ -26,7 +27,7 @@ final class Locator {
   /** A partition that is slower than this is checked when its turn comes. */
   private static final long SURVEY_SECONDS = 3;
 
-  /** How far a right clock may be ahead of this machine's. */
+  /** How far a right clock may be from this machine's. */
   private static final Duration CLOCK_SLACK = Duration.ofSeconds(2);
 
   private static final String ASK =
@@ -177,12 +178,14 @@ final class Locator {
         : null;
   }
 
+  /** The latest that the newest version can have been published, on this machine's clock. */
   private @Nullable Instant lastPublished() {
-    return Replies.tree(feed.origins().call(Call.get("/v1/versions")))
-        .path("versions")
-        .valueStream()
-        .map(version -> Instant.parse(version.path("published").asString()))
+    var list = Replies.as(VersionList.class, Replies.tree(feed.origins().call(Call.get("/v1/versions"))));
+    Duration behind = list.now() == null ? Duration.ZERO : Duration.between(list.now(), Instant.now());
+    return list.versions().stream()
+        .map(VersionList.Entry::published)
         .max(Instant::compareTo)
+        .map(published -> behind.compareTo(CLOCK_SLACK) > 0 ? published.plus(behind) : published)
         .orElse(null);
   }
 }

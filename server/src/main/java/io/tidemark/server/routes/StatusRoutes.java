@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import java.time.Instant;
 import io.tidemark.api.status.VersionList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -34,9 +35,10 @@ public record StatusRoutes(
   }
 
   private Response versions(Request request) {
-    List<VersionList.Entry> all = VersionLists.of(synced().control().history()).versions();
+    List<VersionList.Entry> all = VersionLists.of(synced().control().history());
     int last = Math.clamp(request.queryLong("last", all.size()), 0, all.size());
-    return Response.json(new VersionList(all.subList(all.size() - last, all.size())));
+    var now = Instant.ofEpochMilli(observer.wallMillis().getAsLong());
+    return Response.json(new VersionList(all.subList(all.size() - last, all.size()), now));
   }
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */

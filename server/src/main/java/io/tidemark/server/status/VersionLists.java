@@ -1,5 +1,6 @@
 package io.tidemark.server.status;
 
+import java.util.List;
 import io.tidemark.api.status.VersionList;
 import io.tidemark.api.status.VersionList.Entry;
 import io.tidemark.core.Catalog.Transfer;
@@ -11,8 +12,8 @@ import java.time.Instant;
 public final class VersionLists {
   private VersionLists() {}
 
-  public static VersionList of(VersionHistory history) {
-    return new VersionList(history.all().stream().map(VersionLists::entry).toList());
+  public static List<Entry> of(VersionHistory history) {
+    return history.all().stream().map(VersionLists::entry).toList();
   }
 
   private static Entry entry(Published version) {

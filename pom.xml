@@ -47,6 +47,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A module's own flags for the JVMs of its tests. -->
     <test.jvm/>
+    <!-- Tests of real clusters spend half their time waiting, so several classes run at once. -->
+    <test.forks>2</test.forks>
     <kafka.version>4.4.0</kafka.version>
     <!-- Futures are chained for their effects throughout; records of bytes define their own equality or need none. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
@@ -270,8 +272,7 @@
             <systemPropertyVariables>
               <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
             </systemPropertyVariables>
-            <!-- Tests of real clusters spend half their time waiting, so two classes run at once. -->
-            <forkCount>2</forkCount>
+            <forkCount>${test.forks}</forkCount>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>

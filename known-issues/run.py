@@ -1,0 +1,57 @@
+"""Runs each script that shows an open bug on real processes. Every one is expected to fail.
+
+A script exits with 1 if it saw its bug, 0 if the promise held, and 2 if it could not run. Several are races that can
+hold by luck, so only a suite that mostly cannot run fails. Delete a script once its bug has a fix and a test.
+"""
+
+import os
+import queue
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SCRIPTS = Path(__file__).resolve().parent / "src/test"
+LOGS = Path("out/known-issues")
+LIMIT_S = 480
+PORTS_A_LANE = 200
+SHOWN, HELD, NOT_RUN = "failed as expected", "HELD", "COULD NOT RUN"
+
+
+def play(script: Path, bases: "queue.Queue[int]") -> str:
+    base, began = bases.get(), time.monotonic()
+    env = os.environ | {"PORT_BASE": str(base), "PYTHONDONTWRITEBYTECODE": "1"}
+    with (LOGS / f"{script.stem}.log").open("wb") as log:
+        child = subprocess.Popen(
+            [sys.executable, script], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, start_new_session=True
+        )
+        try:
+            child.wait(LIMIT_S)
+        except subprocess.TimeoutExpired:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+    bases.put(base)
+    verdict = {0: HELD, 1: SHOWN}.get(child.returncode, NOT_RUN)
+    print(f"{verdict:18} {script.relative_to(SCRIPTS)} ({time.monotonic() - began:.0f} s)", flush=True)
+    return verdict
+
+
+def main(words: list[str]) -> int:
+    # The files that the scripts import have no dash in their names.
+    scripts = [s for s in sorted(SCRIPTS.glob("*/*-*.py")) if not words or any(word in str(s) for word in words)]
+    lanes = max(1, len(os.sched_getaffinity(0)) // 4)
+    bases: "queue.Queue[int]" = queue.Queue()
+    for lane in range(lanes):
+        bases.put(int(os.environ.get("PORT_BASE", 27000)) + PORTS_A_LANE * lane)
+    LOGS.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(lanes) as pool:
+        verdicts = Counter(pool.map(lambda script: play(script, bases), scripts))
+    print(", ".join(f"{count} {verdict.lower()}" for verdict, count in verdicts.items()) + f"; see {LOGS}")
+    return int(verdicts[NOT_RUN] > len(scripts) / 2)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

@@ -180,8 +180,10 @@ final class Locator {
 
   /** The latest that the newest version can have been published, on this machine's clock. */
   private @Nullable Instant lastPublished() {
-    var list = Replies.as(VersionList.class, Replies.tree(feed.origins().call(Call.get("/v1/versions"))));
-    Duration behind = list.now() == null ? Duration.ZERO : Duration.between(list.now(), Instant.now());
+    var list =
+        Replies.as(VersionList.class, Replies.tree(feed.origins().call(Call.get("/v1/versions"))));
+    Duration behind =
+        list.now() == null ? Duration.ZERO : Duration.between(list.now(), Instant.now());
     return list.versions().stream()
         .map(VersionList.Entry::published)
         .max(Instant::compareTo)

@@ -1,6 +1,5 @@
 package io.tidemark.server.routes;
 
-import java.time.Instant;
 import io.tidemark.api.status.VersionList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -15,6 +14,7 @@ import io.tidemark.server.status.Rollouts;
 import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.server.status.VersionLists;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,12 +1,11 @@
 package io.tidemark.server.status;
 
-import java.util.List;
-import io.tidemark.api.status.VersionList;
 import io.tidemark.api.status.VersionList.Entry;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import java.time.Instant;
+import java.util.List;
 
 /** Describes the history of versions. */
 public final class VersionLists {

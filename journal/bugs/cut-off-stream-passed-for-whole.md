@@ -10,4 +10,4 @@
 
 **Test.** `CutOffStreamsTest`, through a proxy that ends a cut answer properly, also as release 0.2.0 would answer. Without the fix that fails. The case that first showed the bug now holds.
 
-**Cost.** Both ends count line feeds. A table from an earlier release is read twice, and `log` from one that is taking writes needs `--through`.
+**Cost.** Both ends count line feeds. A table from an earlier release is read twice.

@@ -60,6 +60,9 @@ class CutOffStreamsTest {
         Path file = dir.resolve(command);
         boolean rows = command.equals("export");
         String[] args = {command, rows ? "--at=" + origin.head() : "--after=0", "-o=" + file};
+        if (old && !rows) {
+          proxy.edit("/v1/log", body -> body); // This answer only shows the release.
+        }
         proxy.cut("/v1/" + command);
         assertThat(Outcome.at(proxy.url(), args).err()).contains("the output is incomplete");
         assertThat(file).doesNotExist();
@@ -94,6 +97,19 @@ class CutOffStreamsTest {
       proxy.cut("/v1/log");
       assertThat(standby.run(follow).err()).contains("retrying");
       assertThat(standby.rows()).containsExactlyInAnyOrderElementsOf(origin.rows());
+    }
+  }
+
+  @Test
+  void theLogOfAnEarlierReleaseIsReadWhileItGrows() throws IOException {
+    try (var proxy = proxy(true)) {
+      long before = origin.head();
+      for (int i = 0; i < 3; i++) {
+        proxy.before("/v1/log", CutOffStreamsTest::writeTwo);
+      }
+      Outcome log = Outcome.at(proxy.url(), "log", "--after=" + before);
+      assertThat(log.code()).as(log.err()).isZero();
+      assertThat(log.out()).hasLineCount(2);
     }
   }
 

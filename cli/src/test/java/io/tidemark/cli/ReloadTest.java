@@ -163,6 +163,16 @@ class ReloadTest {
     awaitRow("good", 2);
   }
 
+  @Test
+  void aSourceThatARolledBackBuildStartedIsNotCarried() throws IOException {
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": 99}");
+    Path build = Files.writeString(dir.resolve("night.jsonl"), row("bad", 100));
+    ok(primary.run("publish", build, "--at-offsets", offsets, "--force", "--wait"));
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    assertThat(standby.call(Call.get("/v1/sources")).toString()).doesNotContain("t-0");
+  }
+
   private static byte[] longSilent(byte[] sources) {
     return new String(sources, UTF_8).replaceAll("(silent_ms.:)[0-9]+", "$160000").getBytes(UTF_8);
   }

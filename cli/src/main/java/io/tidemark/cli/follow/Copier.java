@@ -88,7 +88,8 @@ final class Copier {
       upstream.forgetHeadsThrough(place.position());
     } else {
       place.require(upstream, look);
-      if (isContactDue() || look.sources().stream().anyMatch(this::isNew)) {
+      if (isContactDue()
+          || (look.sources().stream().anyMatch(this::isNew) && upstream.servesNewestBuild(look))) {
         save(look, look.sources(), List.of());
       }
     }
@@ -132,12 +133,16 @@ final class Copier {
     Map<String, Long> offsets = new TreeMap<>();
     Map<String, String> identities = new HashMap<>();
     boolean contactDue = isContactDue();
+    // A build that starts a source holds its earlier records, so they count only while it is
+    // served.
+    boolean starts =
+        look.sources().stream().anyMatch(each -> !each.retired() && !known.contains(each.name()))
+            && upstream.servesNewestBuild(look);
     for (Upstream.Source source : look.sources()) {
       identities.put(source.name(), source.identity());
       boolean alive = source.silentMs() < 2 * CONTACT.toMillis();
-      boolean due = (contactDue && alive) || !known.contains(source.name());
+      boolean due = known.contains(source.name()) ? contactDue && alive : starts;
       if (due && !source.retired() && source.position() <= through) {
-        known.add(source.name());
         offsets.put(source.name(), source.offset());
       }
     }
@@ -154,6 +159,7 @@ final class Copier {
     if (contactDue) {
       contactNanos = System.nanoTime() + CONTACT.toNanos();
     }
+    known.addAll(offsets.keySet());
     Map<String, String> marks = new HashMap<>();
     for (Upstream.Source source : later) {
       if (source.offset() >= offsets.getOrDefault(source.name(), Long.MAX_VALUE)) {

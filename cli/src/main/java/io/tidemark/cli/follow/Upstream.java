@@ -167,6 +167,13 @@ final class Upstream {
     return version(look, version).path("rollback_of").asLong(0);
   }
 
+  /** Whether its live version is its newest, and no rollback. */
+  boolean servesNewestBuild(Look look) {
+    JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
+    JsonNode newest = versions.path(versions.size() - 1);
+    return newest.path("version").asLong(0) == look.version() && !newest.hasNonNull("rollback_of");
+  }
+
   private JsonNode version(Look look, long version) {
     for (String query : List.of("?last=" + Taken.RECENT, "")) {
       for (JsonNode each : get(look.origin(), "/v1/versions" + query).path("versions")) {

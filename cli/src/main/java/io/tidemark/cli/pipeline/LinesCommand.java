@@ -12,6 +12,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
+import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.OwnerOnly;
 import java.io.IOException;
@@ -76,6 +77,14 @@ abstract class LinesCommand extends Action {
     return file.position();
   }
 
+  /**
+   * For a release that states no end, and so is asked twice: a call whose answer does not change.
+   * If that is another, the reply is closed.
+   */
+  Call repeatable(Call call, Origins origins, Reply reply) {
+    return call;
+  }
+
   /** Copies the answer to the output, and returns the exit code. */
   final int print(Call plain) throws IOException {
     Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
@@ -84,12 +93,15 @@ abstract class LinesCommand extends Action {
     }
     try (Origins origins = cluster.connect()) {
       origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.
-      try (Reply reply = origins.open(call)) {
+      Reply first = origins.open(call);
+      Call asked =
+          first.header(CountedLines.HEADER) == null ? repeatable(call, origins, first) : call;
+      try (Reply reply = asked.equals(call) ? first : origins.openAt(first.server(), asked)) {
         String version = reply.header("Tidemark-Version");
         if (version != null) {
           progress("exporting version " + version);
         }
-        InputStream lines = WholeLines.of(origins, call, reply);
+        InputStream lines = WholeLines.of(origins, asked, reply);
         return output == null ? show(lines) : save(lines, output);
       } catch (IOException e) {
         throw new Failure(

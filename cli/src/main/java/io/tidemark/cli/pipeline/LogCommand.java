@@ -1,6 +1,9 @@
 package io.tidemark.cli.pipeline;
 
+import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -35,6 +38,16 @@ public final class LogCommand extends LinesCommand {
 
   @Option(names = "--positions", description = "Add each change's position, source and offset.")
   boolean positions;
+
+  @Override
+  Call repeatable(Call call, Origins origins, Reply reply) {
+    if (typedThrough != null || stamp != null) {
+      return call;
+    }
+    reply.close();
+    byte[] status = origins.callAt(reply.server(), Call.get("/v1/status"));
+    return call.query("through", Replies.tree(status).path("head").asLong());
+  }
 
   @Override
   public Integer call() throws IOException {

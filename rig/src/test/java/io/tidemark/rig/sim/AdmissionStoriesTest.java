@@ -108,12 +108,14 @@ class AdmissionStoriesTest {
   void aLinkOverAWrongTableIsNeverServed(boolean writing) {
     start();
     checking = false;
-    fleet.writing(writing);
+    fleet.writing(false);
     sim.runFor(ofSeconds(2));
     fleet.isolate(List.of(host()));
     refresh();
     refresh();
     sim.runFor(ofSeconds(10));
+    fleet.writing(writing);
+    sim.runFor(ofSeconds(1));
     var table = host().subscription().replica().table();
     table.apply(List.of(Change.increment("never-written", "seen", 1)), table.position());
     fleet.healNetwork();
@@ -219,8 +221,9 @@ class AdmissionStoriesTest {
     until(() -> fleet.truth().logId().equals(host().health().logId()));
   }
 
-  @Test
-  void restartedFromACheckpointOlderThanALossItAwaitsAdoption() {
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 20_000})
+  void restartedFromACheckpointOlderThanALossItAwaitsAdoption(int diskRate) {
     start();
     checking = false;
     fleet.writing(false);
@@ -231,7 +234,7 @@ class AdmissionStoriesTest {
     fleet.writing(true);
     until(() -> fleet.truth().head() > 3 * served);
     for (int restart = 0; restart < 2; restart++) {
-      host().host.disk().rate(5_000);
+      host().host.disk().rate(diskRate);
       host().start();
       until(this::ready);
       sim.runFor(ofSeconds(3));

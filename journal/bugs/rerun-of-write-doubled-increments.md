@@ -6,9 +6,9 @@
 
 **Cause.** A run was named by all of its bytes, and a finished one meant nothing.
 
-**Fix.** A finished file with increments is refused without `--again`. A run's note has a hash of the saved changes, and a second bookmark, named by the first change, lists the unfinished runs that start so. An input that starts with what one of them saved is a question, which `--resume` or `--again` answers.
+**Fix.** A finished file with increments is refused without `--again`. A run's note has a hash of the saved changes, and a second bookmark, named by the first change, lists the unfinished runs that start so. While there is one, another such input is a question. `--again` answers it, or `--resume` if the saved lines are unchanged.
 
-**Tried and dropped.** Refusing small standard input too: scripts pipe in the same increment on purpose, as our own tests do. Resuming unasked: another file of equal increments starts the same way.
+**Tried and dropped.** Refusing small standard input too: scripts pipe in the same increment on purpose, as our own tests do. Asking only if the saved lines were unchanged: an independent test dropped one key's lines, and doubled the rest. Resuming unasked: another file of equal increments starts the same way.
 
 **Test.** `WriteResumeTest`: the finished, the mended and the concurrent case.
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.client.http.Call;
@@ -13,10 +14,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteResumeTest extends WriteStory {
   @Test
@@ -100,6 +103,8 @@ class WriteResumeTest extends WriteStory {
     long before = saved();
     assertThat(before).isPositive();
 
+    Files.writeString(feed, line + word + line.repeat(109_999));
+    assertThat(origin.run("write", feed).err()).contains("differs later");
     Files.writeString(feed, line.repeat(110_000) + word + line + line);
     assertThat(origin.run("write", feed).err()).contains("up to " + before, "--resume");
     assertThat(saved()).isEqualTo(before);
@@ -107,6 +112,26 @@ class WriteResumeTest extends WriteStory {
     assertThat(saved()).isEqualTo(110_003);
     assertThat(origin.run("write", feed).err()).contains("--again");
     assertThat(saved()).isEqualTo(110_003);
+  }
+
+  @Test
+  @ExpectedToFail("a finished run is known only by all of its bytes, so its lines count twice")
+  void aFileThatHasGrownSinceItsRunFinishedIsNotSavedFromItsStart() throws Exception {
+    origin.run("write", append(feed, 2));
+    origin.run("write", append(feed, 1));
+
+    assertThat(saved()).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("a followed file is no continuous feed, so nothing shows that its follower died")
+  void aDeadFollowerShowsInCheck() throws Exception {
+    Files.writeString(feed, line + "oops\n");
+    origin.run("write", "--follow", feed);
+
+    await()
+        .atMost(Duration.ofSeconds(7))
+        .untilAsserted(() -> assertThat(origin.run("check").out()).contains("feed.jsonl"));
   }
 
   @Test

@@ -35,6 +35,10 @@ final class Relatives {
     change(names -> names.remove(run));
   }
 
+  void clear() {
+    change(List::clear);
+  }
+
   private void change(Consumer<List<String>> edit) {
     for (Bookmark now = marker.read(); ; ) {
       var names = new ArrayList<>(names(now));

@@ -114,6 +114,9 @@ final class Rotation {
           "%s has been rotated several times, and the files that were saved last are gone, so others may be missing before %s. Put those back. Or save the rotated files with `tidemark write`, oldest first, and then, as for %s, %s"
               .formatted(folder.path, copy, folder.path, ANEW));
     }
+    if (mark.offset() == 0) {
+      requireNoCopyOfFinished(copy);
+    }
     if (self != null && feeds.of(self).startsWithAllOf(feed)) {
       var doubt =
           new Doubt(
@@ -136,6 +139,21 @@ final class Rotation {
       }
     }
     return planAt(new Spot(copy, feed), chain);
+  }
+
+  /** Any file fits a mark at its first line, also a copy that is still being made. */
+  private void requireNoCopyOfFinished(FeedFile file) throws IOException, Doubt {
+    OpenFeed feed = feeds.of(file);
+    for (int i = 0; i < survey.finished.size(); i++) {
+      Mark saved = place.marks().get(i);
+      OpenFeed original = survey.finished.get(i).feed();
+      if (saved.telling()
+          && (feed.holds(saved) || (original != null && feed.startsLike(original)))) {
+        throw new Doubt(
+            "%s starts with the lines of a file before it. If it is no copy of that one, save it with `tidemark write`. Then move it away"
+                .formatted(file));
+      }
+    }
   }
 
   /** Whether nothing shows that the oldest file left is the current one, and not a later one. */

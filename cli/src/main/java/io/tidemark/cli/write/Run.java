@@ -86,6 +86,7 @@ final class Run {
 
   /** Takes over the bookmark of an unfinished run that has saved the start of this input. */
   private @Nullable Bookmark joinRelative() throws IOException {
+    long unlikeLine = 0;
     for (String other : relatives.list()) {
       Marker theirs = markers.apply(other);
       Bookmark bookmark = theirs.read();
@@ -101,9 +102,17 @@ final class Run {
         name = other;
         marker = theirs;
         return bookmark;
+      } else if (place != null) {
+        unlikeLine = Progress.fromNote(place).line();
       }
     }
-    if (repeat == Repeat.RESUME) {
+    if (unlikeLine > 0) {
+      throw new Failure(
+          ("nothing was saved: an unfinished run has saved %d lines of an input that starts with the"
+                  + " same change, and differs later. If this is that input, mended, remove the lines"
+                  + " that were saved. To save all of it, add --again")
+              .formatted(unlikeLine));
+    } else if (repeat == Repeat.RESUME) {
       throw new Failure(
           "nothing was saved: no unfinished run has saved the start of this input. Leave out any lines that are saved, and --resume");
     }
@@ -225,7 +234,10 @@ final class Run {
       if (!name.equals(own)) {
         finishOwn();
       }
-      if (input.hasIncrements() && (!input.fitsOneWrite() || !name.equals(own))) {
+      if (input.hasIncrements() && !input.fitsOneWrite() && repeat == Repeat.AGAIN) {
+        relatives
+            .clear(); // The user has answered for them, and a run that was given up never ends.
+      } else if (input.hasIncrements() && (!input.fitsOneWrite() || !name.equals(own))) {
         relatives.remove(name);
       }
     } catch (UnavailableException | RefusedException e) {

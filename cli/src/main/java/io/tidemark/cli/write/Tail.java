@@ -153,7 +153,10 @@ final class Tail implements Closeable {
               "a rotated file of %s is not wholly compressed: %s"
                   .formatted(folder.path, e.getMessage()));
     }
-    if (doubted.hasLasted(String.valueOf(doubt.getMessage()), PATIENCE)) {
+    // A file that is still being compressed may yet settle it.
+    long packedBytes =
+        folder.list().rotated().stream().filter(FeedFile::isPacked).mapToLong(FeedFile::size).sum();
+    if (doubted.hasLasted(List.of(String.valueOf(doubt.getMessage()), packedBytes), PATIENCE)) {
       throw new Failure(String.valueOf(doubt.getMessage()));
     }
     return false;

@@ -222,6 +222,20 @@ class TailTest extends FeedStory {
   }
 
   @Test
+  void aCopyOfAFinishedFileIsNotTakenForTheEmptyCurrentOne() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    byte[] finished = Files.readAllBytes(rename(rotated(1)));
+    follow();
+    stamp(Files.write(rotated("20270107"), line("a")));
+    follow();
+    stamp(Files.write(rotated("20270107"), finished));
+
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("lines of a file before it");
+    assertThat(saved).isEqualTo(written);
+  }
+
+  @Test
   void numbersThatRiseAreFollowedToo() throws IOException {
     append(feed, "start");
     follow();

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's queues over a real table, which moves only when a test moves it. */
 class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
@@ -421,6 +422,26 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     assertThat(verdicts(write(COUNT), write(set("n", "1")))).isEmpty();
     pass(Duration.ofMillis(50));
     assertThat(verdictsAfter(0)).containsExactly(Reason.TABLE_BEHIND, null);
+  }
+
+  @Test
+  @ExpectedToFail("with no table an increment is turned down, until its writer's timeout")
+  void whileTheTableLoadsAnIncrementIsKeptUntilItCanBeChecked() {
+    var _ = queues.submit(write(COUNT));
+    runAll();
+    pass(Duration.ofSeconds(1));
+    load();
+    commit();
+
+    assertThat(log).containsExactly(COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("with no table a write without increments is not checked against the row limit")
+  void whileTheTableLoadsNoRowPassesItsLimit() {
+    log.add(WIDEN);
+
+    assertThat(verdicts(write(set("wider", "v".repeat(3 << 20))))).doesNotContainNull();
   }
 
   @Test

@@ -7,10 +7,23 @@ import io.tidemark.client.http.Call;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 
 /** A way to the origins for calls that are harmless to send twice. Safe on any thread. */
 public interface Carrier {
+  /** An answer that has not come this long after its deadline was lost to an error. */
+  long GRACE_NANOS = 1_000_000_000;
+
+  /** The failure of such a call. */
+  static UnavailableException noAnswer() {
+    return new UnavailableException(
+        "no answer within the timeout, as this process stood still or ran out of memory or threads;"
+            + " the write may or may not be saved",
+        null);
+  }
+
   /**
    * Starts a call, which as a rule reaches the leader after those started before it.
    *
@@ -30,7 +43,11 @@ public interface Carrier {
   default byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {
     CompletableFuture<byte[]> answer = send(call, deadlineNanos, onDoubt);
     try {
-      return answer.get();
+      long leftNanos = Math.clamp(deadlineNanos - System.nanoTime(), 0, Long.MAX_VALUE / 2);
+      return answer.get(leftNanos + GRACE_NANOS, TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      answer.cancel(false);
+      throw noAnswer();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException failure
           ? failure

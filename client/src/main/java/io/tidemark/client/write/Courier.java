@@ -38,6 +38,9 @@ public final class Courier implements Carrier {
   private static final Duration LOOK_WHILE_BUSY = Duration.ofMillis(5);
   private static final Duration LOOK_WHILE_IDLE = Duration.ofMillis(500);
 
+  /** A busy timer that has not run for this long was lost to an error. */
+  private static final long TIMER_LOST_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Origins origins;
   private final List<Line> lines;
   private final Route route;
@@ -45,6 +48,8 @@ public final class Courier implements Carrier {
   private long usualNanos = FIRST_USUAL.toNanos();
   private @Nullable Future<?> idleLook;
   private boolean looking;
+  private long lookedNanos;
+  private @Nullable Throwable shaken;
   private volatile BiConsumer<UUID, LineMessage.Former> onNewLog = (_, _) -> {};
 
   /** One that never leaves its log for one that was not restored from it. */
@@ -86,7 +91,7 @@ public final class Courier implements Carrier {
 
   private void start(PendingCall errand) {
     errands.add(errand);
-    if (looking) {
+    if (looking && System.nanoTime() - lookedNanos < TIMER_LOST_NANOS) {
       dispatch();
     } else {
       if (idleLook != null) {
@@ -102,17 +107,41 @@ public final class Courier implements Carrier {
       return;
     }
     long now = System.nanoTime();
+    lookedNanos = now;
+    looking = false;
+    try {
+      tendLines(now);
+    } catch (RuntimeException | Error e) {
+      shaken = e;
+    }
+    dispatch();
+    Duration wait = errands.isEmpty() ? LOOK_WHILE_IDLE : LOOK_WHILE_BUSY;
+    idleLook = origins.loop().schedule(this::look, wait.toNanos(), TimeUnit.NANOSECONDS);
+    looking = !errands.isEmpty();
+  }
+
+  /** After a failure no line's books are trusted. All are opened afresh, and calls sent again. */
+  private void tendLines(long now) {
+    Throwable failure = shaken;
+    if (failure != null) {
+      lines.forEach(line -> line.end(failure));
+      shaken = null;
+    }
     boolean needed = !errands.isEmpty() && route.current() == null;
     for (Line line : lines) {
       line.tend(now, LEAST_PATIENCE_NANOS + 4 * usualNanos, needed);
     }
-    dispatch();
-    looking = !errands.isEmpty();
-    Duration wait = looking ? LOOK_WHILE_BUSY : LOOK_WHILE_IDLE;
-    idleLook = origins.loop().schedule(this::look, wait.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void dispatch() {
+    try {
+      dispatchAll();
+    } catch (RuntimeException | Error e) {
+      shaken = e;
+    }
+  }
+
+  private void dispatchAll() {
     long now = System.nanoTime();
     Line chosen = route.choose(now);
     for (Line line : lines) {
@@ -124,7 +153,7 @@ public final class Courier implements Carrier {
       errand.settle(now);
       if (now - errand.deadlineNanos >= 0) {
         errand.fail(unavailable());
-      } else if (chosen != null && errand.isDueOn(chosen, now)) {
+      } else if (chosen != null && shaken == null && errand.isDueOn(chosen, now)) {
         chosen.send(errand, now);
       }
     }

@@ -13,7 +13,6 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.core.Failures;
 import io.tidemark.net.SocketFailures;
 import io.tidemark.net.http.WebSockets;
 import java.io.IOException;
@@ -22,7 +21,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one origin, opened again whenever it ends. For the {@link Courier}'s loop. */
@@ -32,6 +33,10 @@ final class Line {
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
   private static final long PAUSE_IN_NEED_NANOS = Duration.ofMillis(100).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Well past the limits of all of a dial's steps, so its thread never ran. */
+  private static final long DIAL_LOST_NANOS = Duration.ofMinutes(1).toNanos();
+
   private static final int ANSWER_BYTES = 1 << 20;
 
   /** Allows for the size of the bodies, at 10 MB/s. */
@@ -55,7 +60,8 @@ final class Line {
   private @Nullable Channel channel;
   private LineMessage.@Nullable Standing standing;
   private @Nullable Throwable problem;
-  private boolean dialling;
+  private @Nullable Future<Channel> dial;
+  private long dialledNanos;
   private long pauseNanos;
   private long endedNanos = System.nanoTime();
   private long heardNanos;
@@ -92,10 +98,12 @@ final class Line {
    * @param needed whether calls are waiting, with no line to take them
    */
   void tend(long nowNanos, long patienceNanos, boolean needed) {
-    if (channel == null) {
+    if (dial != null && nowNanos - dialledNanos < DIAL_LOST_NANOS) {
+      lookAtDial();
+    } else if (channel == null) {
       long waitNanos = needed ? Math.min(pauseNanos, PAUSE_IN_NEED_NANOS) : pauseNanos;
-      if (!dialling && nowNanos - endedNanos >= waitNanos) {
-        dial();
+      if (nowNanos - endedNanos >= waitNanos) {
+        dial(nowNanos);
       }
     } else if (nowNanos - heardNanos > SILENCE_NANOS) {
       end(new IOException("no answer"));
@@ -110,27 +118,47 @@ final class Line {
     }
   }
 
-  private void dial() {
-    dialling = true;
+  private void dial(long nowNanos) {
+    dropAttempts();
     Call call =
         Call.get(LineMessage.PATH)
             .query(LineMessage.ASKS_FOR_FORMER, true)
             .headers(WebSockets.asking(LineMessage.PROTOCOL))
             .patience(Duration.ofNanos(SILENCE_NANOS))
             .retryFor(Duration.ZERO);
-    CompletableFuture.supplyAsync(
-            () -> origins.openAt(url, call).switched(), Thread::startVirtualThread)
-        .whenCompleteAsync(this::dialled, origins.loop());
+    var opening =
+        new FutureTask<>(() -> origins.openAt(url, call).switched()) {
+          @Override
+          protected void done() {
+            try {
+              origins.loop().execute(Line.this::lookAtDial);
+            } catch (RejectedExecutionException closed) {
+              // The loop has closed its channels.
+            }
+          }
+        };
+    Thread.startVirtualThread(opening);
+    dial = opening;
+    dialledNanos = nowNanos;
   }
 
-  private void dialled(Channel opened, @Nullable Throwable failure) {
-    dialling = false;
-    if (failure != null) {
-      end(explain(Failures.cause(failure)));
+  /** Also called by the timer, as word that the dial has ended may be lost to an error. */
+  private void lookAtDial() {
+    Future<Channel> ended = dial;
+    if (ended != null && ended.isDone()) {
+      dial = null;
+      dialled(ended);
+    }
+  }
+
+  private void dialled(Future<Channel> ended) {
+    if (ended.state() == Future.State.FAILED) {
+      end(explain(ended.exceptionNow()));
       events.couldNotOpen();
-    } else if (!opened.isActive()) {
+    } else if (!ended.resultNow().isActive()) {
       end(new IOException("the connection closed"));
     } else {
+      Channel opened = ended.resultNow();
       channel = opened;
       heardNanos = System.nanoTime();
       WebSockets.takeOver(opened, ANSWER_BYTES, new Receiver());
@@ -183,7 +211,8 @@ final class Line {
     }
   }
 
-  private void end(Throwable why) {
+  /** Closes it, to be opened again. Its calls are due on a line once more. */
+  void end(Throwable why) {
     Channel old = channel;
     channel = null;
     standing = null;
@@ -191,15 +220,22 @@ final class Line {
     overdue = false;
     endedNanos = System.nanoTime();
     pauseNanos = Math.clamp(2 * pauseNanos, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    try {
+      dropAttempts();
+    } finally {
+      if (old != null) {
+        old.close();
+      }
+    }
+  }
+
+  private void dropAttempts() {
     for (Attempt attempt : attempts.values()) {
-      attempt.errand.asked.remove(this);
       attempt.errand.doubt();
+      attempt.errand.asked.remove(this);
     }
     attempts.clear();
     attemptBytes = 0;
-    if (old != null) {
-      old.close();
-    }
   }
 
   private final class Receiver extends SimpleChannelInboundHandler<WebSocketFrame> {

@@ -1,12 +1,12 @@
 package io.tidemark.client.write;
 
 import io.tidemark.api.write.Submission;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.LinkedList;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -14,9 +14,18 @@ import java.util.stream.Stream;
 /**
  * The writes that wait to be sent, in order, with a bound on all that are not yet answered. They
  * leave at once if nothing is in flight. Otherwise small requests are spaced out.
+ *
+ * <p>Each change takes its memory first, so it happens whole or not at all. An {@code ArrayDeque}
+ * that cannot grow would lose all that it holds.
  */
+@SuppressWarnings("JdkObsolete")
 final class Outbox {
   private static final int REQUEST_BYTES = 256 << 10;
+
+  /** Enough to keep the leader busy. More would only be more to resend after a fault. */
+  private static final int MOST_IN_FLIGHT = 8;
+
+  private static final int MOST_LATE_WAITS = 5;
 
   /**
    * Half of the leader's beat. More requests would each wake the leader, only to wait there: see
@@ -35,13 +44,12 @@ final class Outbox {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasRoom = lock.newCondition();
   private final Condition hasWrites = lock.newCondition();
-  private final ArrayDeque<Pending> queue = new ArrayDeque<>();
-  private final ArrayDeque<Thread> blocked = new ArrayDeque<>();
-  private final Set<List<Pending>> inFlight = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Queue<Thread> blocked = new LinkedList<>();
+  private final List<Flight> inFlight = new CopyOnWriteArrayList<>();
+  private Queue<Pending> queue = new LinkedList<>();
   private long heldBytes;
   private long queuedBytes;
   private long takenNanos;
-  private boolean woken;
   private boolean closed;
 
   /**
@@ -66,9 +74,9 @@ final class Outbox {
       if (closed) {
         throw new IllegalStateException("the writer is closed");
       }
+      queue.add(write);
       heldBytes += write.bytes();
       queuedBytes += write.bytes();
-      queue.add(write);
       if (queue.size() == 1 || queuedBytes >= REQUEST_BYTES) {
         hasWrites.signal();
       }
@@ -98,11 +106,11 @@ final class Outbox {
     }
   }
 
-  /** Waits for a request to be due, or a {@link #wake}. Returns false once closed and drained. */
+  /** Waits for a request to be due, or to have expired. Returns false once closed and drained. */
   boolean awaitWork() {
     lock.lock();
     try {
-      for (long nanos; !woken && (nanos = nanosUntilDue()) > 0; ) {
+      for (long nanos; (nanos = nanosUntilDue()) > 0; ) {
         if (closed && heldBytes == 0) {
           return false;
         }
@@ -112,7 +120,6 @@ final class Outbox {
           // The writer's own thread ends only once it is closed and drained.
         }
       }
-      woken = false;
       return true;
     } finally {
       lock.unlock();
@@ -120,7 +127,10 @@ final class Outbox {
   }
 
   private long nanosUntilDue() {
-    if (queue.isEmpty()) {
+    if (inFlight.stream().anyMatch(Flight::expired)) {
+      return 0;
+    }
+    if (queue.isEmpty() || inFlight.size() == MOST_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
     if (inFlight.isEmpty() || queuedBytes >= REQUEST_BYTES) {
@@ -130,69 +140,112 @@ final class Outbox {
     return takenNanos + (extra > 0 ? GAP_NANOS << (extra + 1) : GAP_NANOS) - System.nanoTime();
   }
 
-  /** As many writes as fit in one request. */
-  List<Pending> take() {
+  /** As many writes as fit in one request, once {@link #awaitWork} has found one due. */
+  Flight take() {
     lock.lock();
     try {
       var taken = new ArrayList<Pending>();
       long bytes = 0;
-      while (!queue.isEmpty()
-          && (taken.isEmpty()
-              || (bytes + queue.getFirst().bytes() <= REQUEST_BYTES
-                  && queue.getFirst().deadlineNanos() - taken.getFirst().deadlineNanos()
-                      <= spanNanos
-                  && taken.size() < Submission.MAX_PARTS))) {
-        taken.add(queue.remove());
-        bytes += taken.getLast().bytes();
+      for (Pending write : queue) {
+        if (!taken.isEmpty()
+            && (bytes + write.bytes() > REQUEST_BYTES
+                || write.deadlineNanos() - taken.getFirst().deadlineNanos() > spanNanos
+                || taken.size() == Submission.MAX_PARTS)) {
+          break;
+        }
+        taken.add(write);
+        bytes += write.bytes();
+      }
+      var flight = new Flight(taken);
+      inFlight.add(flight);
+      for (int i = 0; i < taken.size(); i++) {
+        queue.remove();
       }
       queuedBytes -= bytes;
-      if (!taken.isEmpty()) {
-        inFlight.add(taken);
-        takenNanos = System.nanoTime();
-      }
-      return taken;
+      takenNanos = System.nanoTime();
+      return flight;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Puts the writes of one {@link #take} back at the front. */
-  void putBack(List<Pending> writes) {
-    change(() -> {
-      writes.reversed().forEach(queue::addFirst);
-      queuedBytes += bytes(writes);
-      inFlight.remove(writes);
-    });
+  /** In the order of their sending. */
+  List<Flight> inFlight() {
+    return inFlight;
   }
 
-  /** Frees the room of a request that has its answer. */
-  void release(List<Pending> writes) {
-    long bytes = bytes(writes);
-    change(() -> {
-      heldBytes -= bytes;
-      inFlight.remove(writes);
-    });
-  }
-
-  private static long bytes(List<Pending> writes) {
-    return writes.stream().mapToLong(Pending::bytes).sum();
-  }
-
-  /** Waits, even if interrupted, until no write with this deadline or an earlier one is left. */
-  void awaitAnswers(long deadlineNanos) {
+  /** Waits until only expired requests are in flight, and puts their writes back at the front. */
+  void takeBackExpired() {
     lock.lock();
     try {
-      while (Stream.concat(queue.stream(), inFlight.stream().flatMap(List::stream))
-          .anyMatch(write -> write.deadlineNanos() - deadlineNanos <= 0)) {
+      while (!inFlight.stream().allMatch(Flight::expired)) {
         hasRoom.awaitUninterruptibly();
       }
+      var all = new LinkedList<Pending>();
+      inFlight.forEach(flight -> all.addAll(flight.writes));
+      all.addAll(queue);
+      inFlight.clear();
+      queue = all;
+      queuedBytes = heldBytes;
     } finally {
       lock.unlock();
     }
   }
 
+  /** Frees the room of a request that has its answer, unless that has been done. */
+  void release(Flight flight) {
+    change(() -> {
+      if (inFlight.remove(flight)) {
+        heldBytes -= flight.bytes;
+      }
+    });
+  }
+
+  /**
+   * Waits, even if interrupted, until no write with this deadline or an earlier one is left.
+   *
+   * @return false if some are left long after it
+   */
+  boolean awaitAnswers(long deadlineNanos) {
+    boolean interrupted = false;
+    lock.lock();
+    try {
+      // Late waits are counted, so that a pause of the process is not taken for a loss.
+      int lateWaits = 0;
+      while (Stream.concat(queue.stream(), inFlight.stream().flatMap(each -> each.writes.stream()))
+          .anyMatch(write -> write.deadlineNanos() - deadlineNanos <= 0)) {
+        try {
+          if (!hasRoom.await(1, TimeUnit.SECONDS)
+              && System.nanoTime() - deadlineNanos > 0
+              && ++lateWaits == MOST_LATE_WAITS) {
+            return false;
+          }
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+      return true;
+    } finally {
+      lock.unlock();
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Whether it is closed, and every write has left it with an answer. */
+  boolean isFinished() {
+    lock.lock();
+    try {
+      return closed && heldBytes == 0;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Has those who wait look again, as a request has expired. */
   void wake() {
-    change(() -> woken = true);
+    change(hasWrites::signal);
   }
 
   void close() {
@@ -204,7 +257,7 @@ final class Outbox {
     try {
       change.run();
       hasRoom.signalAll();
-      if (woken || closed || !queue.isEmpty()) {
+      if (closed || !queue.isEmpty()) {
         hasWrites.signal();
       }
     } finally {

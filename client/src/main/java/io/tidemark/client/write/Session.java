@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +63,11 @@ final class Session {
       Decoder.require("writer".equals(in.nextName()), "the server gave no writer id");
       this.writer = in.nextStringValue();
     }
+  }
+
+  /** Sends no more, as it cannot be told whether the last number was used. Takes no memory. */
+  void end() {
+    ended = true;
   }
 
   boolean hasEnded() {
@@ -169,7 +175,12 @@ final class Session {
     }
 
     void awaitEnd() {
-      receipt.exceptionally(_ -> null).join();
+      // A stage in between could be left open by a lack of heap.
+      try {
+        receipt.join();
+      } catch (CompletionException e) {
+        // Its own callers hear of that.
+      }
     }
   }
 

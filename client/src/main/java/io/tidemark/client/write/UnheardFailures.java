@@ -1,9 +1,7 @@
 package io.tidemark.client.write;
 
 import io.tidemark.client.UnavailableException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,18 +14,25 @@ final class UnheardFailures {
   private static final Logger log = LoggerFactory.getLogger(UnheardFailures.class);
 
   /** Folds repeats, and leaves a caller that has only just written the time to ask. */
-  private static final Executor LATER =
-      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, Thread::startVirtualThread);
+  private static final long LOG_AFTER_NANOS = Duration.ofMillis(4500).toNanos();
 
   private long count;
   private @Nullable Throwable latest;
   private long unlogged;
+  private long unloggedSinceNanos;
 
   synchronized void add(Throwable failure, boolean unheard) {
     count += unheard ? 1 : 0;
     latest = failure;
     if (unlogged++ == 0) {
-      LATER.execute(this::log);
+      unloggedSinceNanos = System.nanoTime();
+    }
+  }
+
+  /** To be called several times a second. */
+  synchronized void logIfDue(long nowNanos) {
+    if (nowNanos - unloggedSinceNanos >= LOG_AFTER_NANOS) {
+      log();
     }
   }
 
@@ -47,10 +52,10 @@ final class UnheardFailures {
   }
 
   synchronized void throwIfAny() {
+    log();
     if (count > 0) {
       throw new UnavailableException(summary(), latest);
     }
-    log();
   }
 
   private String summary() {

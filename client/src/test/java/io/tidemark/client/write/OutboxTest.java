@@ -16,7 +16,7 @@ class OutboxTest {
     for (int request = 0; request < 8; request++) {
       outbox.put(new Pending(List.of(), 100, Long.MAX_VALUE, new Answer<>(new UnheardFailures())));
       assertThat(outbox.awaitWork()).isTrue();
-      assertThat(outbox.take()).hasSize(1);
+      assertThat(outbox.take().writes).hasSize(1);
     }
     assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(150));
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -87,6 +88,26 @@ class OpenLinesTest {
     fakes.get(1).lead(3);
     await().until(() -> deliver("next", LONG).equals("1"));
     assertThat(fakes.get(0).asked).isEqualTo(bodies);
+  }
+
+  @Test
+  void anErrorInTheCouriersTimerDoesNotEndIt() throws Exception {
+    start(() -> thaw);
+    var thrown = new AtomicBoolean();
+    Runnable noHeapOnce =
+        () -> {
+          if (thrown.compareAndSet(false, true)) {
+            throw new OutOfMemoryError("injected");
+          }
+        };
+    // The timer runs this at the deadline, as the call has had no answer.
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+    var answer = courier.send(Call.post("/").json(new byte[1]), deadlineNanos, noHeapOnce);
+    assertThatThrownBy(() -> answer.get(30, TimeUnit.SECONDS))
+        .hasCauseInstanceOf(UnavailableException.class);
+    assertThat(thrown).isTrue();
+    thaw.complete(200);
+    assertThat(deliver("next", LONG)).isEqualTo("0");
   }
 
   @Test

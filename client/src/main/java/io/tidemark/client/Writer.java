@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link Saved}: the write is synced on a majority of origins.
  *   <li>{@link RefusedException}: nothing of this write was saved. Other writes are not affected.
  *   <li>{@link UnavailableException}: no origin answered within the timeout, or certificates are
- *       trusted with none, or this process ran out of memory on the way. The write may be saved or not, even a little later, but never in part
- *       and never twice.
+ *       trusted with none, or this process ran out of memory on the way. The write may be saved or
+ *       not, even a little later, but never in part and never twice.
  * </ul>
  *
  * <p>A writer stays with the log that it first wrote to, and leaves it only for one that was

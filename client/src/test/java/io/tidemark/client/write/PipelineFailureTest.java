@@ -33,7 +33,8 @@ class PipelineFailureTest {
                 () -> {
                   throw new OutOfMemoryError("injected");
                 }),
-            Named.of("fails", () -> CompletableFuture.failedFuture(new OutOfMemoryError("injected"))),
+            Named.of(
+                "fails", () -> CompletableFuture.failedFuture(new OutOfMemoryError("injected"))),
             Named.of("is never answered", CompletableFuture::new));
     // The first call asks for the writer's id, and the second carries the write.
     return faults.flatMap(fault -> Stream.of(Arguments.of(1, fault), Arguments.of(2, fault)));
@@ -46,7 +47,9 @@ class PipelineFailureTest {
     var calls = new AtomicInteger();
     Carrier faulty =
         (call, deadline, onDoubt) ->
-            calls.incrementAndGet() == failing ? fault.get() : origins.send(call, deadline, onDoubt);
+            calls.incrementAndGet() == failing
+                ? fault.get()
+                : origins.send(call, deadline, onDoubt);
     var pipeline = new Pipeline(faulty, 1 << 20, Duration.ofSeconds(3));
 
     assertThatThrownBy(write(pipeline, "first")::join)

@@ -17,7 +17,8 @@ table's memory.
 bulk plane as well, and none of them is written to go on from there. Reloading whenever a soft reference shows that the heap ran
 out: some collectors and flags clear those in a healthy host.
 
-**Test:** `TableTest.aChangeThatFailsPartWay…` and `SubscriberFailureTest`, which throw at chosen points.
+**Test:** `TableTest.aChangeThatFailsPartWay…` and `SubscriberFailureTest`, which throw at chosen points. Both fail with the
+torn flag and the fuse taken out. The script that showed it now holds through 74 failed requests, with no host stuck.
 
 **Cost:** Each such failure costs a reload from the disk, with stale reads meanwhile. With no room for two tables the subscriber is
 not ready for part of it. One more thread for each subscriber, which wakes four times a second.

@@ -11,6 +11,7 @@
 answer a second past its deadline. The outbox changes whole or not at all: its `ArrayDeque` would have emptied itself if it could
 not grow. After a failure the courier opens its lines afresh, and each call restarts a timer that was lost.
 
-**Test:** `PipelineFailureTest.aWriteThatMeetsAnError…`, `OpenLinesTest.anErrorInTheCouriersTimer…` and `LastingLoopsTest`.
+**Test:** `PipelineFailureTest.aWriteThatMeetsAnError…` and `OpenLinesTest.anErrorInTheCouriersTimer…`, which fail on the code
+before. The script that showed it now holds through its 30 failed requests.
 
 **Cost:** One more thread for each writer, which wakes four times a second. A request whose answer was eaten waits out its timeout.

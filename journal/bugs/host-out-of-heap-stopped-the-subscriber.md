@@ -11,6 +11,7 @@ open. Nothing watched it. An error could also eat a timer, or vanish into a futu
 work, [starts a reload](host-out-of-heap-doubled-changes.md), and the reason names the error. For an error that nobody reports,
 `Stall` reloads a subscriber that stands still just after the heap ran out.
 
-**Test:** `LastingLoopsTest`, `SubscriberFailureTest` and `StallTest`.
+**Test:** `LastingLoopsTest` and `SubscriberFailureTest`, which fail with the fix taken out. `StallTest` checks the rule alone. The
+script that showed it now holds through its 30 failed requests.
 
 **Cost:** A server whose loop meets such an error now exits, where it used to go on without that loop.

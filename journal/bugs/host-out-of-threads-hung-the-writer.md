@@ -11,6 +11,7 @@ log of failed writes and the dialling of a line depended on such a start too.
 after a second completes the future itself. A dial that could not start is tried again. `close()` gives up, and throws, some
 seconds past the timeout.
 
-**Test:** `PipelineFailureTest.aFutureCompletesWithoutAThreadOfItsOwn`.
+**Test:** `PipelineFailureTest.aFutureCompletesWithoutAThreadOfItsOwn`, which fails on the code before. The script that showed it
+now holds.
 
 **Cost:** While the host has no threads, an answer is a second late, and a callback that blocks holds up other answers.

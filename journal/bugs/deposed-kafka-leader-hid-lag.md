@@ -11,7 +11,9 @@ consumer fetched from it too, without an error.
 epoch, since its successor is one of them. Every question names that epoch. A consumer that keeps naming another leader is replaced by one
 that starts from the present leaders.
 
-**Tried and dropped:** A timer on the consumer's disagreement would also have replaced it whenever a partition had no broker. It counts
+**Tried and dropped:** The first fix asked for that confirmation before reading too, and an independent test of it showed that one
+follower out of reach then stopped every partition. Now only ends, rewinds and placings need it.
+A timer on the consumer's disagreement would also have replaced it whenever a partition had no broker. It counts
 fresh findings of the leader instead. The first test closed the broker's metadata loader, and then hung in the broker's shutdown.
 
 **Test:** `DeposedBrokerNightsTest`. It failed without the fix. The script that showed the bug holds now.

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,26 +29,9 @@ class DeposedBrokerNightsTest {
     try (var kafka = Launcher.kafka(2, Map.of("controlled.shutdown.enable", "false"));
         var admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
         var origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {}}\n")) {
-      admin
-          .createTopics(
-              List.of(
-                  new NewTopic("__consumer_offsets", Map.of(0, List.of(0))),
-                  new NewTopic("tags", Map.of(0, List.of(1, 0)))))
-          .all()
-          .get();
+      create(admin, List.of(1, 0));
       send(kafka.bootstrapServers());
-      Process connector =
-          Launcher.launch(
-              List.of(
-                  "ingest",
-                  "kafka",
-                  "--origin",
-                  origin.url(),
-                  "--brokers",
-                  kafka.bootstrapServers(),
-                  "--topic",
-                  "tags"),
-              dir.resolve("connector.log"));
+      Process connector = connect(kafka, origin, dir);
       try {
         await().atMost(LIMIT).until(() -> origin.head() == 1 && lagMillis(origin) < 1000);
         var deposed = kafka.brokers().get(1);
@@ -79,6 +63,50 @@ class DeposedBrokerNightsTest {
         connector.destroyForcibly();
       }
     }
+  }
+
+  @Test
+  void aFollowerThatDoesNotAnswerClientsStopsNoReading(@TempDir Path dir) throws Exception {
+    try (var kafka = Launcher.kafka(2);
+        var admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
+        var origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {}}\n")) {
+      create(admin, List.of(0, 1));
+      send(kafka.bootstrapServers());
+      // It goes on copying its leader, and so stays in sync.
+      kafka.brokers().get(1).socketServer().stopProcessingRequests();
+
+      Process connector = connect(kafka, origin, dir);
+      try {
+        await().atMost(LIMIT).until(() -> origin.head() == 1);
+      } finally {
+        connector.destroyForcibly();
+      }
+    }
+  }
+
+  private static void create(Admin admin, List<Integer> replicas) throws Exception {
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic("__consumer_offsets", Map.of(0, List.of(0))),
+                new NewTopic("tags", Map.of(0, replicas))))
+        .all()
+        .get();
+  }
+
+  private static Process connect(KafkaClusterTestKit kafka, OneOrigin origin, Path dir)
+      throws Exception {
+    return Launcher.launch(
+        List.of(
+            "ingest",
+            "kafka",
+            "--origin",
+            origin.url(),
+            "--brokers",
+            kafka.bootstrapServers(),
+            "--topic",
+            "tags"),
+        dir.resolve("connector.log"));
   }
 
   private static void send(String brokers) throws Exception {

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,12 +38,16 @@ class KafkaGapsTest extends WithKafka {
       return true;
     }
 
+    ConsumerRecord<byte[], byte[]> change(ConsumerRecord<byte[], byte[]> record) {
+      return record;
+    }
+
     @Override
     @SuppressWarnings({"deprecation", "removal"})
     public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
       var kept = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
       for (TopicPartition id : records.partitions()) {
-        kept.put(id, records.records(id).stream().filter(this::keeps).toList());
+        kept.put(id, records.records(id).stream().filter(this::keeps).map(this::change).toList());
       }
       return new ConsumerRecords<>(kept);
     }
@@ -55,6 +60,15 @@ class KafkaGapsTest extends WithKafka {
 
     @Override
     public void close() {}
+  }
+
+  /** Builds new records with the short constructor, which leaves the leader's epoch out. */
+  public static final class Rewriting extends Tracing {
+    @Override
+    ConsumerRecord<byte[], byte[]> change(ConsumerRecord<byte[], byte[]> old) {
+      byte[] value = new String(old.value(), UTF_8).replace("\"n\"", "\"m\"").getBytes(UTF_8);
+      return new ConsumerRecord<>(old.topic(), old.partition(), old.offset(), old.key(), value);
+    }
   }
 
   public static final class Filtering extends Tracing {
@@ -88,6 +102,16 @@ class KafkaGapsTest extends WithKafka {
     assertThat(ingestThrough(Tracing.class, "traced").code()).isZero();
 
     assertThat(increments(origin.log(), "traced")).hasSize(9).isSorted();
+  }
+
+  @Test
+  void anInterceptorMayChangeValuesAndTheirEpochsAreStillKnown() throws Exception {
+    sendIncrements("changed", 2);
+
+    assertThat(ingestThrough(Rewriting.class, "changed").code()).isZero();
+
+    assertThat(origin.rows()).anyMatch(row -> row.contains("changed") && row.contains("\"m\""));
+    assertThat(source("changed-0").path("mark").asString()).isEqualTo("0@0");
   }
 
   @Test

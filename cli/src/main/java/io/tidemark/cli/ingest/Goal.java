@@ -5,15 +5,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where a one-off load stops: at each partition's end when it was first heard from. Records behind
  * an open transaction count, so the load waits for that to end.
  */
 final class Goal {
+  private static final Logger LOG = LoggerFactory.getLogger(Goal.class);
+
   private final TopicFeed feed;
   private final List<TopicPartition> partitions;
   private final Map<TopicPartition, CompletableFuture<Long>> ends = new HashMap<>();
+  private boolean told;
 
   Goal(TopicFeed feed) {
     this.feed = feed;
@@ -26,10 +31,18 @@ final class Goal {
     feed.topic()
         .leadersOf(ids)
         .forEach((id, leader) ->
-            ends.put(id, leader.thenApplyAsync(Leader::end, Thread::startVirtualThread)));
+            ends.put(
+                id,
+                leader.thenApplyAsync(found -> found.sure().end(), Thread::startVirtualThread)));
   }
 
   boolean isSaved() {
+    for (var end : ends.values()) {
+      if (end.state() == CompletableFuture.State.FAILED && !told) {
+        LOG.warn("Waiting for the topic's end: {}", end.exceptionNow().getMessage());
+        told = true;
+      }
+    }
     ends.values().removeIf(CompletableFuture::isCompletedExceptionally);
     if (ends.size() < partitions.size()) {
       ask(

@@ -13,6 +13,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -35,12 +36,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's leader for one epoch, and the questions that only it can answer. Each names the
  * epoch, so each fails with a retriable error once the broker knows of another. Calls block.
+ *
+ * @param confirmed whether its in-sync replicas have all answered. If not it may be deposed: its
+ *     records are good, but its end may be old
  */
-record Leader(Brokers brokers, Node node, int epoch, Uuid topicId, TopicPartition id) {
+record Leader(
+    Brokers brokers, Node node, int epoch, Uuid topicId, TopicPartition id, boolean confirmed) {
   private static final int FETCH_BYTES = 64 << 10;
 
   /** The last version of a fetch that names its topic, as it must before Kafka 2.8. */
   private static final short FETCH_BY_NAME = 12;
+
+  /** Itself, for a decision that a deposed leader would get wrong. */
+  Leader sure() {
+    if (!confirmed) {
+      throw new LeaderNotAvailableException(
+          "an in-sync replica of " + id + " does not answer, so its leader may be deposed");
+    }
+    return this;
+  }
 
   boolean is(@Nullable Node broker) {
     return broker != null && broker.id() == node.id();

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds each partition's present leader. A broker that is cut off from Kafka's controller goes on
  * answering as the leader after another has taken over. But its successor is one of its in-sync
- * replicas, and knows that before it takes a record. So a leader counts only once all of those have
- * answered, and no broker has ever named a later epoch. Safe on any thread.
+ * replicas, and knows that before it takes a record. So a leader is sure only once all of those
+ * have answered, and no broker has ever named a later epoch. Safe on any thread.
  */
 final class Leaders {
   private final Brokers brokers;
@@ -117,19 +117,28 @@ final class Leaders {
     }
 
     private void judge(TopicPartition id, CompletableFuture<Leader> leader) {
+      Leader claimant = leader.isDone() ? null : claimant(id);
+      if (claimant != null && claimant.confirmed()) {
+        leader.complete(claimant);
+      }
+    }
+
+    /** The broker that has answered as the leader in the latest epoch. */
+    private @Nullable Leader claimant(TopicPartition id) {
       MetadataResponsePartition latest = newest.get(id.partition());
-      if (leader.isDone() || latest == null) {
-        return;
+      if (latest == null) {
+        return null;
       }
       MetadataResponsePartition own = viewOf(latest.leaderId(), id);
       Node node = addresses.get(latest.leaderId());
-      if (own != null
-          && node != null
-          && own.leaderId() == latest.leaderId()
-          && own.leaderEpoch() == latest.leaderEpoch()
-          && own.isrNodes().stream().allMatch(replica -> viewOf(replica, id) != null)) {
-        leader.complete(new Leader(brokers, node, own.leaderEpoch(), topicId, id));
+      if (own == null
+          || node == null
+          || own.leaderId() != latest.leaderId()
+          || own.leaderEpoch() != latest.leaderEpoch()) {
+        return null;
       }
+      boolean confirmed = own.isrNodes().stream().allMatch(replica -> viewOf(replica, id) != null);
+      return new Leader(brokers, node, own.leaderEpoch(), topicId, id, confirmed);
     }
 
     private @Nullable MetadataResponsePartition viewOf(int broker, TopicPartition id) {
@@ -138,9 +147,11 @@ final class Leaders {
 
     private void giveUp() {
       found.forEach((id, leader) -> {
-        if (!leader.isDone()) {
-          leader.completeExceptionally(
-              new LeaderNotAvailableException(id + " has no leader that its replicas confirm"));
+        Leader claimant = claimant(id);
+        if (claimant != null) {
+          leader.complete(claimant);
+        } else {
+          leader.completeExceptionally(new LeaderNotAvailableException(id + " has no leader"));
         }
       });
     }

@@ -77,15 +77,19 @@ final class Partition {
       EpochEndOffset end = leader.endOf(epochs.latest().get());
       if (end == null) {
         break;
-      } else if (end.endOffset() < 0) {
-        return false;
-      } else if (epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset) {
+      }
+      boolean known = end.endOffset() >= 0;
+      if (known && epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset) {
         return true;
+      }
+      leader.sure();
+      if (!known) {
+        return false;
       }
       feed.topic().confirm();
       rewind(end.leaderEpoch(), end.endOffset());
     }
-    return offset < leader.end();
+    return offset < leader.end() || offset < leader.sure().end();
   }
 
   /**

@@ -67,7 +67,7 @@ final class Placing {
     for (TopicPartition id : all) {
       SourceStanding standing = standings.get(feed.source(id));
       if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
-        Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id)));
+        Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id))).sure();
         chosen.put(leader, offset(feed, group, leader, named));
       }
     }

@@ -91,7 +91,8 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
   List<Leader> allLeaders() {
     Layout layout = confirm();
     var found = leaders.find(layout.all(), layout.replicas());
-    List<Leader> all = layout.all().stream().map(found::get).map(Topic::await).toList();
+    List<Leader> all =
+        layout.all().stream().map(found::get).map(Topic::await).map(Leader::sure).toList();
     if (leaders.partitions() > all.size()) {
       throw new LeaderNotAvailableException("the topic has just grown");
     }

@@ -1,12 +1,13 @@
 package io.tidemark.cli.ingest;
 
 import io.tidemark.cli.Failure;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -59,23 +60,45 @@ public final class Unintercepted {
     return tapped;
   }
 
-  /** The last poll's records as the interceptors left them, with Kafka's own next offsets. */
+  /** The last poll as Kafka gave it, with the keys and values that the interceptors left. */
   ConsumerRecords<byte[], byte[]> mend(ConsumerRecords<byte[], byte[]> intercepted) {
     ConsumerRecords<byte[], byte[]> original = fetched.getAndSet(ConsumerRecords.empty());
     if (intercepted.equals(original)) {
       return original;
     }
-    var records =
-        original.partitions().stream()
-            .collect(Collectors.toMap(id -> id, id -> List.copyOf(intercepted.records(id))));
-    records.forEach((id, left) -> {
-      if (!offsets(left).equals(offsets(original.records(id)))) {
+    var records = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
+    for (TopicPartition id : original.partitions()) {
+      var before = original.records(id);
+      var after = List.copyOf(intercepted.records(id));
+      if (!offsets(after).equals(offsets(before))) {
         throw new Failure(
             "an interceptor dropped or reordered records of %s, and none of that poll's was saved. Take it out of interceptor.classes"
                 .formatted(id));
       }
-    });
+      records.put(
+          id,
+          IntStream.range(0, after.size())
+              .mapToObj(i -> withContent(before.get(i), after.get(i)))
+              .toList());
+    }
     return new ConsumerRecords<>(records, original.nextOffsets());
+  }
+
+  /** A record that an interceptor builds has no epoch, which would pass for a truncation. */
+  private static ConsumerRecord<byte[], byte[]> withContent(
+      ConsumerRecord<byte[], byte[]> place, ConsumerRecord<byte[], byte[]> content) {
+    return new ConsumerRecord<>(
+        place.topic(),
+        place.partition(),
+        place.offset(),
+        place.timestamp(),
+        place.timestampType(),
+        place.serializedKeySize(),
+        place.serializedValueSize(),
+        content.key(),
+        content.value(),
+        place.headers(),
+        place.leaderEpoch());
   }
 
   private static List<Long> offsets(List<ConsumerRecord<byte[], byte[]>> records) {

@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,14 +74,23 @@ final class Survey {
 
   /** Where this finished file would lie among the others, and before the current one. */
   private List<FeedFile> between(int index) {
+    var files = new LinkedHashSet<>(between(index, all));
+    if (Order.shownBy(known()) == Order.TIMES) {
+      // Nothing shows yet which way the numbers count.
+      files.addAll(between(index, Order.TIMES.sorted(all)));
+    }
+    return List.copyOf(files);
+  }
+
+  private List<FeedFile> between(int index, List<FeedFile> order) {
     int from = 0;
-    int to = all.size();
+    int to = order.size();
     for (int i = 0; i < finished.size(); i++) {
-      int at = all.indexOf(finished.get(i).file());
+      int at = order.indexOf(finished.get(i).file());
       from = at >= 0 && i < index ? Math.max(from, at + 1) : from;
       to = at >= 0 && i > index ? Math.min(to, at) : to;
     }
-    return all.subList(Math.min(from, to), to).stream()
+    return order.subList(Math.min(from, to), to).stream()
         .takeWhile(file -> !file.id().isSurely(place.current().file()))
         .filter(unknown::contains)
         .toList();

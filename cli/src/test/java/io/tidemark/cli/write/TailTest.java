@@ -235,6 +235,24 @@ class TailTest extends FeedStory {
     assertThat(saved).isEqualTo(written);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesWithRisingNumbersAreKnownAgainOnceCompressed(boolean busy) throws IOException {
+    follow();
+    for (int number = 1; number < 5; number++) {
+      append(feed, "a-" + number, "b-" + number);
+      follow();
+      Path old = rename(dir.resolve("feed." + number + ".jsonl"));
+      if (busy) {
+        append(feed, "first-" + number);
+      }
+      follow();
+      pack(old);
+      followFor(6);
+    }
+    assertAllSavedOnce();
+  }
+
   @Test
   void numbersThatRiseAreFollowedToo() throws IOException {
     append(feed, "start");

@@ -11,23 +11,26 @@ import java.util.OptionalLong;
  *
  * @param line the last that is saved
  * @param hash of the changes up to there; empty in a note of release 0.2.0
+ * @param increments whether those changes may hold one, and so cannot safely be saved again
  */
-record Progress(long line, OptionalLong hash) {
+record Progress(long line, OptionalLong hash, boolean increments) {
   /** Hashes an input's changes as they pass. */
   static final class Tally implements Spool.Visitor {
     private final Encoder encoded = new Encoder();
     private long line;
     private long hash;
+    private boolean increments;
 
     @Override
     public void change(long number, Change change) {
       change.encode(encoded.length(0).i64(hash).varint(number));
       hash = ChunkId.of(encoded.toBytes()).a();
       line = number;
+      increments |= change.op() == Change.Op.INCREMENT;
     }
 
     Progress progress() {
-      return new Progress(line, OptionalLong.of(hash));
+      return new Progress(line, OptionalLong.of(hash), increments);
     }
   }
 
@@ -43,13 +46,15 @@ record Progress(long line, OptionalLong hash) {
   }
 
   String toNote() {
-    return line + " " + hash.orElseThrow();
+    return line + " " + hash.orElseThrow() + " " + increments;
   }
 
   static Progress fromNote(String note) {
     String[] field = note.split(" ", -1);
-    return new Progress(
-        Long.parseLong(field[0]),
-        field.length == 1 ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(field[1])));
+    long line = Long.parseLong(field[0]);
+    return field.length == 1
+        ? new Progress(line, OptionalLong.empty(), true)
+        : new Progress(
+            line, OptionalLong.of(Long.parseLong(field[1])), Boolean.parseBoolean(field[2]));
   }
 }

@@ -102,7 +102,7 @@ final class Run {
         name = other;
         marker = theirs;
         return bookmark;
-      } else if (place != null) {
+      } else if (place != null && Progress.fromNote(place).increments()) {
         unlikeLine = Progress.fromNote(place).line();
       }
     }

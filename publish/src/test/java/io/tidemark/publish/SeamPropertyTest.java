@@ -66,6 +66,20 @@ class SeamPropertyTest {
   @MethodSource("seeds")
   void aJobThatCopiesReproducesTheLiveTableAndOneThatCorrectsChangesOnlyThat(long seed)
       throws IOException {
+    nights(seed, this::publish);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void anyBuildWithAnyStampTakesExactlyTheChangesThatItLacked(long seed) throws IOException {
+    nights(seed, this::publishAnything);
+  }
+
+  private interface Nightly {
+    void run() throws IOException;
+  }
+
+  private void nights(long seed, Nightly job) throws IOException {
     random = new SplittableRandom(seed);
     try (var own = new TestOrigin(scratch)) {
       origin = own;
@@ -81,7 +95,7 @@ class SeamPropertyTest {
         if (night > 1 && random.nextInt(3) == 0) {
           rollBack();
         } else {
-          publish();
+          job.run();
         }
         if (cut != null) {
           assertThat(export(cut.position())).isEqualTo(state(cut.version(), cut.position()));
@@ -128,6 +142,33 @@ class SeamPropertyTest {
       addCorrections(expected, build, since, read);
     }
     expect(expected);
+    assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
+  }
+
+  /** The job drops rows, and removes and adds tags. Its stamp may lie before earlier versions. */
+  private void publishAnything() throws IOException {
+    Model build = models.isEmpty() ? ballast() : state(models.size(), log.size());
+    build.rows().keySet().removeIf(_ -> random.nextInt(8) == 0);
+    for (int left = 15; left > 0; left--) {
+      Map<String, String> row = build.row(key());
+      row.remove(name());
+      row.putAll(Map.of("t" + left % 6, value(), "ballast", "x".repeat(200)));
+    }
+    long at = random.nextLong(log.size() + 1);
+    var offsets = new HashMap<String, Long>();
+    origin.log.sources.forEach(
+        (source, stands) -> offsets.put(source, random.nextLong(-1, stands + 1)));
+    boolean byOffsets = random.nextBoolean();
+    PublishResult result =
+        origin.publish(
+            build, TestOrigin.request(new Stamp(at, byOffsets ? offsets : null), true, false));
+    expect(
+        build.rolled(
+            log,
+            change ->
+                (byOffsets && !change.source().isEmpty())
+                    ? change.offset() > offsets.getOrDefault(change.source(), -1L)
+                    : change.position() > at));
     assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog that is too large for one write. */
 class StretchTest {
@@ -58,6 +59,12 @@ class StretchTest {
                 _ -> false,
                 false))
         .allMatch(end -> end % 7 == 0);
+  }
+
+  @Test
+  @ExpectedToFail("behind release 0.1, --split-writes cuts a backlog inside a write")
+  void unmarkedWritesOfSevenChangesStayWholeThoughSplittingIsAllowed() {
+    assertThat(cut(StretchTest::unmarked, _ -> false, true)).allMatch(end -> end % 7 == 0);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterTest {
   private static List<String> relays(Story story) {
@@ -34,6 +35,18 @@ class RosterTest {
         .decide(story.control(), Story.LOG, story.watch.survey())
         .ifPresent(story::apply);
     assertThat(story.control().roster().nodes()).containsOnlyKeys("sub-0", "sub-2");
+  }
+
+  @Test
+  @ExpectedToFail("after seven days a silent node leaves the count, though it may still serve")
+  void aSilentSubscriberCountsUntilItIsForgotten() {
+    var story = new Story(2);
+    story.changesPerStep = 0;
+    story.run(Duration.ofSeconds(1));
+    story.actors.get("sub-1").silent = true;
+    story.run(Duration.ofDays(7).plusMinutes(1));
+
+    assertThat(story.control().roster().nodes()).containsOnlyKeys("sub-0", "sub-1");
   }
 
   @Test

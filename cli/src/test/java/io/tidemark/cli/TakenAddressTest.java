@@ -1,0 +1,38 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TakenAddressTest {
+  @TempDir Path dir;
+
+  @Test
+  @ExpectedToFail(
+      "a command that has just started knows no log, and writes into any at its address")
+  void aJobsNextRunSavesNothingInAnotherClusterThatHasTakenTheAddress() throws IOException {
+    try (var ours = new OneOrigin(dir.resolve("ours"));
+        var theirs = new OneOrigin(dir.resolve("theirs"));
+        var gate = new Gate()) {
+      String address = gate.before(ours.url());
+      gate.open();
+      delete("monday", address);
+      assertThat(ours.head()).isOne();
+
+      gate.leadTo(theirs.url());
+      delete("tuesday", address);
+
+      assertThat(theirs.head()).as("changes saved in the other cluster").isZero();
+    }
+  }
+
+  private void delete(String key, String address) throws IOException {
+    String change = "{\"op\": \"delete\", \"key\": \"%s\"}\n".formatted(key);
+    Outcome.at(address, "write", Files.writeString(dir.resolve(key + ".jsonl"), change).toString());
+  }
+}

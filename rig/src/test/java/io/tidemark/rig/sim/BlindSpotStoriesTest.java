@@ -1,0 +1,106 @@
+package io.tidemark.rig.sim;
+
+import static io.tidemark.core.Health.State.LIVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replica.Staleness;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.TableView;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults that a subscriber fails to notice before it answers. */
+class BlindSpotStoriesTest {
+  private final Simulation sim = new Simulation(5);
+  private final Fleet fleet = new Fleet(sim, 1, 2, 2);
+  private final SimSubscriber canary = fleet.subscribers().getFirst();
+
+  @BeforeEach
+  void startFleet() {
+    fleet.start();
+    sim.runUntil(() -> canary.health().state() == LIVE, ofSeconds(60));
+    sim.runFor(ofSeconds(8));
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  @Test
+  @ExpectedToFail("rot in a tag that a delta leaves alone is served in the new version too")
+  void aNewVersionInheritsNoRot() {
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    var rows = fleet.truth().rows(1);
+    String key =
+        rows.keySet().stream().filter(it -> rows.get(it).size() > 1).findFirst().orElseThrow();
+    var edited = new TreeMap<>(rows.get(key));
+    edited.put("added", "1");
+    rows.put(key, edited);
+    fleet.publish(rows);
+    canary.reader().rot(key);
+    sim.runUntil(() -> canary.health().version() == 2, ofSeconds(60));
+
+    try (TableView view = open()) {
+      assertThat(view.get(key.getBytes(UTF_8)).tags().toMap()).isEqualTo(edited);
+    } catch (DivergedException _) {
+      // A refusal is no wrong answer.
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a machine that was paused with its clock leaves the pause out of its staleness")
+  void stalenessCoversAPauseThatStoppedTheClock() {
+    canary.host.pause();
+    canary.host.clock().driftPpm(-1_000_000);
+    sim.runFor(ofSeconds(20));
+    canary.host.clock().driftPpm(0);
+    canary.host.resume();
+
+    try (TableView view = open()) {
+      assertThat(Staleness.of(view.freshAsOfNanos(), canary.host.clock()).nanos())
+          .isGreaterThanOrEqualTo(fleet.truth().stalenessNanos(view.position(), sim.nanos()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("with the log at its position gone, it takes another history without an adopt")
+  void awayWhileTheOriginsWentBackAndDroppedTheirLogItAwaitsAdoption() {
+    canary.host.pause();
+    long position = canary.health().position();
+    fleet.restoreFirstDay();
+    sim.runUntil(() -> fleet.isSettled() && fleet.truth().head() > 2 * position, ofSeconds(100));
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    fleet.cutSnapshot();
+    for (int second = 0; fleet.catalog().logAfter() <= position; second++) {
+      assertThat(second).isLessThan(30);
+      fleet.dropLog();
+      sim.runFor(ofSeconds(1));
+    }
+    // Whoever still held that stretch, on disk or in memory, would let it compare chains.
+    for (SimRelay relay : fleet.relays()) {
+      relay.host.kill();
+      relay.wipe();
+    }
+    sim.runFor(ofSeconds(3));
+    fleet.origins().forEach(Member::start);
+    fleet.relays().forEach(Member::start);
+    sim.runFor(ofSeconds(10));
+    canary.host.resume();
+    sim.runFor(ofSeconds(60));
+
+    assertThat(canary.health().position()).as("%s", canary.health()).isEqualTo(position);
+  }
+
+  private TableView open() {
+    return canary.subscription().replica().table().newView().open();
+  }
+}

@@ -11,3 +11,6 @@
 **Test.** `AdmissionStoriesTest.anAdoptionIsReviewedAndRolledForward…`, and the invariant `ROLLED_FORWARD`. The independent script failed on 0.2.0.
 
 **Cost.** Both tables are in memory for the replay too, which runs within the staging budget.
+
+**Afterwards:** The first fix rolled the new table forward within `stagingCores`. Five million changes then took each wave a minute,
+and `RestoreNightsTest` ran out of time. The old table applies nothing meanwhile, so the roll is no longer held to that budget.

@@ -175,15 +175,17 @@ public final class Replica {
       planner.plan(catalog, target, readiness.ready());
     }
     readiness.update(planner.switching(), catalog == null ? 0 : target.wanted(catalog));
+    Staging staging = planner.staging();
     if (readiness.ready()) {
       rebuilding.end();
     } else {
-      Staging staging = planner.staging();
       rebuilding.note(
           (table.loaded() ? table.position() : 0) + (staging == null ? 0 : staging.slices()));
     }
-    // There are reads to protect only from then on, and none while they are refused.
-    parts.budget().lift(!readiness.ready() || parts.integrity().diverged());
+    // There are reads to protect only from then on, and none while they are refused. An adoption
+    // applies the log for a table that stands still, and applying the log is never held back.
+    boolean adopting = staging != null && staging.adopting();
+    parts.budget().lift(!readiness.ready() || parts.integrity().diverged() || adopting);
     judgeVersion(!planner.switching());
     post();
   }

@@ -491,6 +491,11 @@ final class Staging {
     return released;
   }
 
+  /** Whether it is applying another history's log, to take the place of the table. */
+  boolean adopting() {
+    return loaded && !sameHistory;
+  }
+
   boolean begun() {
     return intake != null;
   }

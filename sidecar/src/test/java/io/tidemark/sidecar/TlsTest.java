@@ -30,6 +30,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Response;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,10 +46,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -331,6 +335,107 @@ class TlsTest {
               assertThatThrownBy(write.apply(courier)::join)
                   .hasMessageContaining("refused these credentials"));
     }
+  }
+
+  @Test
+  void requestsUnderWayEndWithTheirCallersAuthority() throws Exception {
+    Path own = issue("ca", "own", Grant.ORIGIN, DAY);
+    Path leaked = issue("old-ca", "leaked", Grant.ADMIN, DAY);
+    String trusted = Files.readString(own.resolve("ca.crt"));
+    trust(own, dir.resolve("old-ca"));
+    trust(leaked, dir.resolve("ca"));
+    Credentials credentials = Credentials.load(own);
+    HttpServer server = web(credentials);
+    var begun = new CountDownLatch(3);
+    var removed = new CountDownLatch(1);
+    var saved = new AtomicBoolean();
+    server.post(
+        "/write",
+        Permission.WRITE,
+        request -> {
+          begun.countDown();
+          saved.set(request.bytes(10).length > 0);
+          return Response.json(Map.of());
+        });
+    server.get(
+        "/wait",
+        Permission.READ,
+        _ -> {
+          begun.countDown();
+          removed.await();
+          return Response.json(Map.of("row", "secret"));
+        });
+    server.get(
+        "/dump",
+        Permission.READ,
+        _ ->
+            Response.streaming(
+                "text/plain",
+                out -> {
+                  out.write("early".getBytes(UTF_8));
+                  out.flush();
+                  begun.countDown();
+                  removed.await();
+                  out.write("secret".getBytes(UTF_8));
+                }));
+
+    Credentials caller = Credentials.load(leaked);
+    Socket write = begin(caller, server, "POST /write HTTP/1.1\r\nContent-Length: 1");
+    Socket wait = begin(caller, server, "GET /wait HTTP/1.1");
+    Socket dump = begin(caller, server, "GET /dump HTTP/1.1");
+    assertThat(begun.await(20, TimeUnit.SECONDS)).isTrue();
+    Files.writeString(own.resolve("ca.crt"), trusted);
+    credentials.reread();
+    removed.countDown();
+    write.getOutputStream().write('x');
+
+    assertThat(write.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 503");
+    assertThat(saved).isFalse();
+    assertThat(wait.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 503");
+    assertThat(dump.getInputStream().readAllBytes())
+        .asString()
+        .contains("early")
+        .doesNotContain("secret")
+        .doesNotEndWith("0\r\n\r\n");
+  }
+
+  private Socket begin(Credentials caller, HttpServer server, String head) throws Exception {
+    var context = SSLContext.getInstance("TLS");
+    context.init(
+        new KeyManager[] {caller.keyManager()},
+        new TrustManager[] {caller.trustManager(Set.of(Grant.ORIGIN))},
+        null);
+    Socket socket = context.getSocketFactory().createSocket("127.0.0.1", server.address().port());
+    opened.push(socket);
+    socket.getOutputStream().write((head + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
+    return socket;
+  }
+
+  @Test
+  void aCallerLeavesAServerWhoseAuthorityItNoLongerTrusts() throws Exception {
+    Path leaked = issue("old-ca", "leaked", Grant.ORIGIN, DAY);
+    Path own = issue("ca", "own", Grant.ADMIN, DAY);
+    String trusted = Files.readString(own.resolve("ca.crt"));
+    trust(own, dir.resolve("old-ca"));
+    trust(leaked, dir.resolve("ca"));
+    Credentials credentials = Credentials.load(own);
+    Call call = Call.get("/WRITE").retryFor(Duration.ZERO);
+    try (var caller = new Origins(List.of(web(Credentials.load(leaked)).url()), credentials)) {
+      caller.call(call);
+      Files.writeString(own.resolve("ca.crt"), trusted);
+      credentials.reread();
+      assertThatThrownBy(() -> caller.call(call))
+          .hasMessageContaining("its authority is not in ca.crt");
+    }
+  }
+
+  @Test
+  void aLinkEndsWithItsCertificate() throws Exception {
+    Transport origin = node(as(Grant.ORIGIN));
+    Credentials brief = Credentials.load(issue("ca", "brief", Grant.RELAY, Duration.ofSeconds(8)));
+    Probe link = dial(node(brief), origin, Plane.STREAM);
+    assertThat(link.served()).isTrue();
+    assertThat(link.closed()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test

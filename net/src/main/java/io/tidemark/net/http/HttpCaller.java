@@ -106,9 +106,8 @@ public final class HttpCaller implements AutoCloseable {
 
   private void prepare(Channel channel) {
     if (credentials != null) {
-      channel
-          .pipeline()
-          .addLast(credentials.connecting(channel.alloc(), serverRoles, channel.eventLoop()));
+      var tls = credentials.connecting(channel.alloc(), serverRoles, channel.eventLoop());
+      channel.pipeline().addLast(tls, new ServerWatch(credentials, tls));
     }
     var connection = new HttpConnection(channel);
     channel.attr(CONNECTION).set(connection);
@@ -130,7 +129,8 @@ public final class HttpCaller implements AutoCloseable {
     while (waiting != null && !waiting.isEmpty()) {
       // In turn, so that those needed only in a slow moment are still open when it comes.
       Idle next = waiting.removeFirst();
-      if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS && !next.connection().hasInput()) {
+      ServerWatch watch = next.connection().channel().pipeline().get(ServerWatch.class);
+      if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS && !next.connection().hasInput() && (watch == null || !watch.lapsed())) {
         return next.connection();
       }
       next.connection().close();

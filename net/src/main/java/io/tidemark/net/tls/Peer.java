@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The other end of an open TLS connection. Connections last for months, so it loses its roles when
- * its certificate expires or its authority is no longer trusted. For one thread at a time.
+ * its certificate expires or its authority is no longer trusted. Safe on any thread.
  */
 public final class Peer {
   private final Credentials credentials;
@@ -21,7 +21,7 @@ public final class Peer {
   private @Nullable Identity judgedBy;
   private Set<Grant> grants = Set.of();
   private NodeNames names = NodeNames.ANY;
-  private long expiresAtMillis;
+  private long judgedUntilMillis;
 
   /** The peer of a session whose handshake is done. One with no certificate has no roles. */
   public Peer(Credentials credentials, SSLSession session) {
@@ -37,11 +37,12 @@ public final class Peer {
 
   /** Its roles as of now. */
   @SuppressWarnings("ReferenceEquality") // Each reload makes a new object.
-  public Set<Grant> grants() {
+  public synchronized Set<Grant> grants() {
     Identity current = credentials.current();
-    if (current != judgedBy && chain.length > 0) {
+    long now = System.currentTimeMillis();
+    if (chain.length > 0 && (current != judgedBy || now > judgedUntilMillis)) {
       judgedBy = current;
-      expiresAtMillis = chain[0].getNotAfter().toInstant().toEpochMilli();
+      judgedUntilMillis = nextEndMillis(now);
       try {
         grants = current.verify(chain);
         names = NodeNames.in(chain[0]);
@@ -49,11 +50,20 @@ public final class Peer {
         grants = Set.of();
       }
     }
-    return System.currentTimeMillis() > expiresAtMillis ? Set.of() : grants;
+    return grants;
+  }
+
+  /** When the next certificate of its chain ends, which may be an intermediate. */
+  private long nextEndMillis(long now) {
+    return Arrays.stream(chain)
+        .mapToLong(each -> each.getNotAfter().toInstant().toEpochMilli())
+        .filter(end -> end >= now)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether its certificate counts, and is tied to this node's name or to none. */
-  public boolean mayBeNamed(String name) {
+  public synchronized boolean mayBeNamed(String name) {
     return !grants().isEmpty() && names.admit(name);
   }
 
@@ -67,8 +77,9 @@ public final class Peer {
    * whole role may share it, and their links must not all end together.
    */
   public long retireAtMillis(RandomGenerator random) {
-    long expiry = chain[0].getNotAfter().toInstant().toEpochMilli();
-    return expiry - (long) (random.nextDouble(0.1) * (expiry - System.currentTimeMillis()));
+    long now = System.currentTimeMillis();
+    long expiry = nextEndMillis(now);
+    return expiry - (long) (random.nextDouble(0.1) * (expiry - now));
   }
 
   public boolean holdsAny(Set<Grant> roles) {

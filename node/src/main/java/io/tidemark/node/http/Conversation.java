@@ -60,7 +60,7 @@ record Conversation(
     } catch (ProtocolException e) {
       var error = ApiException.badRequest("this is not valid HTTP, or its head is too large");
       new Responder(connection, memory, limits.progress(), HttpVersion.HTTP_1_1)
-          .send(error.toResponse(), false);
+          .send(error.toResponse(), false, () -> {});
       return Next.CLOSE;
     }
 
@@ -68,7 +68,8 @@ record Conversation(
     var responder = new Responder(connection, memory, limits.progress(), head.protocolVersion());
     boolean reusable;
     try {
-      Response response = handler.handle(new Request(head, body, connection.channel()::isActive));
+      var request = new Request(head, body, connection.channel()::isActive);
+      Response response = handler.handle(request);
       if (response.status() == Response.SWITCHED.status()) {
         return Next.LEAVE_OPEN;
       }
@@ -76,7 +77,7 @@ record Conversation(
       if (response.stream() == null && head.method().equals(HttpMethod.GET)) {
         memory.holdAnswer(response.bytes().length);
       }
-      reusable = responder.send(response, HttpUtil.isKeepAlive(head) && body.canDiscardRest());
+      reusable = responder.send(response, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), request::requireAdmitted);
       connection.flush(limits.progress());
     } catch (Exception | StackOverflowError e) {
       if (responder.begun()) {
@@ -87,7 +88,7 @@ record Conversation(
         return Next.CLOSE;
       }
       Response error = explain(e, body.broken()).toResponse();
-      reusable = responder.send(error, HttpUtil.isKeepAlive(head) && body.canDiscardRest());
+      reusable = responder.send(error, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), () -> {});
     } finally {
       memory.release();
     }

@@ -136,16 +136,19 @@ public final class HttpServer implements AutoCloseable {
           peer = new Peer(credentials, tls.engine().getSession());
         }
         if (peer.lapsed()) {
-          // No refusal: the caller may well hold a renewed certificate by now.
-          throw ApiException.unavailable("this connection's certificate has lapsed: connect again")
-              .header("Connection", "close");
+          throw Request.lapsed();
         }
         authorize(peer.grants(), route.permission().holders());
         Peer caller = peer;
         request.admittedWhile(() -> caller.holdsAny(route.permission().holders()));
       }
       precondition.accept(request);
-      return route.handler().handle(request);
+      Response response = route.handler().handle(request);
+      // A read may have waited long for its rows. What has had an effect must still say so.
+      if (route.permission() == Permission.READ && response.stream() == null) {
+        request.requireAdmitted();
+      }
+      return response;
     }
   }
 

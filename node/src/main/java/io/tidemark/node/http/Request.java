@@ -55,6 +55,20 @@ public final class Request {
 
   void admittedWhile(BooleanSupplier test) {
     admitted = test;
+    body.admitEachPiece(this::requireAdmitted);
+  }
+
+  /** A request can last for hours, so this is asked again for all that comes in or goes out. */
+  void requireAdmitted() {
+    if (!admitted.getAsBoolean()) {
+      throw lapsed();
+    }
+  }
+
+  /** No refusal: the caller may well hold a renewed certificate by now. */
+  static ApiException lapsed() {
+    return ApiException.unavailable("this connection's certificate has lapsed: connect again")
+        .header("Connection", "close");
   }
 
   /** Whether the caller's certificate still has the role that its route needs. */

@@ -26,6 +26,7 @@ final class RequestBody extends BodyInput {
 
   private long deadlineNanos;
   private boolean broken;
+  private Runnable admission = () -> {};
 
   RequestBody(
       HttpConnection connection, HttpRequest head, HttpLimits limits, RequestMemory memory) {
@@ -41,6 +42,11 @@ final class RequestBody extends BodyInput {
     limitBytes = limit;
     checkSize(declaredBytes, limit);
     return this;
+  }
+
+  /** The check runs on each piece that arrives, and throws to refuse the rest. */
+  void admitEachPiece(Runnable check) {
+    admission = check;
   }
 
   byte[] readWhole() throws IOException {
@@ -103,6 +109,7 @@ final class RequestBody extends BodyInput {
     if (holding && System.nanoTime() - deadlineNanos > 0) {
       throw new IOException("the body came too slowly");
     }
+    admission.run();
     broken = false;
     readBytes += bytes;
     checkSize(readBytes, limitBytes);

@@ -41,8 +41,12 @@ final class Responder {
     return begun;
   }
 
-  /** Returns whether the connection may carry another request. */
-  boolean send(Response response, boolean mayKeepAlive) throws Exception {
+  /**
+   * Returns whether the connection may carry another request.
+   *
+   * @param admission runs before each piece of a long or streamed answer, and throws to withhold the rest
+   */
+  boolean send(Response response, boolean mayKeepAlive, Runnable admission) throws Exception {
     boolean keepAlive = mayKeepAlive && !"close".equals(response.headers().get("Connection"));
     var status = HttpResponseStatus.valueOf(response.status());
     Body stream = response.stream();
@@ -56,6 +60,7 @@ final class Responder {
         new BodyOutput(connection, patience) {
           @Override
           protected void beforePiece() throws IOException {
+            admission.run();
             if (!begun) {
               if (stream != null && !response.headers().containsKey(LENGTH)) {
                 // A stream may own a resource, so it is refused from inside.

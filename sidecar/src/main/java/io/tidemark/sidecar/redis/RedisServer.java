@@ -108,6 +108,16 @@ public final class RedisServer implements AutoCloseable {
       this.tls = tls;
     }
 
+    /** Commands that were read ahead are answered when there is room for their replies. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (peer == null || peer.holdsAny(Permission.READ.holders())) {
+        context.fireChannelWritabilityChanged();
+      } else {
+        context.close();
+      }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       if (peer == null) {

@@ -18,8 +18,8 @@ clock logic into the report path for the same bound.
 The cost is that a healthy subscriber shows 0.5 to 1.1 s while it measures 100 to 300 ms (a local cluster on a
 busy machine), since reports come once a second. Charts therefore use the reported figure, and both are given.
 
-One gap remains. A subscriber that restarts from an old checkpoint is staler than its last report until its next
-one arrives. If that never comes it shows as silent, with a bound for the state that it last reported.
+A subscriber that restarts from an old checkpoint is staler than its last report until its next one arrives. If that
+takes over 5 s it shows as silent, and [its staleness as unknown](bugs/fleet-staleness-left-out-the-unknown.md).
 
 ## Where reports live
 

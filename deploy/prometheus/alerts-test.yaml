@@ -57,3 +57,48 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="TidemarkNoLeader"}', value: 1}]
+  - name: an origin that is cut off silences no alarm
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="b"}', values: 0x70}
+      - {series: 'tidemark_last_build_stopped{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_last_build_stopped{cluster="c", instance="b"}', values: 0x70}
+      - {series: 'tidemark_rollout_age_seconds{cluster="c", instance="a"}', values: 4000x70}
+      - {series: 'tidemark_rollout_age_seconds{cluster="c", instance="b"}', values: 0x70}
+      - {series: 'tidemark_fleet_outdated_subscribers{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_outdated_subscribers{cluster="c", instance="b"}', values: 0x70}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="loading"}', values: 1x70}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="b", state="loading"}', values: 0x70}
+      - {series: 'tidemark_fleet_relays{cluster="c", instance="a", state="behind"}', values: 1x70}
+      - {series: 'tidemark_fleet_relays{cluster="c", instance="b", state="behind"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="TidemarkBuildStopped"}', value: 1}
+          - {labels: '{alertname="TidemarkRolloutStuck"}', value: 1}
+          - {labels: '{alertname="TidemarkOutdated"}', value: 1}
+          - {labels: '{alertname="TidemarkSubscribersNotLive"}', value: 1}
+          - {labels: '{alertname="TidemarkRelaysDown"}', value: 1}
+  - name: a subscriber's problem raises one alarm, though only the origins are scraped
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_verdict{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_problem_nodes{cluster="c", instance="a", role="subscriber"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNodeProblem"}', value: 1}
+  - name: a warning that has no rule of its own still raises an alarm
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_verdict{cluster="c", instance="a"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TidemarkCheckFails"}', value: 1}

@@ -1,6 +1,7 @@
 # Alert rules for Tidemark. Each has an entry in docs/runbook.md.
 # They expect one scrape job named "tidemark" for each cluster, with a "cluster" label on its targets.
 # Every origin reports on the whole fleet, so fleet rules listen to the best-informed one.
+# One that is cut off knows nothing new, so a rule that takes the least leaves it out.
 groups:
   - name: tidemark-origins
     rules:
@@ -41,7 +42,9 @@ groups:
           summary: Only {{ $value | humanizePercentage }} of subscribers are known to be within 5 seconds of the log.
           runbook: docs/runbook.md#tidemarkfleetstale
       - alert: TidemarkSubscribersNotLive
-        expr: min by (cluster, state) (tidemark_fleet_subscribers{state!~"live|diverged"}) > 0
+        expr: >-
+          min by (cluster, state) (tidemark_fleet_subscribers{state!~"live|diverged"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -55,7 +58,9 @@ groups:
           summary: "{{ $value }} subscribers differ from the origins and refuse some reads."
           runbook: docs/runbook.md#tidemarkdiverged
       - alert: TidemarkRelaysDown
-        expr: min by (cluster) (sum by (cluster, instance) (tidemark_fleet_relays{state!="live"})) > 0
+        expr: >-
+          min by (cluster) (sum by (cluster, instance) (tidemark_fleet_relays{state!="live"})
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -92,19 +97,25 @@ groups:
           summary: The live table was built {{ $value | humanizeDuration }} ago.
           runbook: docs/runbook.md#tidemarktableold
       - alert: TidemarkBuildStopped
-        expr: min by (cluster) (tidemark_last_build_stopped) == 1
+        expr: >-
+          min by (cluster) (tidemark_last_build_stopped
+          and on (cluster, instance) tidemark_origin_in_touch == 1) == 1
         labels: {severity: warning}
         annotations:
           summary: The newest build was vetoed or rolled back before it reached the fleet.
           runbook: docs/runbook.md#tidemarkbuildstopped
       - alert: TidemarkRolloutStuck
-        expr: min by (cluster) (tidemark_rollout_age_seconds) > 3600
+        expr: >-
+          min by (cluster) (tidemark_rollout_age_seconds
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 3600
         labels: {severity: warning}
         annotations:
           summary: A rollout has been going for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#tidemarkrolloutstuck
       - alert: TidemarkOutdated
-        expr: min by (cluster) (tidemark_fleet_outdated_subscribers) > 0
+        expr: >-
+          min by (cluster) (tidemark_fleet_outdated_subscribers
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -119,6 +130,15 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is nearly full, or broken.
           runbook: docs/runbook.md#tidemarkdisklow
+      - alert: TidemarkNodeProblem
+        expr: >-
+          max by (cluster, role) (tidemark_fleet_problem_nodes{role!="origin"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }}s report a problem."
+          runbook: docs/runbook.md#tidemarknodeproblem
       - alert: TidemarkCertificateExpiring
         expr: max by (cluster) (tidemark_fleet_expiring_certificates) > 0
         labels: {severity: warning}
@@ -132,3 +152,13 @@ groups:
         annotations:
           summary: The nodes have run {{ $value }} releases for a week.
           runbook: docs/runbook.md#tidemarkmixedreleases
+      - alert: TidemarkCheckFails
+        expr: >-
+          min by (cluster) (tidemark_fleet_verdict
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
+          unless on (cluster) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"}
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "`tidemark check` has failed for an hour, over something that no other alert covers."
+          runbook: docs/runbook.md#tidemarkcheckfails

@@ -1,9 +1,9 @@
 // The parts of the origin's JSON that the page reads.
 
 export interface Spread {
-  p50: number;
-  p99: number;
-  max: number;
+  p50: number | null;
+  p99: number | null;
+  max: number | null;
 }
 
 export interface Member {
@@ -17,6 +17,7 @@ export interface Member {
   log_staleness_ms: number | null;
   upstream: string | null;
   reason: string;
+  problems: string[];
 }
 
 export interface Rollout {

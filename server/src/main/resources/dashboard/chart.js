@@ -16,7 +16,8 @@ function shape(tag, attributes, text = "") {
 export function drawChart(samples) {
   const end = samples.at(-1)?.at_ms ?? 0;
   const span = Math.max(10_000, end - (samples[0]?.at_ms ?? 0));
-  const worst = Math.max(10_000, ...samples.map((sample) => sample.reported_ms?.max ?? 0));
+  const figures = samples.flatMap((sample) => Object.values(sample.reported_ms ?? {}));
+  const worst = Math.max(10_000, ...figures.map((ms) => ms ?? 0));
   const decades = Math.ceil(Math.log10(worst)) - 1;
   const x = (/** @type {number} */ at) => (RIGHT - ((end - at) / span) * (RIGHT - LEFT)).toFixed(1);
   const y = (/** @type {number} */ ms) => BOTTOM - ((Math.log10(Math.max(10, ms)) - 1) / decades) * (BOTTOM - TOP);
@@ -32,8 +33,9 @@ export function drawChart(samples) {
   for (const rank of /** @type {const} */ (["max", "p99", "p50"])) {
     const points = samples.map(({ at_ms, reported_ms }, i) => {
       const before = samples[i - 1];
-      const joined = before?.reported_ms && at_ms - before.at_ms < GAP_MS;
-      return reported_ms ? `${joined ? "L" : "M"}${x(at_ms)} ${y(reported_ms[rank]).toFixed(1)}` : "";
+      const joined = typeof before?.reported_ms?.[rank] === "number" && at_ms - before.at_ms < GAP_MS;
+      const ms = reported_ms?.[rank];
+      return typeof ms === "number" ? `${joined ? "L" : "M"}${x(at_ms)} ${y(ms).toFixed(1)}` : "";
     });
     shapes.push(shape("path", { class: rank, d: points.join("") }));
   }

@@ -54,7 +54,7 @@ function rolloutParts(rollout) {
 
 /** @param {Fleet} fleet @returns {HTMLElement} */
 function worstNodes(fleet) {
-  const relays = fleet.relays.filter((relay) => relay.state !== "live").slice(0, WORST / 2);
+  const relays = fleet.relays.filter((relay) => relay.state !== "live" || relay.problems.length).slice(0, WORST / 2);
   const rows = [...relays, ...fleet.subscribers.slice(0, WORST - relays.length)].map((node) => [
     node.name,
     node.zone,

@@ -98,7 +98,7 @@ final class Life {
     return new Status(
         self,
         isReady(),
-        reason == null ? health : health.withOnlyReason(reason),
+        reason == null ? health : health.failed(reason),
         fuse.isBlown() ? null : replica.upstream(),
         counts.snapshotLoads() + (before == null ? 0 : before.snapshotLoads()),
         counts.repairs() + (before == null ? 0 : before.repairs()),

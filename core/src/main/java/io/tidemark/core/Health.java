@@ -1,7 +1,10 @@
 package io.tidemark.core;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param outdated whether its wave has passed and it still serves an older version
  * @param downloaded the newest version whose chunks it holds
  * @param rejected the newest version that it vetoed or whose snapshot did not match its digest
- * @param reason in words, whatever is not as it should be; otherwise empty
+ * @param activity in words, what it is busy with or waits for; otherwise empty
  * @param loadingAt the position of the snapshot or delta that it is loading, which the origins keep
  * @param logStalenessMillis the part of the staleness that comes after the log, by which the state
  *     goes
  * @param leftBehind whether it is outdated and its refresh has failed, or the rollout has ended
+ * @param problems whatever is wrong with it, the gravest first
  */
 public record Health(
     State state,
@@ -30,13 +34,18 @@ public record Health(
     boolean outdated,
     long downloaded,
     long rejected,
-    String reason,
+    String activity,
     long loadingAt,
     long logStalenessMillis,
-    boolean leftBehind) {
+    boolean leftBehind,
+    List<Problem> problems) {
   public static final long NONE = -1;
 
-  /** Of a node whose staleness is that of the log alone, as a relay's is. */
+  public Health {
+    problems = List.copyOf(problems);
+  }
+
+  /** Of a node with no problem, whose staleness is that of the log alone, as a relay's is. */
   public Health(
       State state,
       @Nullable UUID logId,
@@ -47,7 +56,7 @@ public record Health(
       boolean outdated,
       long downloaded,
       long rejected,
-      String reason,
+      String activity,
       long loadingAt) {
     this(
         state,
@@ -59,10 +68,11 @@ public record Health(
         outdated,
         downloaded,
         rejected,
-        reason,
+        activity,
         loadingAt,
         stalenessMillis,
-        false);
+        false,
+        List.of());
   }
 
   /** The one-word verdict. */
@@ -79,13 +89,30 @@ public record Health(
     }
   }
 
-  /** The same, with one more reason if there is one. */
-  public Health withReason(@Nullable String more) {
-    return withOnlyReason(more == null ? reason : reason.isEmpty() ? more : reason + "; " + more);
+  /** Its problems and then its activity, in words; empty if it is simply live. */
+  public String reason() {
+    return Stream.concat(problems.stream().map(Problem::text), Stream.of(activity))
+        .filter(words -> !words.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
-  /** The same, with this reason in the place of any others. */
-  public Health withOnlyReason(String all) {
+  public boolean has(Problem.Kind kind) {
+    return problems.stream().anyMatch(problem -> problem.kind() == kind);
+  }
+
+  /** The same, with these problems too. */
+  public Health with(List<Problem> more) {
+    return more.isEmpty()
+        ? this
+        : saying(activity, Stream.concat(problems.stream(), more.stream()).toList());
+  }
+
+  /** The same, with this failure in the place of its activity and problems. */
+  public Health failed(String why) {
+    return saying("", Problem.Kind.FAILURE.of(why));
+  }
+
+  private Health saying(String doing, List<Problem> all) {
     return new Health(
         state,
         logId,
@@ -96,10 +123,11 @@ public record Health(
         outdated,
         downloaded,
         rejected,
-        all,
+        doing,
         loadingAt,
         logStalenessMillis,
-        leftBehind);
+        leftBehind,
+        all);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -114,17 +142,19 @@ public record Health(
         outdated,
         downloaded,
         rejected,
-        reason,
+        activity,
         loadingAt,
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
-        leftBehind);
+        leftBehind,
+        problems);
   }
 
   public void encode(Encoder out) {
     out.constant(state).optional(logId, (id, to) -> to.uuid(id));
     out.varint(version + 1).varint(position + 1).varint(stalenessMillis + 1);
     out.varint(verifiedPosition + 1).bool(outdated).varint(downloaded + 1).varint(rejected + 1);
-    out.string(reason).varint(loadingAt + 1).varint(logStalenessMillis + 1).bool(leftBehind);
+    out.string(activity).varint(loadingAt + 1).varint(logStalenessMillis + 1).bool(leftBehind);
+    out.list(problems, Problem::encode);
   }
 
   public static Health decode(Decoder in) {
@@ -141,6 +171,7 @@ public record Health(
         in.string(),
         in.varint() - 1,
         in.varint() - 1,
-        in.bool());
+        in.bool(),
+        in.list(Problem::decode));
   }
 }

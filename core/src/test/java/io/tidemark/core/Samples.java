@@ -176,7 +176,8 @@ final class Samples {
         text(),
         Health.NONE,
         position() - 1,
-        random.nextBoolean());
+        random.nextBoolean(),
+        pick(Problem.Kind.values()).of(text()));
   }
 
   Digest digest() {

@@ -158,6 +158,11 @@ public final class Transport implements AutoCloseable {
           public @Nullable Validity certificate() {
             return credentials == null ? null : credentials.validity(workers);
           }
+
+          @Override
+          public @Nullable String credentialsProblem() {
+            return credentials == null ? null : credentials.problem();
+          }
         };
     // Unlike the default seed, this differs between processes that start in the same instant.
     var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());

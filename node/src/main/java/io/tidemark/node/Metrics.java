@@ -4,6 +4,8 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidemark.core.Health;
+import io.tidemark.core.Problem;
 import io.tidemark.node.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +38,15 @@ public final class Metrics {
         .help(help)
         .callback(to -> to.call(value.getAsDouble()))
         .register(registry);
+  }
+
+  /** What a relay or a sidecar finds wrong with itself. */
+  public void problems(Supplier<Health> health) {
+    gauge("problems", "How many problems this node reports.", () -> health.get().problems().size());
+    gauge(
+        "disk_problem",
+        "1 while the disk is full or broken.",
+        () -> health.get().has(Problem.Kind.DISK) ? 1 : 0);
   }
 
   /** The chunk traffic, which every role counts. */

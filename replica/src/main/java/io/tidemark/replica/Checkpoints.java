@@ -8,11 +8,13 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.store.Table;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -288,7 +290,7 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public String problem() {
-    return problem.isEmpty() ? lastServed.problem() : problem;
+  public List<Problem> problems() {
+    return problem.isEmpty() ? Problem.Kind.TABLE.of(lastServed.problem()) : Problem.Kind.DISK.of(problem);
   }
 }

@@ -3,6 +3,8 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Problem;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,7 +30,7 @@ interface Keeper {
   default void housekeep() {}
 
   /** What is wrong with the disk; empty if nothing is. */
-  default String problem() {
-    return "";
+  default List<Problem> problems() {
+    return List.of();
   }
 }

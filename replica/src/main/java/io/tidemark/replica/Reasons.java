@@ -1,10 +1,12 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Problem;
 import io.tidemark.store.Table;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Puts into words whatever keeps a replica from being simply live, the gravest first. */
 final class Reasons {
@@ -12,17 +14,27 @@ final class Reasons {
 
   private Reasons() {}
 
-  static String of(ReplicaParts parts, Planner planner, Keeper keeper) {
-    var reasons =
-        new ArrayList<>(
-            List.of(
-                trouble(parts),
-                planner.activity(),
-                planner.admission().problem(),
-                planner.outcomes().problem(),
-                keeper.problem()));
-    reasons.removeIf(String::isEmpty);
-    return String.join("; ", reasons);
+  static List<Problem> problems(ReplicaParts parts, Planner planner, Keeper keeper) {
+    return Stream.of(
+            Problem.Kind.TABLE.of(trouble(parts)),
+            Problem.Kind.TABLE.of(planner.admission().problem()),
+            Problem.Kind.TABLE.of(planner.outcomes().problem()),
+            keeper.problems())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  static String activity(ReplicaParts parts, Planner planner) {
+    Catalog catalog = parts.feed().catalog();
+    String awaited =
+        catalog == null
+            ? "no origin or relay has answered yet"
+            : !parts.table().loaded() && catalog.versions().isEmpty()
+                ? "no table has been published yet"
+                : "";
+    return Stream.of(awaited, planner.activity())
+        .filter(words -> !words.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private static String trouble(ReplicaParts parts) {
@@ -39,11 +51,8 @@ final class Reasons {
           : "it refuses reads in %d shards that differ from the origins'"
               .formatted(integrity.damaged().cardinality());
     }
-    if (catalog == null) {
-      return "no origin or relay has answered yet";
-    }
-    if (!table.loaded()) {
-      return catalog.versions().isEmpty() ? "no table has been published yet" : "";
+    if (catalog == null || !table.loaded()) {
+      return "";
     }
     if (served.foreign()) {
       return "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";

@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.DivergedException;
@@ -294,7 +295,8 @@ public final class Replica {
             staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
                 ? Health.NONE
                 : staging.step().transfer().position(),
-            broken.isEmpty() ? Reasons.of(parts, planner, keeper) : broken,
+            broken.isEmpty() ? Reasons.activity(parts, planner) : "",
+            broken.isEmpty() ? Reasons.problems(parts, planner, keeper) : Problem.Kind.FAILURE.of(broken),
             new Counts(
                 outcomes.snapshotLoads(),
                 outcomes.repairs(),

@@ -1,10 +1,12 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Health;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +35,10 @@ final class ReplicaHealth {
       long downloaded,
       long rejected,
       long loadingAt,
-      String reason,
+      String activity,
+      List<Problem> problems,
       Replica.Counts counts) {
-    static Facts without(String reason) {
+    static Facts without(String activity) {
       return new Facts(
           null,
           false,
@@ -47,7 +50,8 @@ final class ReplicaHealth {
           Health.NONE,
           Health.NONE,
           Health.NONE,
-          reason,
+          activity,
+          List.of(),
           new Replica.Counts(0, 0, 0, 0, 0));
     }
   }
@@ -106,7 +110,7 @@ final class ReplicaHealth {
     }
     Health.State state = state(known, logStaleness);
     boolean outdated = known.logId() != null && version < known.wanted();
-    String reason = known.reason().isEmpty() ? explain(state, outdated, known) : known.reason();
+    boolean unexplained = known.activity().isEmpty() && known.problems().isEmpty();
     return new Health(
         state,
         known.logId(),
@@ -117,10 +121,11 @@ final class ReplicaHealth {
         outdated,
         known.downloaded(),
         known.rejected(),
-        reason,
+        unexplained ? explain(state, outdated, known) : known.activity(),
         known.loadingAt(),
         logStaleness,
-        outdated && freshness.leftBehind());
+        outdated && freshness.leftBehind(),
+        known.problems());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

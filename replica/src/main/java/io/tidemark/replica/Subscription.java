@@ -4,6 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
@@ -51,9 +52,9 @@ public final class Subscription {
     follower.report(this::health);
   }
 
-  /** The replica's health, with any trouble on the disk added to its reason. */
+  /** The replica's health, with the problems of the other parts. */
   public Health health() {
-    return replica.health().withReason(bulk.problem()).withReason(follower.problem());
+    return replica.health().with(Problem.Kind.DISK.of(bulk.problem())).with(follower.problems());
   }
 
   public Replica replica() {

@@ -95,7 +95,7 @@ class PlanningTest {
     feed.catalog = new Catalog(new UUID(3, 4), 1, List.of(), List.of(), 0, null, 0, 0);
     checkpoints.housekeep();
     sim.runUntil(() -> !written.isEmpty(), ofSeconds(5));
-    assertThat(checkpoints.problem()).isEmpty();
+    assertThat(checkpoints.problems()).isEmpty();
   }
 
   private static Catalog rollout(double share) {

@@ -55,6 +55,7 @@ public final class SidecarNode implements RunningNode {
       http.server().post("/v1/read", Permission.READ, reads::read);
       http.server().get("/v1/dump", Permission.READ, reads::dump);
       SidecarMetrics.register(http.metrics(), subscriber);
+      http.metrics().problems(() -> subscriber.status().health());
       http.start(
           () -> subscriber.isReady() ? null : subscriber.status().health().reason(), this::status);
     } catch (IOException | RuntimeException e) {

@@ -3,6 +3,7 @@ package io.tidemark.stream;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -10,6 +11,7 @@ import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import io.tidemark.stream.tree.Uplink;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -82,9 +84,9 @@ public final class Follower extends LocalFeed {
     return uplink.log().sync();
   }
 
-  /** What is wrong with the disk or with finding the origins; null if nothing is. */
-  public @Nullable String problem() {
-    return uplink.problem();
+  /** What is wrong with the disk, the credentials or finding the origins. */
+  public List<Problem> problems() {
+    return uplink.problems();
   }
 
   /** Tells the origins that this node is going, and goes on following. */

@@ -4,6 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -105,8 +106,8 @@ public final class Relay {
             Health.NONE,
             reason,
             Health.NONE)
-        .withReason(uplink.problem())
-        .withReason(bulk.problem());
+        .with(uplink.problems())
+        .with(Problem.Kind.DISK.of(bulk.problem()));
   }
 
   /**

@@ -5,6 +5,8 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Outfit;
+import io.tidemark.core.Problem;
+import java.util.List;
 
 /**
  * What a relay or subscriber tells the origins about itself, about once a second. Reports travel up
@@ -47,15 +49,15 @@ public record Report(
         leaving);
   }
 
-  /** This report with one more reason. */
-  public Report withReason(String more) {
+  /** This report with more problems. */
+  public Report with(List<Problem> more) {
     return new Report(
         node,
         place,
         incarnation,
         sequence,
         outfit,
-        health.withReason(more),
+        health.with(more),
         upstream,
         children,
         leaving);

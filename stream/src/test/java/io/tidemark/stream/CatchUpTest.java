@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.simkit.Seed;
@@ -214,7 +215,7 @@ class CatchUpTest {
     tree.await(() -> reader.position == tree.origins.head(), seconds(2));
     assertThat(reader.feed.catalog().logId()).isEqualTo(tree.origins.logId);
     assertThat(reader.feed.upstream()).isNull();
-    assertThat(reader.feed.problem()).contains("no origin");
+    assertThat(reader.feed.problems().toString()).contains("no origin");
   }
 
   @Test
@@ -259,13 +260,14 @@ class CatchUpTest {
     tree.sim.host("sub-0").disk().broken(true);
     tree.sim.runFor(seconds(5));
     assertThat(tree.relays.get("relay-0").health().reason()).contains("disk");
-    assertThat(tree.readers.get("sub-0").feed.problem()).contains("disk");
+    assertThat(tree.relays.get("relay-0").health().has(Problem.Kind.DISK)).isTrue();
+    assertThat(tree.readers.get("sub-0").feed.problems().toString()).contains("disk");
     assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(30));
 
     tree.sim.hosts().forEach(host -> host.disk().full(false));
     tree.sim.host("sub-0").disk().broken(false);
     tree.sim.runFor(seconds(5));
-    assertThat(tree.readers.get("sub-0").feed.problem()).isNull();
+    assertThat(tree.readers.get("sub-0").feed.problems()).isEmpty();
     tree.origins.paused = true;
     tree.sim.runFor(seconds(1));
     tree.hosts("origin").forEach(SimHost::kill);

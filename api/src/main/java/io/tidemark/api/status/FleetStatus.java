@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -74,8 +75,7 @@ public record FleetStatus(
    * The subscribers, summed up.
    *
    * @param states how many are in each
-   * @param reportedMs the spread of the log's part of staleness, as those that are heard last
-   *     measured it
+   * @param reportedMs the spread of the log's part of staleness, as last reported
    */
   public record Totals(
       int subscribers, Map<String, Integer> states, int outdated, @Nullable Spread reportedMs) {
@@ -91,7 +91,8 @@ public record FleetStatus(
 
   public record Expiry(String node, Instant at) {}
 
-  public record Spread(long p50, long p99, long max) {}
+  /** An unknown staleness ranks as the greatest, and a rank that falls on one is null. */
+  public record Spread(@Nullable Long p50, @Nullable Long p99, @Nullable Long max) {}
 
   /**
    * A feed with offsets of its own. A retired one is listed, never silent, only while it has
@@ -137,6 +138,8 @@ public record FleetStatus(
    * @param heardMs how long ago its last report came
    * @param leftBehind whether it is outdated, and its refresh has failed or the rollout has ended
    * @param loading whether it is downloading or staging a table, which its reason then describes
+   * @param reason its problems and what it is busy with, in words
+   * @param problems what is wrong with it, by its last report
    */
   public record Member(
       String name,
@@ -158,5 +161,11 @@ public record FleetStatus(
       boolean outdated,
       boolean leftBehind,
       boolean loading,
-      String reason) {}
+      String reason,
+      List<String> problems) {
+    public Member {
+      // Origins of 0.2.0 send none.
+      problems = Objects.requireNonNullElse(problems, List.of());
+    }
+  }
 }

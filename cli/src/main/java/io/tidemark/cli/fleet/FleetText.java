@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fleet's status for people: the verdict, then totals, then the worst nodes. */
 final class FleetText {
@@ -97,7 +98,7 @@ final class FleetText {
       lines.add(
           "staleness    median %s, 99%% %s, worst %s, after the log, as last reported"
               .formatted(
-                  Words.time(spread.p50()), Words.time(spread.p99()), Words.time(spread.max())));
+                  ranked(spread.p50()), ranked(spread.p99()), ranked(spread.max())));
     }
     for (FleetStatus.Feed feed : fleet.feeds()) {
       Long lag = feed.lagMs();
@@ -125,6 +126,10 @@ final class FleetText {
                 fleet.subscribers().stream().limit(worst))
             .toList();
     return nodes.isEmpty() ? text : text + "\n\n" + table(nodes);
+  }
+
+  private static String ranked(@Nullable Long millis) {
+    return millis == null ? "unknown" : Words.time(millis);
   }
 
   private static String leader(FleetStatus fleet) {

@@ -24,4 +24,9 @@ public interface Network {
   default @Nullable Validity certificate() {
     return null;
   }
+
+  /** Why the node's files of credentials are not in use; null if they are. It never blocks. */
+  default @Nullable String credentialsProblem() {
+    return null;
+  }
 }

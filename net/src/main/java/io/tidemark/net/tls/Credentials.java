@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,13 +29,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A folder with the trusted authorities, a certificate and its key. The files are read again when
  * they are needed and a second has passed, so replacing them takes no restart. A set that is
- * incomplete or wrong is passed over, and the last good one stays in use. Safe on any thread.
+ * incomplete, or that the node would not start with, is passed over, and the last good one stays in
+ * use. Safe on any thread.
  */
 public final class Credentials {
   public static final String AUTHORITY_FILE = "ca.crt";
@@ -46,13 +50,20 @@ public final class Credentials {
   /** Reports ask all the time, and nothing waits on their answer. */
   private static final long IDLE_REREAD_NANOS = 3 * REREAD_NANOS;
 
+  /** The files are replaced one by one, so a set that is wrong for less than this is no problem. */
+  private static final long COPY_NANOS = 2 * REREAD_NANOS;
+
   private final Path folder;
+  private final Set<Role> requiredRoles = EnumSet.noneOf(Role.class);
+  private final Set<String> requiredNames = new HashSet<>();
   private final Map<Object, SslContext> contexts = new ConcurrentHashMap<>();
   private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong edition = new AtomicLong();
   private volatile Identity identity;
   private volatile List<String> loaded;
-  private volatile String lastProblem = "";
+  private volatile @Nullable String problem;
+  private String lastFault = "";
+  private long faultyFromNanos;
 
   private Credentials(Path folder) throws IOException, GeneralSecurityException {
     this.folder = folder;
@@ -103,23 +114,36 @@ public final class Credentials {
     return identity.validity();
   }
 
-  /** Refuses credentials that others would not accept from a node in this role. */
-  public void requireRole(Role role) throws IOException {
-    Set<Grant> grants = current().grants();
-    if (!grants.contains(Grant.of(role))) {
+  /** Why the files in the folder are not the ones in use; null if they are. It never blocks. */
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  /** Refuses, now and at each reload, what others would not accept from a node in this role. */
+  public synchronized void requireRole(Role role) throws IOException {
+    checkRole(current(), role);
+    requiredRoles.add(role);
+  }
+
+  /** Refuses, now and at each reload, what others would not accept from a node of this name. */
+  public synchronized void requireName(String name) throws IOException {
+    checkName(current(), name);
+    requiredNames.add(name);
+  }
+
+  private void checkRole(Identity offered, Role role) throws IOException {
+    if (!offered.grants().contains(Grant.of(role))) {
       throw new IOException(
           "the credentials in %s have the role %s, but this node needs %s"
-              .formatted(folder, Grant.words(grants, "and"), role.word()));
+              .formatted(folder, Grant.words(offered.grants(), "and"), role.word()));
     }
   }
 
-  /** Refuses credentials that others would not accept from a node of this name. */
-  public void requireName(String name) throws IOException {
-    NodeNames tied = current().names();
-    if (!tied.admit(name)) {
+  private void checkName(Identity offered, String name) throws IOException {
+    if (!offered.names().admit(name)) {
       throw new IOException(
           "the credentials in %s are for the node %s, but this one is named %s"
-              .formatted(folder, String.join(" or ", tied.names()), name));
+              .formatted(folder, String.join(" or ", offered.names().names()), name));
     }
   }
 
@@ -195,20 +219,36 @@ public final class Credentials {
     try {
       List<String> texts = read(folder);
       if (!texts.equals(loaded)) {
-        identity = parse(texts);
+        Identity offered = parse(texts);
+        for (Role role : requiredRoles) {
+          checkRole(offered, role);
+        }
+        for (String name : requiredNames) {
+          checkName(offered, name);
+        }
+        identity = offered;
         loaded = texts;
         edition.incrementAndGet();
-        LOG.info(
-            "credentials reloaded, valid until {}",
-            identity.chain().getFirst().getNotAfter().toInstant());
+        LOG.info("credentials reloaded, valid until {}", offered.validity().expiry());
       }
-      lastProblem = "";
+      lastFault = "";
+      problem = null;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-      if (!e.toString().equals(lastProblem)) {
-        lastProblem = e.toString();
-        LOG.warn(
-            "keeping the old credentials, as those in {} are unusable: {}", folder, lastProblem);
-      }
+      passOver(e.toString());
+    }
+  }
+
+  private void passOver(String fault) {
+    String words =
+        "keeping the old credentials, as those in %s are unusable: %s".formatted(folder, fault);
+    if (lastFault.isEmpty()) {
+      faultyFromNanos = System.nanoTime();
+    } else if (System.nanoTime() - faultyFromNanos > COPY_NANOS) {
+      problem = words;
+    }
+    if (!fault.equals(lastFault)) {
+      lastFault = fault;
+      LOG.warn("{}", words);
     }
   }
 

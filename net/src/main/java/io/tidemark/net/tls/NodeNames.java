@@ -17,7 +17,8 @@ public record NodeNames(List<String> names) {
     return PREFIX + name;
   }
 
-  static NodeNames in(X509Certificate certificate) throws CertificateParsingException {
+  /** The names that a certificate claims. Whether to believe it is not judged here. */
+  public static NodeNames in(X509Certificate certificate) throws CertificateParsingException {
     return new NodeNames(
         Pem.uris(certificate).stream()
             .filter(uri -> uri.startsWith(PREFIX))

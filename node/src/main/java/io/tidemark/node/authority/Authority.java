@@ -64,6 +64,14 @@ public final class Authority {
     if (certificate.getBasicConstraints() < 0) {
       throw new GeneralSecurityException("the certificate in " + folder + " is not an authority's");
     }
+    if (expiry().isBefore(Instant.now())) {
+      throw new GeneralSecurityException("it expired at " + expiry());
+    }
+  }
+
+  /** After this, stock clients trust nothing that it has issued. */
+  public Instant expiry() {
+    return certificate.getNotAfter().toInstant();
   }
 
   /** Makes an authority in the folder, unless any part of one is there. */

@@ -2,6 +2,7 @@ package io.tidemark.origin.fleet;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
@@ -30,6 +31,7 @@ public final class FleetWatch {
   private final Supplier<Map<String, Node>> enrolled;
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
   private final Map<String, Namesakes> byName = new HashMap<>();
+  private final Map<String, Sighting> outranked = new ConcurrentHashMap<>();
   private final HeadTimes headTimes = new HeadTimes();
   private volatile @Nullable Contact contact;
 
@@ -55,7 +57,9 @@ public final class FleetWatch {
     Map<String, Node> counted = enrolled.get();
     for (Report report : reports) {
       Node node = report.node();
-      if (node.role() != Role.ORIGIN && !outranks(counted.get(node.name()), node)) {
+      if (outranks(counted.get(node.name()), node)) {
+        passOver(report, now);
+      } else if (node.role() != Role.ORIGIN) {
         hear(report, now);
       }
     }
@@ -69,6 +73,7 @@ public final class FleetWatch {
     }
     if (known != null && known.node().role() != node.role()) {
       if (outranks(known.node(), node) && !known.allSilent(now)) {
+        passOver(report, now);
         return;
       }
       known.hide(sightings);
@@ -77,6 +82,32 @@ public final class FleetWatch {
     Namesakes processes = byName.computeIfAbsent(node.name(), Namesakes::new);
     processes.hear(report, now);
     processes.show(sightings, now);
+    outranked.computeIfPresent(
+        node.name(), (_, other) -> other.report().node().role() == node.role() ? null : other);
+  }
+
+  private void passOver(Report report, long now) {
+    outranked.merge(
+        report.node().name(),
+        new Sighting(report, now),
+        (old, next) -> report.supersedes(old.report()) ? next : old);
+  }
+
+  /**
+   * Says so if a node of a lower role reports under this name. That one is watched by nobody, so
+   * the problem stays until it leaves, or has long been silent.
+   */
+  public List<Problem> nameClash(String name) {
+    Sighting other = outranked.get(name);
+    return other == null || other.report().leaving() || isForgotten(other)
+        ? List.of()
+        : Problem.Kind.NAME.of(
+            "a %s also uses the name %s, and is not counted: give each its own"
+                .formatted(other.report().node().role().word(), name));
+  }
+
+  private boolean isForgotten(Sighting sighting) {
+    return clock.nanos() - sighting.heardNanos() > STRANGER_LIFETIME.toNanos();
   }
 
   private static boolean outranks(@Nullable Node holder, Node claimant) {
@@ -130,5 +161,6 @@ public final class FleetWatch {
   public synchronized void prune(Set<String> counted) {
     long old = clock.nanos() - STRANGER_LIFETIME.toNanos();
     byName.values().removeIf(processes -> processes.prune(sightings, counted, old));
+    outranked.values().removeIf(this::isForgotten);
   }
 }

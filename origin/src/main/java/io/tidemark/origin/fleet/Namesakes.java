@@ -1,6 +1,7 @@
 package io.tidemark.origin.fleet;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ public final class Namesakes {
         running > 1
             ? "%d processes use the name %s: give each its own".formatted(running, name)
             : "another process uses the name " + name;
-    return new Sighting(each.report().withReason(reason), each.heardNanos());
+    return new Sighting(each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos());
   }
 
   /**

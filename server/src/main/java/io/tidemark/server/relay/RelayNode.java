@@ -80,7 +80,7 @@ public final class RelayNode implements RunningNode {
         "staleness_ms", known(health.stalenessMillis()),
         "children", relay.children(),
         "upstream", relay.upstream(),
-        "reason", health.reason().isEmpty() ? bulk.problem() : health.reason(),
+        "reason", health.reason().isEmpty() ? null : health.reason(),
         "bulk_bytes_sent", bulk.bytesSent(),
         "bulk_bytes_received", bulk.bytesReceived());
   }
@@ -93,10 +93,7 @@ public final class RelayNode implements RunningNode {
         "staleness_seconds",
         "An upper bound on how far behind this node is; infinite if unknown.",
         () -> Figures.stalenessSeconds(relay.health().stalenessMillis()));
-    metrics.gauge(
-        "disk_problem",
-        "1 while the disk is full or broken.",
-        () -> bulk.problem() == null ? 0 : 1);
+    metrics.problems(relay::health);
     metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.api.status.FleetStatus.Spread;
 import io.tidemark.api.status.FleetStatus.Totals;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Roster;
@@ -20,7 +21,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,7 @@ record Census(
 
   private static final Comparator<Member> WORST_FIRST =
       Comparator.comparingInt((Member member) -> STATES.indexOf(member.state()))
+          .thenComparing(member -> member.problems().isEmpty())
           .thenComparing(member -> !member.outdated())
           .thenComparing(
               Member::reportedStalenessMs, Comparator.nullsFirst(Comparator.reverseOrder()))
@@ -60,6 +61,7 @@ record Census(
   private Member member(Node node) {
     String http = node.http().isEmpty() ? null : node.http();
     Sighting sighting = survey.sightings().get(node.name());
+    List<Problem> clash = watch.nameClash(node.name());
     if (sighting == null) {
       return new Member(
           node.name(),
@@ -81,20 +83,22 @@ record Census(
           false,
           false,
           false,
-          "not heard from since this origin started");
+          "not heard from since this origin started",
+          texts(clash));
     }
     Report report = sighting.report();
-    Health health = report.health();
+    Health health = report.health().with(clash);
     boolean silent = sighting.silent(survey.nowNanos());
-    boolean placed = health.position() != Health.NONE && !Audience.foreign(health, logId);
-    Long staleness = known(watch.logStalenessMillis(sighting, logId));
+    // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
+    boolean placed = !silent && health.position() != Health.NONE && !Audience.foreign(health, logId);
+    Long staleness = silent ? null : known(watch.logStalenessMillis(sighting, logId));
     String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();
     if (!silent
         && health.state() == Health.State.LIVE
         && (staleness == null || staleness > LIMIT.toMillis())) {
       state = Health.State.BEHIND.word();
-      reason = "its reports are late, or this origin cannot vouch for them";
+      reason = "its reports are late, or this origin cannot vouch for them" + (reason.isEmpty() ? "" : "; " + reason);
     }
     return new Member(
         node.name(),
@@ -116,7 +120,12 @@ record Census(
         health.outdated(),
         health.leftBehind(),
         health.loadingAt() != Health.NONE,
-        reason);
+        reason,
+        texts(health.problems()));
+  }
+
+  private static List<String> texts(List<Problem> problems) {
+    return problems.stream().map(Problem::text).toList();
   }
 
   /**
@@ -132,15 +141,21 @@ record Census(
     return logMillis + Math.max(beforeLog, feedLagMillis);
   }
 
+  /** The node's own figure, unless that may be an old report's. */
+  private static @Nullable Long charted(Member member) {
+    return member.state().equals("behind") ? member.logStalenessMs() : member.reportedStalenessMs();
+  }
+
   static Totals totals(List<Member> members) {
     var states = new LinkedHashMap<String, Integer>();
     STATES.reversed().forEach(state -> states.put(state, 0));
     members.forEach(member -> states.merge(member.state(), 1, Integer::sum));
-    List<Long> reported =
+    // One that is loading serves nothing, so an unknown staleness of its own harms no read.
+    List<@Nullable Long> reported =
         members.stream()
-            .map(Member::reportedStalenessMs)
-            .filter(Objects::nonNull)
-            .sorted()
+            .filter(member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
+            .map(Census::charted)
+            .sorted(Comparator.nullsLast(Comparator.naturalOrder()))
             .toList();
     int count = reported.size();
     return new Totals(

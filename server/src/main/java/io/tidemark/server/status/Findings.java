@@ -60,11 +60,7 @@ final class Findings {
     some(
         role,
         members,
-        member ->
-            member.state().equals("live")
-                && !member.outdated()
-                && !member.loading()
-                && !member.reason().isEmpty(),
+        member -> member.state().equals("live") && !member.problems().isEmpty(),
         "live, but reporting a problem");
   }
 
@@ -139,7 +135,7 @@ final class Findings {
     }
   }
 
-  /** The soonest comes first. A link outlives its certificate, so a node may be live past it. */
+  /** The soonest comes first. A node may be live past the end of its authority. */
   void certificates(List<FleetStatus.Expiry> expiring, long wallMillis) {
     if (!expiring.isEmpty()) {
       FleetStatus.Expiry first = expiring.getFirst();

@@ -5,6 +5,7 @@ import io.tidemark.node.Metrics;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** The fleet's status as metrics. No series is per subscriber, so their number stays small. */
 public final class FleetMetrics {
   private static final long REUSE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final StatusAssembler.Query EVERYONE =
+      new StatusAssembler.Query(
+          Integer.MAX_VALUE,
+          StatusAssembler.Query.TOTALS.maxVersionAge(),
+          StatusAssembler.Query.TOTALS.maxSourceSilence());
 
   private final StatusAssembler observer;
   private Optional<FleetStatus> status = Optional.empty();
@@ -47,6 +54,19 @@ public final class FleetMetrics {
         "Relays in each state.",
         "state",
         fleet -> Census.totals(fleet.relays()).states());
+    labelled(
+        metrics,
+        "fleet_problem_nodes",
+        "Nodes of each role that are heard from and have a problem.",
+        "role",
+        fleet ->
+            Map.of(
+                "origin",
+                fleet.origins().stream().filter(origin -> !origin.reason().isEmpty()).count(),
+                "relay",
+                troubled(fleet.relays()),
+                "subscriber",
+                troubled(fleet.subscribers())));
     gauge(
         metrics,
         "fleet_outdated_subscribers",
@@ -55,7 +75,7 @@ public final class FleetMetrics {
     labelled(
         metrics,
         "fleet_staleness_seconds",
-        "The log's part of staleness, as the subscribers that are heard from last measured it.",
+        "The log's part of staleness, as the subscribers last reported it; +Inf when unknown.",
         "rank",
         fleet -> spread(fleet.totals().reportedMs()));
     gauge(
@@ -112,8 +132,7 @@ public final class FleetMetrics {
                 .collect(
                     Collectors.toMap(
                         FleetStatus.Feed::name,
-                        feed ->
-                            feed.lagMs() == null ? Double.POSITIVE_INFINITY : feed.lagMs() / 1e3)));
+                        feed -> seconds(feed.lagMs()))));
     gauge(
         metrics,
         "rollout_serving_subscribers",
@@ -158,7 +177,17 @@ public final class FleetMetrics {
   private static Map<String, Double> spread(FleetStatus.@Nullable Spread millis) {
     return millis == null
         ? Map.of()
-        : Map.of("p50", millis.p50() / 1e3, "p99", millis.p99() / 1e3, "max", millis.max() / 1e3);
+        : Map.of("p50", seconds(millis.p50()), "p99", seconds(millis.p99()), "max", seconds(millis.max()));
+  }
+
+  private static double seconds(@Nullable Long millis) {
+    return millis == null ? Double.POSITIVE_INFINITY : millis / 1e3;
+  }
+
+  private static long troubled(List<FleetStatus.Member> members) {
+    return members.stream()
+        .filter(member -> !member.state().equals(FleetStatus.SILENT) && !member.problems().isEmpty())
+        .count();
   }
 
   private void gauge(
@@ -183,7 +212,7 @@ public final class FleetMetrics {
   private synchronized Optional<FleetStatus> status() {
     long now = System.nanoTime();
     if (status.isEmpty() || now - statusNanos > REUSE_NANOS) {
-      status = observer.status(StatusAssembler.Query.TOTALS);
+      status = observer.status(EVERYONE);
       statusNanos = now;
     }
     return status;

@@ -4,6 +4,7 @@ import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +181,11 @@ public record StatusAssembler(
         standing.ready() ? "ready" : "not_ready",
         standing.leader(),
         standing.head(),
-        standing.problem().isEmpty() ? asTheLeaderFinds(node, catalog) : standing.problem());
+        Stream.concat(
+                Stream.of(standing.problem().isEmpty() ? asTheLeaderFinds(node, catalog) : standing.problem()),
+                watch.nameClash(node.name()).stream().map(Problem::text))
+            .filter(words -> !words.isEmpty())
+            .collect(Collectors.joining("; ")));
   }
 
   /** A follower cannot tell that it is its own link that is slow. */

@@ -10,6 +10,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
 import io.tidemark.core.Node;
 import io.tidemark.core.Outfit;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
@@ -52,6 +53,7 @@ public final class Story implements Clock {
     public long stalenessMillis = 20;
     public Outfit outfit = Outfit.own(null);
     public boolean silent;
+    public List<Problem> problems = List.of();
     public boolean stuck;
     public boolean leaving;
     public State state = State.LIVE;
@@ -282,7 +284,7 @@ public final class Story implements Clock {
         actor.incarnation,
         millis,
         actor.outfit,
-        health,
+        health.with(actor.problems),
         actor.upstream,
         0,
         actor.leaving);

@@ -10,6 +10,7 @@ import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Outfit;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
 import io.tidemark.node.Metrics;
@@ -65,13 +66,79 @@ class FleetStatusTest {
     story.run(Duration.ofSeconds(8));
     assertThat(status().verdict()).isEqualTo(Level.WARNING);
     Member worst = status().subscribers().getFirst();
-    assertThat(List.of(worst.name(), worst.state(), worst.lag(), worst.stalenessMs()))
-        .containsExactly("sub-2", "silent", 80L, 8_020L);
+    assertThat(worst)
+        .as("it may have restarted from an older checkpoint since it last reported")
+        .extracting(Member::name, Member::state, Member::lag, Member::stalenessMs, Member::heardMs)
+        .containsExactly("sub-2", "silent", null, null, 8_000L);
 
     story.actors.get("sub-1").silent = true;
     story.actors.get("sub-3").state = Health.State.CUT_OFF;
     story.run(Duration.ofSeconds(8));
     assertThat(status().verdict()).isEqualTo(Level.CRITICAL);
+  }
+
+  private String metrics() throws IOException {
+    var metrics = new Metrics();
+    new FleetMetrics(story.observer()).register(metrics);
+    return new String(metrics.scrape().bytes(), UTF_8);
+  }
+
+  @Test
+  void theWorstStalenessIsUnknownWhileAnyServingSubscribersIs() throws IOException {
+    story.refresh();
+    story.actors.get("sub-0").state = Health.State.LOADING;
+    story.actors.get("sub-0").stalenessMillis = Health.NONE;
+    story.run(Duration.ofSeconds(1));
+    assertThat(status().totals().reportedMs()).isEqualTo(new FleetStatus.Spread(20L, 20L, 20L));
+
+    story.actors.get("sub-0").state = Health.State.CUT_OFF;
+    story.run(Duration.ofSeconds(1));
+    assertThat(status().totals().reportedMs()).isEqualTo(new FleetStatus.Spread(20L, null, null));
+    assertThat(metrics()).contains("tidemark_fleet_staleness_seconds{rank=\"max\"} +Inf");
+
+    story.actors.get("sub-0").stalenessMillis = 20;
+    story.run(Duration.ofSeconds(1));
+    story.actors.get("sub-0").silent = true;
+    story.run(Duration.ofSeconds(8));
+    assertThat(status().totals().reportedMs().max()).isNull();
+  }
+
+  @Test
+  void aProblemShowsInTheVerdictTheOrderAndTheMetricsWhateverTheNodeIsBusyWith() throws IOException {
+    story.refresh();
+    story.actors.values().forEach(actor -> actor.loadingAt = 0);
+    story.actors.get("sub-0").stalenessMillis = 900;
+    story.run(Duration.ofSeconds(1));
+    assertThat(status().problems()).isEmpty();
+    assertThat(metrics()).contains("tidemark_fleet_problem_nodes{role=\"subscriber\"} 0.0");
+
+    story.actors.get("sub-3").problems = Problem.Kind.DISK.of("No space left on device");
+    story.run(Duration.ofSeconds(1));
+    assertThat(status().problems())
+        .map(FleetStatus.Problem::text)
+        .containsExactly("1 of 4 subscribers live, but reporting a problem: sub-3");
+    assertThat(status().subscribers().getFirst().reason()).contains("No space left");
+    assertThat(metrics()).contains("tidemark_fleet_problem_nodes{role=\"subscriber\"} 1.0");
+  }
+
+  @Test
+  void aSubscriberThatLosesItsNameToARelayIsAWarningUntilItLeaves() {
+    story.refresh();
+    story.actors.put("relay", new Story.Actor(new Node("sub-0", Role.RELAY, "z1", "r:1", "")));
+    story.run(Duration.ofSeconds(8));
+    assertThat(status().subscribers()).hasSize(3);
+    assertThat(status().verdict()).isEqualTo(Level.WARNING);
+    assertThat(status().relays().getFirst().reason()).contains("a subscriber also uses the name");
+
+    story.actors.get("sub-0").silent = true;
+    story.run(Duration.ofMinutes(1));
+    assertThat(status().verdict()).isEqualTo(Level.WARNING);
+
+    story.actors.get("sub-0").silent = false;
+    story.actors.get("sub-0").leaving = true;
+    story.run(Duration.ofSeconds(1));
+    assertThat(status().problems()).isEmpty();
+    assertThat(status().relays()).hasSize(1);
   }
 
   @Test
@@ -129,6 +196,7 @@ class FleetStatusTest {
 
     assertThat(member("sub-0").reportedStalenessMs()).isEqualTo(20);
     assertThat(member("sub-0").stalenessMs()).isEqualTo(30_000);
+    assertThat(status().totals().reportedMs().max()).isEqualTo(30_000);
     assertThat(member("sub-0").state()).isEqualTo("behind");
   }
 
@@ -265,9 +333,7 @@ class FleetStatusTest {
   void aHostileSourceNameStaysOneLabel() throws IOException {
     story.refresh();
     story.sources.add(new FleetStatus.Source("a\"} 1\nforged 2", 0, 1_500, 0, 0));
-    var metrics = new Metrics();
-    new FleetMetrics(story.observer()).register(metrics);
-    assertThat(new String(metrics.scrape().bytes(), UTF_8))
+    assertThat(metrics())
         .contains("tidemark_source_silence_seconds{source=\"a\\\"} 1\\nforged 2\"} 1.5")
         .contains("tidemark_fleet_subscribers{state=\"live\"} 4.0")
         .doesNotContain("\nforged");

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** What a child sends its parent. */
 public sealed interface Up {
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   /** The longest interval that a child may ask for, which leaves room for a lane to round it up. */
   int LONGEST_INTERVAL_MILLIS = 100;

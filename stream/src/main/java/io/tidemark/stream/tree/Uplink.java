@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Outfit;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -21,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,10 +102,14 @@ public final class Uplink {
     return roster.isRooted();
   }
 
-  /** What is wrong with the disk or the directory; null if nothing is. Safe on any thread. */
-  public @Nullable String problem() {
-    String disk = log.problem();
-    return disk != null ? disk : lineage.problem();
+  /** What is wrong with the disk, the directory or the credentials. Safe on any thread. */
+  public List<Problem> problems() {
+    return Stream.of(
+            Problem.Kind.DISK.of(log.problem()),
+            Problem.Kind.ORIGINS.of(lineage.problem()),
+            Problem.Kind.CREDENTIALS.of(env.network().credentialsProblem()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Sets where reports come from. Safe on any thread. */

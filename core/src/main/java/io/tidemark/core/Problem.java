@@ -1,0 +1,31 @@
+package io.tidemark.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Something that is wrong with a node, as against what it is busy with. */
+public record Problem(Kind kind, String text) {
+  /** What is at fault. */
+  public enum Kind {
+    DISK,
+    TABLE,
+    ORIGINS,
+    CREDENTIALS,
+    NAME,
+    /** A failure in one of its threads. */
+    FAILURE;
+
+    /** The problem with this text, or none if the text is null or empty. */
+    public List<Problem> of(@Nullable String text) {
+      return text == null || text.isEmpty() ? List.of() : List.of(new Problem(this, text));
+    }
+  }
+
+  void encode(Encoder out) {
+    out.constant(kind).string(text);
+  }
+
+  static Problem decode(Decoder in) {
+    return new Problem(in.constant(Kind.values()), in.string());
+  }
+}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.NodeNames;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Response;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.event.Level;
 
 /** What all commands share. */
@@ -105,6 +107,29 @@ class FrameTest {
     Credentials.load(dir.resolve("b/etl")).requireRole(Role.RELAY);
     assertThat(Files.getPosixFilePermissions(dir.resolve("b/etl/tls.key")))
         .allMatch(it -> it.name().startsWith("OWNER"));
+  }
+
+  private boolean isTied(String folder) throws Exception {
+    return !NodeNames.in(Credentials.load(dir.resolve(folder)).certificate()).names().isEmpty();
+  }
+
+  @Test
+  void aNamedNodesCertificateIsTiedByDefaultAndARenewalStaysAsItWas() throws Exception {
+    String out = dir.toString();
+    run("credentials", "--out", out, "bid-1=subscriber", "relay", "app=subscriber+write");
+    run("credentials", "--out", out, "--shared", "europe=relay");
+    run("credentials", "--out", out, "--tied", "bid-2=subscriber+write");
+    run("credentials", "--out", out, "europe=relay", "bid-2=subscriber+write");
+    for (String folder : List.of("bid-1", "bid-2", "relay", "app", "europe")) {
+      assertThat(isTied(folder)).as(folder).isEqualTo(folder.startsWith("bid"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a role's folder is shared, so one subscriber can speak as another")
+  void aRolesOwnCertificateIsGoodForOneNameAlone() throws Exception {
+    run("credentials", "--out", dir.toString(), "subscriber");
+    assertThat(isTied("subscriber")).isTrue();
   }
 
   @Test

@@ -3,12 +3,17 @@ package io.tidemark.cli.node;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.Failure;
 import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.NodeNames;
+import io.tidemark.net.tls.Pem;
 import io.tidemark.node.authority.Authority;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -31,7 +36,8 @@ import picocli.CommandLine.Parameters;
       "  tidemark credentials --out pki                  an authority, and a folder for each role",
       "  tidemark credentials --out pki etl=publish+write",
       "  tidemark credentials --out pki --host origin-1.example.com origin-1=origin",
-      "  tidemark credentials --out pki --tied bid-17=subscriber bid-18=subscriber",
+      "  tidemark credentials --out pki bid-17=subscriber bid-18=subscriber",
+      "  tidemark credentials --out pki --shared europe=relay",
       "  tidemark credentials --out pki --ca /etc/our-ca subscriber"
     })
 public final class CredentialsCommand extends Action {
@@ -63,8 +69,15 @@ public final class CredentialsCommand extends Action {
       description = "Default: ${DEFAULT-VALUE}.")
   Duration validFor;
 
-  @Option(names = "--tied", description = "Make each good only for the node whose --name is NAME.")
+  @Option(
+      names = "--tied",
+      description =
+          "Make each good only for the node whose --name is NAME. The default for a new NAME=origin,"
+              + " NAME=relay or NAME=subscriber; a renewal stays as it was.")
   boolean tied;
+
+  @Option(names = "--shared", description = "Make each good for a node of any name.")
+  boolean shared;
 
   @Parameters(paramLabel = "[NAME=]ROLE[+ROLE]", description = "Default: one for each role.")
   List<String> wanted = new ArrayList<>();
@@ -83,32 +96,60 @@ public final class CredentialsCommand extends Action {
     if (tied && (wanted.isEmpty() || !wanted.stream().allMatch(entry -> entry.contains("=")))) {
       throw usage("--tied needs a name for each, as in bid-17=subscriber");
     }
+    if (tied && shared) {
+      throw usage("give --tied or --shared, not both");
+    }
     var names = new ArrayList<>(List.of("localhost", "127.0.0.1", "::1"));
     names.addAll(hosts);
     Path authorityFolder = ca == null ? out.resolve("ca") : ca;
     var folders = new LinkedHashMap<String, String>();
+    var tiedNames = new ArrayList<String>();
+    var notes = new StringBuilder();
     try {
       var authority = ca == null ? Authority.openOrCreate(authorityFolder) : new Authority(ca);
       for (var holder : holders.entrySet()) {
         String name = holder.getKey();
         Path folder = out.resolve(name);
-        if (tied) {
+        if (tied || (!shared && tiedByDefault(folder, name, holder.getValue()))) {
+          tiedNames.add(name);
           authority.issueTied(folder, name, holder.getValue(), names, validFor);
         } else {
           authority.issue(folder, name, holder.getValue(), names, validFor);
         }
         folders.put(name, folder.toString());
       }
+      if (!tiedNames.isEmpty()) {
+        notes.append("\nGood only for the node of that --name: " + String.join(", ", tiedNames));
+      }
+      if (authority.expiry().isBefore(Instant.now().plus(validFor))) {
+        notes.append("\nThe authority ends first: renew or replace it before " + authority.expiry());
+      }
     } catch (GeneralSecurityException e) {
       throw new Failure(
           "cannot use the authority in " + authorityFolder + ": " + e.getMessage(), e);
     }
     return result(
-        Json.object("authority", authorityFolder.toString(), "credentials", folders),
+        Json.object("authority", authorityFolder.toString(), "credentials", folders, "tied", tiedNames),
         "Give each holder its folder, as --credentials:%n  %s%nKeep %s off the nodes."
             .formatted(
                 String.join("\n  ", folders.values()),
-                authorityFolder.resolve(Authority.KEY_FILE)));
+                authorityFolder.resolve(Authority.KEY_FILE)) + notes);
+  }
+
+  /**
+   * A renewal must suit the nodes that hold the folder now. A new folder is taken to be one node's
+   * if it has a name of its own and nothing but a node's role.
+   */
+  private static boolean tiedByDefault(Path folder, String name, Set<Grant> grants) throws IOException {
+    Path former = folder.resolve(Credentials.CERTIFICATE_FILE);
+    if (!Files.exists(former)) {
+      return Grant.NODES.stream().anyMatch(role -> grants.equals(Set.of(role)) && !name.equals(role.word()));
+    }
+    try {
+      return !NodeNames.in(Pem.certificates(Files.readString(former)).getFirst()).names().isEmpty();
+    } catch (GeneralSecurityException e) {
+      throw new Failure("cannot tell whether " + former + " was tied: give --tied or --shared", e);
+    }
   }
 
   private Set<Grant> grants(String words) {

@@ -2,7 +2,7 @@
 
 **Found by** a reading of the code during an independent test of `check`, and a gap that the journal recorded.
 
-**How it showed.** "Worst" stayed at 20 ms beside a subscriber of unknown staleness, a silent one, and one whose report had waited for 30 s. A silent node was given a bound that is false if it has restarted from an older checkpoint.
+**How it showed.** By reading: "worst" would stay small beside a subscriber of unknown staleness, a silent one, and one whose report had waited for 30 s. A silent node was given a bound that is false if it has restarted from an older checkpoint.
 
 **Cause.** Unknown figures were filtered out, and a last report was taken to describe the present.
 

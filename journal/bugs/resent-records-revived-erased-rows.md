@@ -6,8 +6,8 @@
 
 **Cause.** Those records were logged after the erasure, as if they were new.
 
-**Fix.** A backup's list says where each source stood, and which source and offset each erasure came from. The seed's list keeps those for the keys that were erased since the backup. Every origin turns such a record into a change that does nothing before it proposes it.
+**Fix.** A backup's list says [which records came before each erasure](restore-dropped-changes-after-an-erasure.md). The seed's list keeps that for the keys that were erased since the backup. Every origin turns such a record into a change that does nothing before it proposes it.
 
 **Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`. Without the fix that fails.
 
-**Cost.** Changes to such a key that another source sent between its erasure and the taking of the list are dropped too, as nothing says which came first. After a start, an origin of a seeded cluster takes no write with a source until it has read the list. Lists of release 0.2.0 have no offsets, and named writers and `write` that send again are not screened. A backup that is restored with no newer list cannot know of later erasures.
+**Cost.** After a start, an origin of a seeded cluster takes no write with a source until it has read the list. Lists of release 0.2.0 have no offsets, and named writers and `write` that send again are not screened. A backup that is restored with no newer list cannot know of later erasures.

@@ -3,17 +3,21 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,6 +117,47 @@ class ErasedRestoreTest {
       send(restored, "tags-0", 7, "increment", "ann");
       assertThat(restored.rows()).contains(row("ann", 1));
     }
+  }
+
+  @Test
+  void whatSourcesSavedAfterAnErasureIsSavedAgain() throws IOException {
+    send(former, "tags-0", 0, "increment", "carl");
+    Path backup = backUp();
+    var records = new ArrayList<Consumer<OneOrigin>>();
+    BiConsumer<String, String> next =
+        (op, key) -> {
+          long offset = records.size() + 1;
+          records.add(origin -> send(origin, "tags-0", offset, op, key));
+          records.getLast().accept(former);
+        };
+    List.of("ann", "bob", "carl", "dora").forEach(key -> next.accept("increment", key));
+    next.accept("unerase", "dora");
+    write(former, Change.erase("ann"), Change.unerase("ann"), Change.erase("carl"));
+    awaitFold();
+    List.of("ann", "bob", "carl").forEach(key -> next.accept("increment", key));
+    write(former, Change.erase("bob"), Change.erase("carl"), Change.erase("dora"));
+    List.of("ann", "bob", "carl").forEach(key -> next.accept("increment", key));
+    awaitFold();
+    next.accept("increment", "bob");
+    List<String> rows = List.of(row("ann", 2), row("bob", 2), row("carl", 1));
+    assertThat(former.rows()).containsExactlyInAnyOrderElementsOf(rows);
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      records.forEach(record -> record.accept(restored));
+      assertThat(restored.rows()).containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(erasures(restored, restored.head()).size()).as("standing").isEqualTo(3);
+    }
+  }
+
+  private void awaitFold() throws IOException {
+    int all = erasures(former, former.head()).annals().occasions().size();
+    await().until(() -> erasures(former, 0).annals().occasions().size() == all);
+  }
+
+  private static ErasureList erasures(OneOrigin origin, long at) throws IOException {
+    byte[] list = origin.http().call(Call.get("/v1/erasures").query("at", at));
+    return ErasureList.read(new ByteArrayInputStream(list));
   }
 
   @Test

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param since the occasions are all those after this position. Release 0.2.0 noted none
  * @param occasions in order
+ * @param watches in order
  * @param seeded in a standby's backup, stands for the erasures that came with its seed
  * @param offsets in a backup, where each source stood at the list's position or later
  */
 public record Annals(
     long since,
     List<Occasion> occasions,
+    List<Watch> watches,
     @Nullable Occasion seeded,
     Map<String, Long> offsets,
     Withheld withheld) {
@@ -29,17 +31,18 @@ public record Annals(
 
   public Annals {
     occasions = List.copyOf(occasions);
+    watches = List.copyOf(watches);
     offsets = Map.copyOf(offsets);
   }
 
   /** Of a list that knows nothing up to a position. */
   public static Annals from(long since, Withheld withheld) {
-    return new Annals(since, List.of(), null, Map.of(), withheld);
+    return new Annals(since, List.of(), List.of(), null, Map.of(), withheld);
   }
 
   /** The write that holds a position; null if none is noted. */
   public @Nullable Occasion at(long position) {
-    var probe = new Occasion(0, position, 0, new BatchId(0, 0), 0, "", 0);
+    var probe = new Occasion(0, position, 0, new BatchId(0, 0), 0);
     int found = Collections.binarySearch(occasions, probe, ORDER);
     int place = found < 0 ? ~found : found;
     return place < occasions.size() && occasions.get(place).after() < position
@@ -47,14 +50,28 @@ public record Annals(
         : null;
   }
 
+  /** The watch on the erasure at a position; null if there was none. */
+  public @Nullable Watch watchOn(long position) {
+    var probe = new Watch(0, position, 0, new Screen(Map.of(), Map.of()));
+    int found = Collections.binarySearch(watches, probe, Comparator.comparingLong(Watch::through));
+    int place = found < 0 ? ~found : found;
+    return place < watches.size() && watches.get(place).after() < position
+        ? watches.get(place)
+        : null;
+  }
+
+  public Annals withWatches(List<Watch> all) {
+    return new Annals(since, occasions, all, seeded, offsets, withheld);
+  }
+
   public Annals plus(List<Occasion> later) {
     List<Occasion> all = Stream.concat(occasions.stream(), later.stream()).toList();
-    return new Annals(since, all, seeded, offsets, withheld);
+    return new Annals(since, all, watches, seeded, offsets, withheld);
   }
 
   void encode(Encoder out) {
-    out.varint(since).list(occasions, Occasion::encode).optional(seeded, Occasion::encode);
-    Withheld.encode(offsets, out);
+    out.varint(since).list(occasions, Occasion::encode).list(watches, Watch::encode);
+    Screen.encode(offsets, out.optional(seeded, Occasion::encode));
     withheld.encode(out);
   }
 
@@ -62,8 +79,9 @@ public record Annals(
     return new Annals(
         in.varint(),
         in.list(Occasion::decode),
+        in.list(Watch::decode),
         in.optional(Occasion::decode),
-        Withheld.offsets(in),
+        Screen.offsets(in),
         Withheld.decode(in));
   }
 }

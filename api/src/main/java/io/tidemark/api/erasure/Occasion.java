@@ -10,27 +10,18 @@ import io.tidemark.core.Encoder;
  * @param batchEnd where the batch that saved it ends
  * @param followed how far a standby had then copied the log that it follows; otherwise {@link
  *     #NOT_COPIED}
- * @param source empty if it has none
- * @param offset that of its first erase or unerase, in that source
  */
-public record Occasion(
-    long after,
-    long through,
-    long batchEnd,
-    BatchId batch,
-    long followed,
-    String source,
-    long offset) {
+public record Occasion(long after, long through, long batchEnd, BatchId batch, long followed) {
   public static final long NOT_COPIED = -1;
 
   public Occasion notCopied() {
-    return new Occasion(after, through, batchEnd, batch, NOT_COPIED, source, offset);
+    return new Occasion(after, through, batchEnd, batch, NOT_COPIED);
   }
 
   void encode(Encoder out) {
     out.varint(after).varint(through - after).varint(batchEnd - through);
     batch.encode(out);
-    out.varint(followed + 1).string(source).varint(offset);
+    out.varint(followed + 1);
   }
 
   static Occasion decode(Decoder in) {
@@ -41,8 +32,6 @@ public record Occasion(
         through,
         through + in.varint(),
         BatchId.decode(in),
-        in.varint() - 1,
-        in.string(),
-        in.varint());
+        in.varint() - 1);
   }
 }

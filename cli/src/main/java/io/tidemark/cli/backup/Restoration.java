@@ -2,13 +2,10 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.api.erasure.Occasion;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.cli.Failure;
 import io.tidemark.core.Cursors;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -123,35 +120,7 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
   /** The list as a seed's. */
   private static ErasureList carried(ErasureList list, Overlap overlap, Backup backup) {
     return list.carriedTo(backup.logId(), erased -> overlap.holds().test(erased) ? 0 : SINCE)
-        .with(Annals.from(0, withheld(list, overlap, backup)));
-  }
-
-  /** Sources send again all that came after the backup, also what a later erasure has removed. */
-  private static Withheld withheld(ErasureList list, Overlap overlap, Backup backup) {
-    Annals annals = list.annals();
-    var keys = new HashMap<>(annals.withheld().keys());
-    var through = new HashMap<>(annals.withheld().through());
-    backup.cursors().sources().forEach(source -> dropReached(through, source));
-    if (through.isEmpty()) {
-      keys.clear();
-    }
-    list.entries()
-        .filter(key -> !overlap.holds().test(key.position()))
-        .forEach(key -> {
-          Occasion occasion = annals.at(key.position());
-          if (occasion != null) {
-            keys.put(key.hash(), new Withheld.Origin(occasion.source(), occasion.offset()));
-          } else if (!key.lifted()) {
-            keys.putIfAbsent(key.hash(), Withheld.Origin.UNKNOWN);
-          }
-        });
-    annals.offsets().forEach((source, offset) -> through.merge(source, offset, Math::max));
-    backup.cursors().sources().forEach(source -> dropReached(through, source));
-    return keys.isEmpty() || through.isEmpty() ? Withheld.NONE : new Withheld(through, keys);
-  }
-
-  private static void dropReached(Map<String, Long> through, Cursors.Source source) {
-    through.computeIfPresent(source.name(), (_, end) -> end > source.offset() ? end : null);
+        .with(Annals.from(0, Screening.of(list, overlap, backup)));
   }
 
   /** Of two seeds' lists. Neither is known to be the newer, so the stricter word holds. */
@@ -164,11 +133,8 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
               return new ErasureList.Entry(key.hash(), position, key.lifted() && other.lifted());
             })
             .toList();
-    var through = new HashMap<>(own.annals().withheld().through());
-    var keys = new HashMap<>(own.annals().withheld().keys());
-    given.annals().withheld().through().forEach((name, end) -> through.merge(name, end, Math::max));
-    keys.putAll(given.annals().withheld().keys());
-    return given.with(stricter, 0).with(Annals.from(0, new Withheld(through, keys)));
+    Withheld both = own.annals().withheld().plus(given.annals().withheld());
+    return given.with(stricter, 0).with(Annals.from(0, both));
   }
 
   /**

@@ -65,6 +65,14 @@ public record StoredErasures(BuildSite site, Job job) {
     return list.with(updates, Math.max(position, after)).with(list.annals().plus(occasions));
   }
 
+  /** The same for a list that is stored or backed up, which a restore must be able to go by. */
+  public ErasureList watched(Erasures state, long position, Consumer<byte[]> unlisted) {
+    ErasureList list = at(state, position, unlisted);
+    return Math.min(position, state.last()) > state.listedAt()
+        ? new Watcher(site, job).watch(list, state.listedAt())
+        : list;
+  }
+
   private record Found(
       List<ErasureList.Entry> updates, List<byte[]> keys, List<Occasion> occasions) {}
 
@@ -104,18 +112,9 @@ public record StoredErasures(BuildSite site, Job job) {
     long after = batch.after();
     for (Write write : contents.writes()) {
       int count = write.changes().size();
-      int first = (int) write.changes().stream().takeWhile(c -> !c.op().isListed()).count();
-      if (first < count) {
-        long offset = write.source().isEmpty() ? 0 : write.offsets().get(first);
+      if (Write.anyErasure(List.of(write))) {
         occasions.add(
-            new Occasion(
-                after,
-                after + count,
-                batch.through(),
-                BatchId.of(batch),
-                followed,
-                write.source(),
-                offset));
+            new Occasion(after, after + count, batch.through(), BatchId.of(batch), followed));
       }
       after += count;
     }

@@ -70,7 +70,7 @@ public final class ListKeeper {
     var stored = new StoredErasures(site, job);
     List<SetAside.Kept> kept = setAside.get();
     var mentions = new Mentions(kept.stream().map(SetAside.Kept::record));
-    ErasureList list = stored.at(state, state.last(), mentions::seek);
+    ErasureList list = stored.watched(state, state.last(), mentions::seek);
     List<Long> ids =
         kept.stream().filter(one -> mentions.names(one.record())).map(SetAside.Kept::id).toList();
     if (!ids.isEmpty()) {

@@ -67,7 +67,7 @@ public final class Withholder {
     var changes = new ArrayList<>(write.changes());
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
-      if (!change.op().isListed()
+      if (change.op() != Change.Op.ERASE
           && withheld.covers(hasher.of(change.key()), write.source(), write.offsets().get(i))) {
         changes.set(i, Change.removeTags(change.key(), List.of()));
       }

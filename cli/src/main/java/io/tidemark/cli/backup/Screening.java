@@ -1,0 +1,55 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.erasure.Annals;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.erasure.Screen;
+import io.tidemark.api.erasure.Watch;
+import io.tidemark.api.erasure.Withheld;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sources send again all that came after a backup, also what a later erasure has removed. */
+final class Screening {
+  private Screening() {}
+
+  /** What a restore with this list must keep from them. */
+  static Withheld of(ErasureList list, Overlap overlap, Backup backup) {
+    Annals annals = list.annals();
+    List<Screen> inherited = annals.withheld().screens();
+    var watched = new IdentityHashMap<Watch, Map<KeyHash, Map<String, Long>>>();
+    var undated = new HashMap<KeyHash, Map<String, Long>>();
+    list.entries()
+        .filter(key -> !overlap.holds().test(key.position()))
+        .forEach(key -> {
+          Watch watch = annals.watchOn(key.position());
+          if (watch != null) {
+            watched
+                .computeIfAbsent(watch, _ -> new HashMap<>())
+                .put(key.hash(), watch.seen().keys().getOrDefault(key.hash(), Map.of()));
+          } else if (!key.lifted()
+              && inherited.stream().noneMatch(screen -> screen.keys().containsKey(key.hash()))) {
+            // It stands erased, and any record so far may be older than that.
+            undated.put(key.hash(), Map.of());
+          }
+        });
+    var screens = new ArrayList<>(inherited);
+    for (Watch watch : annals.watches()) {
+      screens.add(new Screen(watch.seen().through(), watched.getOrDefault(watch, Map.of())));
+    }
+    screens.add(new Screen(annals.offsets(), undated));
+    return new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
+  }
+
+  /** Without the sources that will send none of its records again. */
+  private static Screen beyond(Backup backup, Screen screen) {
+    var through = new HashMap<>(screen.through());
+    for (var source : backup.cursors().sources()) {
+      through.computeIfPresent(source.name(), (_, end) -> end > source.offset() ? end : null);
+    }
+    return new Screen(through, screen.keys());
+  }
+}

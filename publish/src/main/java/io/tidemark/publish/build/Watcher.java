@@ -1,0 +1,91 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.erasure.Screen;
+import io.tidemark.api.erasure.Watch;
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Notes where sources stand after new erasures, and which of them have changed those keys since. */
+record Watcher(BuildSite site, Job job) {
+  /**
+   * Each watch holds every source's offset for good. So the last one is continued, unless that
+   * means reading more changes than this.
+   */
+  private static final long MOST_BRIDGED = 32_000_000;
+
+  private record Later(KeyHash key, String source, long offset) {}
+
+  /** The list, with a watch on its erasures after a position from which the log is held. */
+  ErasureList watch(ErasureList list, long listedAt) {
+    // In this order, the offsets are past the erasures and the head is past the offsets.
+    job.await(site.versions().sync());
+    var offsets = new HashMap<>(site.sources().offsets());
+    offsets.remove(Copy.SOURCE);
+    long head = job.await(site.versions().sync());
+
+    var watches = new ArrayList<>(list.annals().watches());
+    Watch before =
+        !watches.isEmpty() && continues(watches.getLast(), listedAt)
+            ? watches.removeLast()
+            : new Watch(listedAt, listedAt, listedAt, new Screen(Map.of(), Map.of()));
+    var keys = new HashMap<>(before.seen().keys());
+    keys.keySet().removeIf(key -> erasedAt(list, key) > before.through());
+    site.workers()
+        .eachStretch(
+            job,
+            site.log(),
+            Math.min(before.read(), listedAt),
+            head,
+            batches -> find(batches, list, before.after()),
+            found -> found.forEach(later -> note(later, keys)));
+    watches.add(new Watch(before.after(), list.position(), head, new Screen(offsets, keys)));
+    return list.with(list.annals().withWatches(watches));
+  }
+
+  private boolean continues(Watch last, long listedAt) {
+    return listedAt - last.read() <= MOST_BRIDGED
+        && last.read() >= Math.max(site.log().after(), site.catalog().logAfter());
+  }
+
+  private static long erasedAt(ErasureList list, KeyHash key) {
+    ErasureList.Entry entry = list.find(key);
+    return entry == null ? 0 : entry.position();
+  }
+
+  private static void note(Later later, Map<KeyHash, Map<String, Long>> keys) {
+    var firsts = new HashMap<>(keys.getOrDefault(later.key(), Map.of()));
+    firsts.merge(later.source(), later.offset(), Math::min);
+    keys.put(later.key(), firsts);
+  }
+
+  private static List<Later> find(List<Batch> batches, ErasureList list, long erasedAfter) {
+    KeyHash.Hasher hasher = list.hasher();
+    var found = new ArrayList<Later>();
+    for (Batch batch : batches) {
+      long after = batch.after();
+      for (Write write : batch.writes()) {
+        for (int i = 0; i < write.offsets().size() && !isReplay(write); i++) {
+          KeyHash key = hasher.of(write.changes().get(i).key());
+          long erased = erasedAt(list, key);
+          if (erased > erasedAfter && erased <= after + i) {
+            found.add(new Later(key, write.source(), write.offsets().get(i)));
+          }
+        }
+        after += write.changes().size();
+      }
+    }
+    return found;
+  }
+
+  /** Its old offset says nothing of the records that follow it in the source. */
+  private static boolean isReplay(Write write) {
+    return write.gap() < 0 && write.offsets().getFirst().equals(write.offsets().getLast());
+  }
+}

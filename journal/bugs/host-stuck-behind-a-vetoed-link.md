@@ -8,6 +8,6 @@
 
 **Fix.** `Admission` is one test for every link and every switch. No route leads through a version that did not fit. A snapshot under way is kept, and a stage waits until the last is freed.
 
-**Test.** `AdmissionStoriesTest.aRestartTakesTheSnapshotRoundALink…`. The scripts of the independent tests failed on 0.2.0.
+**Test.** `AdmissionStoriesTest.aRestartTakesTheSnapshotRoundALink…`, and `.aLinkThatDoesNotFit…`, which fails without the fix. The scripts of the independent tests failed on 0.2.0.
 
 **Cost.** Vetoes are kept in memory only, so a restart asks once more. The file `served` is format 2, without the veto.

@@ -8,6 +8,6 @@
 
 **Fix.** It notes its digest after each replay too.
 
-**Test.** None of its own: the race has not been made to repeat.
+**Test.** `StagingTest.aStageThatTheTableOvertook…`, which fails without the fix. The independent test's script held for five rounds, which proves little for a race.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The command names the version. Still open: a late `resume` can end a later pause of the same rollout, which needs a count of steers in the replicated state.
 
-**Test.** `HostCodeTest.aLateResumeOfAnEarlierRollout…`. `RolloutTest.aLateCopyOfAResume…` shows the rest, and is expected to fail.
+**Test.** `HostCodeTest.aLateResumeOfAnEarlierRollout…`. `RolloutTest.aLateCopyOfAResume…` shows the rest, and is expected to fail. The independent test's script holds, as does its control.
 
 **Cost.** One more request.

@@ -8,6 +8,7 @@
 
 **Fix.** In those two cases the queue is withdrawn and the live table restored. The halt has a new tag, so that earlier entries apply as before.
 
-**Test.** `RolloutTest.aVetoInALateWave…` and `.aVetoDuringAPause…`, which also shows the former rule.
+**Test.** `RolloutTest.aVetoInALateWave…` and `.aVetoDuringAPause…`, which also shows the former rule. The independent test's script holds for the held build, as does its control.
+Its paused case still fails: it demands that version 1 stay live, and finds both builds withdrawn and every host on the rollback, version 4.
 
 **Cost.** The withdrawn builds must be published again.

@@ -26,7 +26,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** How a staging ends when its own memory fails it. */
+/** How a staging ends when its own memory fails it, or the table overtakes it. */
 class StagingTest {
   private final Simulation sim = new Simulation(1);
   private final WholeLog feed = new WholeLog();
@@ -68,6 +68,35 @@ class StagingTest {
     assertThat(table.digest()).isEqualTo(digestOf(row("new")));
   }
 
+  @Test
+  void aStageThatTheTableOvertookIsVerifiedThoughNoWriteFollows() throws Exception {
+    WholeLog.loadEmpty(table, parts.served());
+    Digest empty = table.digest();
+    save(Change.delete("k"));
+    parts.served().follow(() -> {});
+    long chain = save(Change.delete("k"));
+    save(Change.put("k", Map.of("tag", "new")));
+    var to = new Manifest.Table(WholeLog.ID, 2, 0, 2, chain, empty, 0, 0);
+    Staging staging =
+        stage(Step.snapshot(2, store(to, new RowChunk(0, Shards.COUNT, new byte[0]))), 3);
+    sim.runFor(ofSeconds(1));
+
+    // The table goes from before the finished stage's position to past it in one step.
+    parts.served().follow(staging::onApplied);
+    staging.release();
+    sim.runFor(ofSeconds(5));
+    assertThat(ends).singleElement().isInstanceOf(Staging.Switched.class);
+    assertThat(table.version()).isEqualTo(2);
+    assertThat(table.position()).isEqualTo(3);
+  }
+
+  /** Returns the chain after it. */
+  private long save(Change change) {
+    long chain = feed.log.isEmpty() ? Batch.FIRST_CHAIN : feed.log.getLast().chain();
+    feed.log.add(Batch.of(feed.head(), chain, 0, List.of(Write.of(List.of(change)))));
+    return feed.log.getLast().chain();
+  }
+
   private static byte[] row(String value) {
     return new Encoder().bytes("k".getBytes(UTF_8)).string("tag").string(value).toBytes();
   }
@@ -77,24 +106,33 @@ class StagingTest {
   }
 
   private Step delta(RowChunk chunk) throws IOException {
-    byte[] packed = chunk.pack();
     var to =
         new Manifest.Table(WholeLog.ID, 2, 1, 0, Batch.FIRST_CHAIN, digestOf(row("new")), 1, 0);
+    return Step.delta(2, store(to, chunk));
+  }
+
+  private Transfer store(Manifest.Table to, RowChunk chunk) throws IOException {
+    byte[] packed = chunk.pack();
     try (Chunks.Writer writer = parts.chunks().write()) {
       writer.add(chunk.describe(packed), packed);
       var id = writer.finish(new Manifest(to, List.of(chunk.describe(packed))));
-      return Step.delta(2, new Transfer(id, 1, 0, packed.length));
+      return new Transfer(id, to.base(), to.position(), packed.length);
     }
   }
 
   private Staging begin(Step step) {
+    Staging staging = stage(step, 1);
+    staging.release();
+    return staging;
+  }
+
+  private Staging stage(Step step, long agreedAt) {
     feed.catalog = new Catalog(WholeLog.ID, 2, List.of(), List.of(), 2, null, 0, 0);
-    feed.agreed = List.of(new StateDigest(2, 1, digestOf(row("new"))));
+    feed.agreed = List.of(new StateDigest(2, agreedAt, digestOf(row("new"))));
     var admission = new Admission(parts);
     admission.update(feed.catalog, new Target.ByRollout("s"), true);
     var staging = new Staging(parts, step, admission, LastServed.NONE, false, ends::add);
     staging.begin();
-    staging.release();
     return staging;
   }
 }

@@ -13,6 +13,8 @@ import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.TableView;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,12 +22,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which versions a host comes to serve, when it has been away, objects, or changes logs. */
 class AdmissionStoriesTest {
@@ -172,6 +176,69 @@ class AdmissionStoriesTest {
     until(() -> host().health().reason().contains("memory"));
     sim.afterEachEvent(() -> assertThat(ready()).isTrue());
     sim.runFor(ofSeconds(40));
+  }
+
+  @Test
+  void aLinkThatDoesNotFitNeverDisplacesTheSlowSnapshotThatDoes() {
+    start();
+    fleet.writing(false);
+    var usual = new HashMap<String, Map<String, String>>();
+    for (int row = 0; row < 200; row++) {
+      var noise = new byte[10_000];
+      sim.random().nextBytes(noise);
+      usual.put("usual" + row, Map.of("noise", HexFormat.of().formatHex(noise)));
+    }
+    publish(usual);
+    restartWithRoomFor(16 << 20);
+    fleet.isolate(List.of(host()));
+    // These rows pack so well that the two deltas are far smaller than a snapshot.
+    var swollen = new HashMap<>(usual);
+    swollen.putAll(blobs("extra", 600));
+    publish(swollen);
+    publish(usual);
+    sim.runFor(ofSeconds(10));
+    host().host.linkRate(500_000);
+    fleet.healNetwork();
+    until(() -> host().health().reason().contains("could not load the delta to version 3"));
+    long refusedAtNanos = sim.nanos();
+    sim.afterEachEvent(() -> assertThat(host().health().reason()).doesNotContain("loading the delta"));
+    until(() -> host().health().version() == 4);
+    assertThat(sim.nanos() - refusedAtNanos)
+        .as("the snapshot outlasts the wait before a step is tried again")
+        .isGreaterThan(ofSeconds(20).toNanos());
+  }
+
+  @Test
+  @ExpectedToFail("it drops its rows, and refuses reads until the table that fits is loaded")
+  void aHostAtItsCapAnswersReadsWhileItRecovers() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 400));
+    restartWithRoomFor(6 << 20);
+    blobs("more", 200)
+        .forEach((key, tags) -> {
+          fleet.write(List.of(Change.put(key, tags)));
+          until(fleet::isIdle);
+        });
+    until(() -> host().health().reason().contains("memory cap"));
+    var refused = new AtomicBoolean();
+    sim.afterEachEvent(() -> refused.compareAndSet(false, !ready()));
+    publish(blobs("other", 300));
+    until(() -> ready() && host().health().version() == 3);
+    assertThat(refused).as("it refused reads").isFalse();
+  }
+
+  private void publish(Map<String, Map<String, String>> rows) {
+    fleet.publish(rows);
+    until(fleet::isSettled);
+  }
+
+  private void restartWithRoomFor(long bytes) {
+    sim.runFor(ofSeconds(30));
+    long taken = host().subscription().replica().counts().memoryBytes();
+    host().table = host().table.withMemoryCapBytes(taken + bytes);
+    host().start();
+    until(this::ready);
   }
 
   private static Map<String, Map<String, String>> blobs(String name, int count) {

@@ -118,6 +118,21 @@ class RolloutTest {
   }
 
   @Test
+  @ExpectedToFail("silent hosts leave the count, so a wave that dies passes and the next one starts")
+  void aBuildThatSparesTheCanariesAndKillsAWaveGoesNoFurther() {
+    Story story = serving(200);
+    story.publish();
+    List<String> canaries = canaries(story);
+    for (int second = 0; second < 600; second++) {
+      story.run(Duration.ofSeconds(1));
+      story.everServed(2).stream()
+          .filter(name -> !canaries.contains(name))
+          .forEach(name -> story.actors.get(name).silent = true);
+    }
+    assertThat(story.everServed(2).size()).as("hosts that were given it").isLessThan(100);
+  }
+
+  @Test
   void aFleetThatVetoedTheFirstTableTakesTheSecond() {
     var story = new Story(5);
     story.actors.values().forEach(actor -> actor.vetoes = 1);

@@ -83,6 +83,15 @@ final class Checkpoints implements Keeper {
 
   private String problem = "";
 
+  /** Counts adoptions, so that a checkpoint that was begun before one is not kept after it. */
+  private volatile int era;
+
+  /** Held across disk access, so never taken on the loop. */
+  private final Object fileLock = new Object();
+
+  /** The era of the file; guarded by the file lock. */
+  private int savedEra;
+
   Checkpoints(
       ReplicaParts parts,
       Disk disk,
@@ -92,7 +101,7 @@ final class Checkpoints implements Keeper {
     this.table = parts.table();
     this.disk = disk;
     this.keepLogAfter = keepLogAfter;
-    this.lastServed = new ServedFile(parts, disk, syncLog);
+    this.lastServed = new ServedFile(parts, disk, syncLog, this::dropAfter);
   }
 
   @Override
@@ -149,6 +158,36 @@ final class Checkpoints implements Keeper {
     } else if (step.kind() == Step.Kind.SNAPSHOT && !busy) {
       ChunkId snapshot = step.transfer().manifest();
       keep(lastDownload.thenApply(_ -> snapshot), loaded.position(), () -> {});
+    }
+  }
+
+  /**
+   * Gives up the former history's checkpoint once the adopted snapshot has been noted. A restart
+   * then starts from that snapshot.
+   */
+  private CompletableFuture<Void> dropAfter(CompletableFuture<Void> noted) {
+    int adopted = era + 1;
+    era = adopted;
+    position = Health.NONE;
+    obsolete = true;
+    postpone(1);
+    return noted
+        .handleAsync((_, _) -> adopted, parts.env().loop())
+        .thenCompose(_ ->
+            parts
+                .env()
+                .offload(() -> {
+                  deleteIfBefore(adopted);
+                  return null;
+                }));
+  }
+
+  private void deleteIfBefore(int adopted) throws IOException {
+    synchronized (fileLock) {
+      if (savedEra < adopted) {
+        disk.delete(FILE);
+        disk.sync();
+      }
     }
   }
 
@@ -214,14 +253,17 @@ final class Checkpoints implements Keeper {
   private void keep(CompletableFuture<ChunkId> durable, long at, Runnable finished) {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
+    int begunIn = era;
     busy = true;
     obsolete = false;
     durable
-        .thenCompose(id -> parts.env().offload(() -> save(id)))
+        .thenCompose(id -> parts.env().offload(() -> save(id, begunIn)))
         .whenCompleteAsync(
             (id, error) -> {
               busy = false;
-              if (error == null) {
+              if (begunIn != era) {
+                log.debug("dropped a checkpoint of the former history");
+              } else if (error == null) {
                 manifest = id;
                 position = at;
                 problem = "";
@@ -253,10 +295,15 @@ final class Checkpoints implements Keeper {
             .reduce(checkpointAt, Math::min));
   }
 
-  private ChunkId save(ChunkId id) throws IOException {
+  private ChunkId save(ChunkId id, int begunIn) throws IOException {
     var out = new Encoder().u8(FORMAT);
     id.encode(out);
-    disk.save(FILE, out.toBytes());
+    synchronized (fileLock) {
+      if (begunIn == era) {
+        disk.save(FILE, out.toBytes());
+        savedEra = begunIn;
+      }
+    }
     return id;
   }
 

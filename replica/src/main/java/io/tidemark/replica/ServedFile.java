@@ -3,7 +3,6 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +38,7 @@ final class ServedFile implements LastServed {
   private final Table table;
   private final Disk disk;
   private final Supplier<CompletableFuture<Void>> syncLog;
+  private final UnaryOperator<CompletableFuture<Void>> dropCheckpointAfter;
 
   private @Nullable ServedNote note;
   private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
@@ -45,19 +46,20 @@ final class ServedFile implements LastServed {
   private boolean served;
   private boolean retrying;
 
-  ServedFile(ReplicaParts parts, Disk disk, Supplier<CompletableFuture<Void>> syncLog) {
+  ServedFile(ReplicaParts parts, Disk disk, Supplier<CompletableFuture<Void>> syncLog, UnaryOperator<CompletableFuture<Void>> dropCheckpointAfter) {
     this.parts = parts;
     this.env = parts.env();
     this.table = parts.table();
     this.disk = disk;
     this.syncLog = syncLog;
+    this.dropCheckpointAfter = dropCheckpointAfter;
   }
 
   /** Never fails. */
   CompletableFuture<Void> load() {
     return env.offload(() -> Optional.ofNullable(disk.load(FILE)).map(ServedNote::fromBytes))
         .handle((found, error) -> {
-          spoilt = error != null && Failures.cause(error) instanceof MalformedException;
+          spoilt = error != null;
           note = error == null ? found.orElse(null) : null;
           return null;
         });
@@ -65,15 +67,29 @@ final class ServedFile implements LastServed {
 
   @Override
   public CompletableFuture<Void> switching(Step step, Manifest.Table to, Download download) {
+    if (parts.served().foreign() && (served || !took(step))) {
+      return patiently(adopting(step, to, download));
+    }
     if (step.kind() == Step.Kind.CHECKPOINT
         || spoilt
         || !change(noteOf(to.logId()).after(step, to))) {
       return CompletableFuture.completedFuture(null);
     }
-    var noted = env.after(PATIENCE);
     // A first load serves as soon as it can: its chunks are all that a crash would cost.
-    var durable =
-        table.loaded() ? CompletableFuture.allOf(saves, download.stored(), syncLog.get()) : saves;
+    return patiently(
+        table.loaded() ? CompletableFuture.allOf(saves, download.stored(), syncLog.get()) : saves);
+  }
+
+  /** Leaves nothing of the former history, which may have the same log id and version numbers. */
+  private CompletableFuture<Void> adopting(Step step, Manifest.Table to, Download download) {
+    change(ServedNote.blank(to.logId()).after(step, to));
+    CompletableFuture<Void> catalog = parts.feed().giveUpFormerLog();
+    return dropCheckpointAfter.apply(
+        CompletableFuture.allOf(saves, download.stored(), catalog, syncLog.get()));
+  }
+
+  private CompletableFuture<Void> patiently(CompletableFuture<Void> durable) {
+    var noted = env.after(PATIENCE);
     durable.whenCompleteAsync((_, _) -> noted.complete(null), env.loop());
     return noted;
   }

@@ -43,6 +43,14 @@ public interface Feed {
   /** A reader has found that this node's disk holds another history: reads none of it any more. */
   default void setFormerLogAside() {}
 
+  /**
+   * A reader is about to serve the history that is followed: the disk now keeps that one alone.
+   * Never fails.
+   */
+  default CompletableFuture<Void> giveUpFormerLog() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** The latest tick at or below this position, on this node's clock; null if there is none. */
   @Nullable Tick tickAt(long position);
 

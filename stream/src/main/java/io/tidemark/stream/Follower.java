@@ -59,7 +59,8 @@ public final class Follower extends LocalFeed {
 
   /** Lets the log up to this position go from the disk. */
   public void keepLogAfter(long position) {
-    env.loop().execute(() -> trim(position));
+    // While a former log is kept, the position is one of that log.
+    env.loop().execute(() -> trim(uplink.keepsFormerLog() ? 0 : position));
   }
 
   /**
@@ -77,6 +78,11 @@ public final class Follower extends LocalFeed {
   @Override
   public void setFormerLogAside() {
     uplink.setFormerLogAside();
+  }
+
+  @Override
+  public CompletableFuture<Void> giveUpFormerLog() {
+    return uplink.giveUpFormerLog();
   }
 
   /** Makes the log that has arrived durable. */

@@ -20,18 +20,23 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a subscriber serves when it restarts with no source, soon after a switch. */
 class RestartStoriesTest {
   private final Simulation sim = new Simulation(5);
   private final Fleet fleet = new Fleet(sim, 1, 2, 2);
   private final SimSubscriber canary = fleet.subscribers().getFirst();
+  private boolean checking = true;
 
   @BeforeEach
   void startFleet() {
     fleet.start();
     sim.afterEachEvent(() -> {
-      if (canary.reader() != null) {
+      if (checking && canary.reader() != null) {
         canary.reader().check();
       }
     });
@@ -75,6 +80,88 @@ class RestartStoriesTest {
     assertThat(canary.health().position()).isGreaterThanOrEqualTo(served);
   }
 
+  @ParameterizedTest(name = "same log id: {0}, refreshed since: {1}")
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void powerLostAtASwitchItRebuildsWhatItHasAdopted(boolean sameId, boolean refreshed) {
+    replaceOrigins(sameId);
+    sim.runFor(ofSeconds(20));
+    long saved = fleet.truth().head();
+    adopt();
+    if (refreshed) {
+      takeVersion(2);
+    }
+    canary.host.powerLoss();
+    restartCutOff();
+    assertServesAdopted(refreshed ? 2 : 1, saved);
+  }
+
+  @ParameterizedTest(name = "killed after {0} s")
+  @ValueSource(ints = {0, 1, 6, 30})
+  void adoptedToAnIdleLogItNeverReturnsToTheLostHistory(int seconds) {
+    takeVersion(2);
+    sim.runFor(ofSeconds(2));
+    replaceOrigins(true);
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    adopt();
+    sim.runFor(ofSeconds(seconds));
+    canary.host.kill();
+    restartCutOff();
+    assertServesAdopted(1, fleet.truth().head());
+  }
+
+  private void replaceOrigins(boolean sameId) {
+    checking = !sameId; // The reader tells histories apart by their ids.
+    if (sameId) {
+      fleet.restoreFirstDay();
+    } else {
+      fleet.recreateLog();
+    }
+    sim.runUntil(
+        () -> fleet.isSettled() && canary.health().reason().contains("adopt"), ofSeconds(60));
+  }
+
+  /** Runs until the very moment of the switch. */
+  private void adopt() {
+    var replica = canary.subscription().replica();
+    long loads = replica.counts().snapshotLoads();
+    fleet.adopt();
+    sim.runUntil(() -> replica.counts().snapshotLoads() > loads, ofSeconds(60));
+  }
+
+  private void assertServesAdopted(long version, long position) {
+    assertThat(ready()).as("%s", canary.health()).isTrue();
+    assertThat(canary.health().logId()).isEqualTo(fleet.truth().logId());
+    assertThat(canary.health().version()).isEqualTo(version);
+    assertThat(canary.health().position()).isBetween(position, fleet.truth().head());
+    canary.reader().requireExact();
+  }
+
+  @Test
+  @ExpectedToFail("a disk that took no write at the rollback still vouches for the undone version")
+  void aRollbackThatTheDiskMissedIsNotUndoneByARestart() {
+    takeVersion(2);
+    sim.runUntil(fleet::isSettled, ofSeconds(30));
+    sim.runFor(ofSeconds(2));
+    canary.host.disk().broken(true);
+    fleet.rollBack(true);
+    sim.runUntil(() -> canary.health().version() == 3, ofSeconds(60));
+    canary.host.powerLoss();
+    canary.host.disk().broken(false);
+    restartCutOff();
+    assertThat(ready() && canary.health().version() == 2).as("it serves the undone build").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("it stays unready, though it holds an earlier version that nothing has undone")
+  void withItsLastVersionBeyondRebuildingItServesTheSoundOneBefore() {
+    takeVersion(2);
+    canary.host.kill();
+    canary.host.disk().corrupt(path -> path.endsWith(".log"));
+    restartCutOff();
+    assertThat(ready()).as("%s", canary.health()).isTrue();
+  }
+
   @Test
   void aSwitchThatAFullDiskCouldNotNoteKeepsItFromServingTheVersionBefore() {
     canary.host.disk().full(true);
@@ -89,6 +176,18 @@ class RestartStoriesTest {
     fleet.healNetwork();
     sim.runUntil(this::ready, ofSeconds(60));
     assertThat(canary.health().version()).isEqualTo(2);
+  }
+
+  @Test
+  void aNoteOnABadSectorVouchesForNothing() {
+    fleet.refresh(0.1, true);
+    sim.runUntil(() -> canary.health().version() == 2, ofSeconds(60));
+    canary.host.powerLoss();
+    canary.host.disk().spoil("served", 0);
+    restartCutOff();
+    assertThat(canary.health().version()).isOne();
+    assertThat(ready()).isFalse();
+    assertThat(canary.health().reason()).contains("cannot read which version it last served");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class BatchLog {
   /** Longer, as a problem wakes an operator. */
   private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final String INTERIM = "interim-";
   private static final long WRITE_AT_BYTES = 512 << 10;
   private static final long MOST_WAITING_BYTES = 16 << 20;
   private static final long MOST_WAITING_DURABLE_BYTES = 256 << 20;
@@ -40,6 +42,9 @@ public final class BatchLog {
     void run(Segments segments) throws IOException;
   }
 
+  /** The log that is held, and what must be done to the files before its first use. */
+  private record Target(Segments segments, Step opening) {}
+
   private final Env env;
   private final Disk disk;
   private final long segmentBytes;
@@ -51,12 +56,11 @@ public final class BatchLog {
   /** The segments whose files are open; guarded by the disk lock. */
   private @Nullable Segments opened;
 
-  private volatile Segments segments;
+  private volatile Target current;
   private volatile @Nullable String problem;
 
   // Guarded by this.
-  private boolean keepFiles;
-  private @Nullable Segments aside;
+  private @Nullable String interimName;
   private List<Batch> waiting = new ArrayList<>();
   private long waitingBytes;
   private int jobs;
@@ -71,45 +75,74 @@ public final class BatchLog {
     this.disk = disk;
     this.segmentBytes = segmentBytes;
     this.durable = durable;
-    this.segments = new Segments(disk, "none", segmentBytes, durable);
-    this.opened = segments;
+    this.current = target("none", _ -> {});
+    this.opened = current.segments();
   }
 
   /**
    * From now on holds the log of this name, with its files if they are kept. Others are deleted.
    */
   public synchronized void become(String logName, boolean keep) {
-    segments = new Segments(disk, logName, segmentBytes, durable);
-    keepFiles = keep;
+    start(target(logName, log -> log.open(keep)));
+    interimName = null;
+  }
+
+  /**
+   * Makes its files durable and leaves them be, and starts an empty interim log beside them. A
+   * restart finds only the former, unless the interim log has been {@linkplain #promote promoted}.
+   */
+  public synchronized void setAside() {
+    Target former = current;
+    List<Batch> unwritten = waiting;
+    boolean worthKeeping = interimName == null;
+    interimName = INTERIM + Long.toHexString(env.random().nextLong());
+    start(
+        target(
+            interimName,
+            _ -> {
+              if (worthKeeping) {
+                putAway(former, unwritten);
+              }
+              Segments.delete(disk, name -> name.startsWith(INTERIM));
+            }));
+    flush();
+  }
+
+  private static void putAway(Target former, List<Batch> unwritten) throws IOException {
+    Segments log = former.segments();
+    if (!log.wasOpened()) {
+      former.opening().run(log);
+    }
+    log.write(unwritten);
+    log.sync();
+    log.close();
+  }
+
+  /** Deletes the log that was set aside, and gives the interim log this name. */
+  public synchronized void promote(String logName) {
+    String interim = Objects.requireNonNull(interimName);
+    interimName = null;
+    current = target(logName, log -> log.takeOver(interim));
+    sync();
+  }
+
+  private Target target(String logName, Step opening) {
+    return new Target(new Segments(disk, logName, segmentBytes, durable), opening);
+  }
+
+  private synchronized void start(Target empty) {
+    current = empty;
     waiting = new ArrayList<>();
     waitingBytes = 0;
   }
 
-  /** Makes its files durable and leaves them be: it holds nothing until it becomes a log again. */
-  public synchronized void setAside() {
-    Segments former = segments;
-    List<Batch> unwritten = waiting;
-    become("none", false);
-    aside = segments;
-    problem = null;
-    env.offload(() -> {
-      synchronized (diskLock) {
-        if (former.equals(opened)) {
-          former.write(unwritten);
-          former.sync();
-        }
-      }
-      return null;
-    });
-  }
-
   /** The positions that are written. */
   public Stretches held() {
-    return segments.held();
+    return current.segments().held();
   }
 
   public long bytes() {
-    return segments.bytes();
+    return current.segments().bytes();
   }
 
   /** Why the last write failed, or that the disk hangs; null if neither. */
@@ -157,9 +190,7 @@ public final class BatchLog {
 
   /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
   public synchronized void add(List<Batch> batches) {
-    if (closed
-        || isAside(segments)
-        || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
+    if (closed || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
       return;
     }
     waiting.addAll(batches);
@@ -206,7 +237,7 @@ public final class BatchLog {
     // Nothing is written first: on a full disk, this is what makes room.
     return offload(() -> {
       synchronized (diskLock) {
-        open(segments).trim(through, ifLargeThrough, largeBytes);
+        open(current).trim(through, ifLargeThrough, largeBytes);
       }
       return null;
     });
@@ -283,17 +314,17 @@ public final class BatchLog {
 
   private void writeThen(Step step) throws IOException {
     synchronized (diskLock) {
-      Segments target;
+      Target target;
       List<Batch> batches;
       synchronized (this) {
-        target = segments;
+        target = current;
         batches = List.copyOf(waiting);
       }
       boolean written = false;
       try {
         open(target).write(batches);
         written = true;
-        step.run(target);
+        step.run(target.segments());
         setProblem(null);
 
       } catch (IOException e) {
@@ -308,8 +339,8 @@ public final class BatchLog {
     }
   }
 
-  private synchronized void dequeue(Segments target, List<Batch> batches) {
-    if (target.equals(segments)) {
+  private synchronized void dequeue(Target target, List<Batch> batches) {
+    if (target.equals(current)) {
       waiting.subList(0, batches.size()).clear();
       waitingBytes -= Batches.weight(batches);
     }
@@ -317,29 +348,22 @@ public final class BatchLog {
 
   private <T> T onDisk(Job<T> job) throws IOException {
     synchronized (diskLock) {
-      return job.run(open(segments));
+      return job.run(open(current));
     }
   }
 
-  private Segments open(Segments target) throws IOException {
+  private Segments open(Target target) throws IOException {
     Segments previous = opened;
-    if (!target.equals(previous) && !isAside(target)) {
+    Segments segments = target.segments();
+    if (!segments.equals(previous)) {
       opened = null;
       if (previous != null) {
         previous.close();
       }
-      target.open(keepsFiles());
-      opened = target;
+      target.opening().run(segments);
+      opened = segments;
     }
-    return target;
-  }
-
-  private synchronized boolean isAside(Segments target) {
-    return target.equals(aside);
-  }
-
-  private synchronized boolean keepsFiles() {
-    return keepFiles;
+    return segments;
   }
 
   private void setProblem(@Nullable String now) {

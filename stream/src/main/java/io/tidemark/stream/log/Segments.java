@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ final class Segments {
   /** Least recently written first. */
   private final List<Segment> growing = new ArrayList<>();
 
+  private boolean wasOpened;
   private long scrubbedThrough;
 
   /** The end of the last batch that was given, which the next need not be checked against. */
@@ -90,6 +92,33 @@ final class Segments {
         byAfter.put(segment.after(), segment);
         held.add(segment.after(), segment.through());
         bytes.addAndGet(segment.bytes());
+      }
+    }
+    wasOpened = true;
+  }
+
+  boolean wasOpened() {
+    return wasOpened;
+  }
+
+  /** Opens this log with the files of another name as its own, and deletes all other segments. */
+  void takeOver(String otherName) throws IOException {
+    delete(disk, name -> !name.startsWith(otherName + "_"));
+    // Two histories can share a name, and a power loss must not mix their files.
+    disk.sync();
+    for (String name : disk.list()) {
+      if (Segment.isSegment(name)) {
+        disk.rename(name, logName + name.substring(otherName.length()));
+      }
+    }
+    open(true);
+  }
+
+  /** Deletes the segments whose file names match. */
+  static void delete(Disk disk, Predicate<String> names) throws IOException {
+    for (String name : disk.list()) {
+      if (Segment.isSegment(name) && names.test(name)) {
+        disk.delete(name);
       }
     }
   }

@@ -56,6 +56,11 @@ final class CatalogFile {
     }
   }
 
+  /** Completes once the saves that have begun have been tried. */
+  CompletableFuture<Void> saves() {
+    return saves;
+  }
+
   /** Completes once what is unsaved has been tried. */
   CompletableFuture<Void> close() {
     flush();

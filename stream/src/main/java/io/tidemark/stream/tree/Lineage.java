@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * another id the {@link Directory} must name it too; for another history of the same id, as after a
  * restore, the node's own must have stopped. And a subscriber first reads back what it needs of it.
  *
- * <p>A subscriber's disk changes logs only when its table has. Until then the new log is followed
- * in memory alone, and a restart finds the former log and its catalog as they were.
+ * <p>A subscriber's disk changes logs only when its table has. Until then the new log is written
+ * under an interim name, and a restart finds the former log and its catalog as they were.
  */
 final class Lineage {
   private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
@@ -123,9 +123,9 @@ final class Lineage {
 
   /** Leaves the log and the catalog on the disk as they are, and reads no more of them. */
   void setAside() {
-    if (!aside) {
-      log.setAside();
-    }
+    log.setAside();
+    // Readers take these from memory, so nothing else would bring them to the disk.
+    log.add(live.window().newest(Long.MAX_VALUE));
     aside = true;
     asideSinceNanos = env.clock().nanos();
     era++;
@@ -140,13 +140,25 @@ final class Lineage {
     }
   }
 
+  boolean isAside() {
+    return aside;
+  }
+
+  /** Replaces what was set aside, if anything was, with the log and catalog that are followed. */
+  void giveUpFormer() {
+    Catalog catalog = live.catalog();
+    if (aside && catalog != null) {
+      aside = false;
+      log.promote(catalog.logId().toString());
+      file.saveNextAtOnce();
+      file.save(catalog);
+    }
+  }
+
   private void resumeDiskIfDue() {
     LongSupplier proven = provenAsOfNanos;
-    Catalog catalog = live.catalog();
-    if (aside && proven != null && catalog != null && proven.getAsLong() > asideSinceNanos) {
-      aside = false;
-      forgetHeld(catalog);
-      file.save(catalog);
+    if (aside && proven != null && proven.getAsLong() > asideSinceNanos) {
+      giveUpFormer();
     }
   }
 

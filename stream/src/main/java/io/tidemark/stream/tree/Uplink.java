@@ -127,6 +127,17 @@ public final class Uplink {
     lineage.setAside();
   }
 
+  /** Whether the disk keeps a former log beside the one that is followed. */
+  public boolean keepsFormerLog() {
+    return lineage.isAside();
+  }
+
+  /** Has the disk change to the log that is followed. Completes once its catalog has been tried. */
+  public CompletableFuture<Void> giveUpFormerLog() {
+    lineage.giveUpFormer();
+    return catalogFile.saves();
+  }
+
   /** Counts these children in reports, and drops them when the log is replaced. */
   public void feed(Children served) {
     children = served::following;

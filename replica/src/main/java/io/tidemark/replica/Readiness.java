@@ -15,6 +15,8 @@ final class Readiness {
   private final LastServed lastServed;
   private long sourceSeenAtNanos;
   private boolean ready;
+  private long replayedThrough = -1;
+  private long replayedAtNanos;
 
   Readiness(ReplicaParts parts, LastServed lastServed) {
     this.lastServed = lastServed;
@@ -52,10 +54,23 @@ final class Readiness {
         now - sourceSeenAtNanos >= parts.settings().readyWithoutSourceAfter().toNanos();
     // Beside origins that work on another log, no source of its own is to be expected.
     waitedOut |= served.foreign() && recent != null && !refreshing;
+    waitedOut &= !replaysOwnLog(now);
     boolean current = caughtUp && !refreshing;
     boolean named = current && parts.table().version() >= wanted;
     return parts.table().loaded()
         && (named || ((current || waitedOut) && lastServed.allows(wanted)));
+  }
+
+  /** Whether the table is still gaining on its disk's log, which may have a gap. */
+  private boolean replaysOwnLog(long now) {
+    if (!parts.table().loaded() || !parts.served().replayingOwnLog()) {
+      return false;
+    }
+    if (parts.table().position() != replayedThrough) {
+      replayedThrough = parts.table().position();
+      replayedAtNanos = now;
+    }
+    return now - replayedAtNanos < parts.settings().behindAfter().toNanos();
   }
 
   boolean ready() {

@@ -338,6 +338,8 @@ final class Checkpoints implements Keeper {
 
   @Override
   public List<Problem> problems() {
-    return problem.isEmpty() ? Problem.Kind.TABLE.of(lastServed.problem()) : Problem.Kind.DISK.of(problem);
+    return problem.isEmpty()
+        ? Problem.Kind.TABLE.of(lastServed.problem())
+        : Problem.Kind.DISK.of(problem);
   }
 }

@@ -296,7 +296,9 @@ public final class Replica {
                 ? Health.NONE
                 : staging.step().transfer().position(),
             broken.isEmpty() ? Reasons.activity(parts, planner) : "",
-            broken.isEmpty() ? Reasons.problems(parts, planner, keeper) : Problem.Kind.FAILURE.of(broken),
+            broken.isEmpty()
+                ? Reasons.problems(parts, planner, keeper)
+                : Problem.Kind.FAILURE.of(broken),
             new Counts(
                 outcomes.snapshotLoads(),
                 outcomes.repairs(),

@@ -46,7 +46,11 @@ final class ServedFile implements LastServed {
   private boolean served;
   private boolean retrying;
 
-  ServedFile(ReplicaParts parts, Disk disk, Supplier<CompletableFuture<Void>> syncLog, UnaryOperator<CompletableFuture<Void>> dropCheckpointAfter) {
+  ServedFile(
+      ReplicaParts parts,
+      Disk disk,
+      Supplier<CompletableFuture<Void>> syncLog,
+      UnaryOperator<CompletableFuture<Void>> dropCheckpointAfter) {
     this.parts = parts;
     this.env = parts.env();
     this.table = parts.table();

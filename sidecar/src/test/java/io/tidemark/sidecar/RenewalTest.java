@@ -55,7 +55,12 @@ class RenewalTest {
     var signer = new JcaContentSignerBuilder(Pem.signatureAlgorithm(keys.getPrivate()));
     byte[] certificate =
         new JcaX509v3CertificateBuilder(
-                name, BigInteger.ONE, Date.from(now.minus(YEAR)), Date.from(end), name, keys.getPublic())
+                name,
+                BigInteger.ONE,
+                Date.from(now.minus(YEAR)),
+                Date.from(end),
+                name,
+                keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
             .build(signer.build(keys.getPrivate()))
             .getEncoded();
@@ -118,7 +123,8 @@ class RenewalTest {
     assertThat(own.validity().isExpiring(now.toEpochMilli())).isTrue();
 
     String renewed = Files.readString(authority(keys, now.plus(YEAR).plus(YEAR)).resolve("ca.crt"));
-    Files.writeString(folder.resolve("ca.crt"), Files.readString(folder.resolve("ca.crt")) + renewed);
+    Files.writeString(
+        folder.resolve("ca.crt"), Files.readString(folder.resolve("ca.crt")) + renewed);
     own.reread();
     assertThat(own.validity().expiry()).isEqualTo(own.certificate().getNotAfter().toInstant());
   }

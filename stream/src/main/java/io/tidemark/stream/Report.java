@@ -52,15 +52,7 @@ public record Report(
   /** This report with more problems. */
   public Report with(List<Problem> more) {
     return new Report(
-        node,
-        place,
-        incarnation,
-        sequence,
-        outfit,
-        health.with(more),
-        upstream,
-        children,
-        leaving);
+        node, place, incarnation, sequence, outfit, health.with(more), upstream, children, leaving);
   }
 
   public void encode(Encoder out) {

@@ -27,11 +27,6 @@ public record Occasion(long after, long through, long batchEnd, BatchId batch, l
   static Occasion decode(Decoder in) {
     long after = in.varint();
     long through = after + in.varint();
-    return new Occasion(
-        after,
-        through,
-        through + in.varint(),
-        BatchId.decode(in),
-        in.varint() - 1);
+    return new Occasion(after, through, through + in.varint(), BatchId.decode(in), in.varint() - 1);
   }
 }

@@ -52,7 +52,13 @@ public final class ErasureTransfer {
         || !seed.path("id").asString("").equals(Copy.SEED)
         || !seed.path("finished").asBoolean()) {
       return list.with(
-          new Annals(annals.since(), annals.occasions(), annals.watches(), null, offsets, annals.withheld()));
+          new Annals(
+              annals.since(),
+              annals.occasions(),
+              annals.watches(),
+              null,
+              offsets,
+              annals.withheld()));
     }
     // The log does not say which of the erasures up to there were copied.
     long direct = seed.path("last_direct_erasure").asLong(0);
@@ -63,7 +69,12 @@ public final class ErasureTransfer {
     return list.following(new ErasureList.Followed(UUID.fromString(copy.identity()), copy.offset()))
         .with(
             new Annals(
-                annals.since(), occasions, annals.watches(), seeded(origins, seed), offsets, annals.withheld()));
+                annals.since(),
+                occasions,
+                annals.watches(),
+                seeded(origins, seed),
+                offsets,
+                annals.withheld()));
   }
 
   /**
@@ -75,11 +86,7 @@ public final class ErasureTransfer {
     long position = seed.path("former_position").asLong();
     return first.isString()
         ? new Occasion(
-            0,
-            0,
-            0,
-            new BatchId(0, Instant.parse(first.asString()).toEpochMilli()),
-            position)
+            0, 0, 0, new BatchId(0, Instant.parse(first.asString()).toEpochMilli()), position)
         : null;
   }
 

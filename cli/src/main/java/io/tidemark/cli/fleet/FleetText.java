@@ -97,8 +97,7 @@ final class FleetText {
     if (spread != null) {
       lines.add(
           "staleness    median %s, 99%% %s, worst %s, after the log, as last reported"
-              .formatted(
-                  ranked(spread.p50()), ranked(spread.p99()), ranked(spread.max())));
+              .formatted(ranked(spread.p50()), ranked(spread.p99()), ranked(spread.max())));
     }
     for (FleetStatus.Feed feed : fleet.feeds()) {
       Long lag = feed.lagMs();

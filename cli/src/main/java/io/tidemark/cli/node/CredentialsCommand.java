@@ -122,28 +122,33 @@ public final class CredentialsCommand extends Action {
         notes.append("\nGood only for the node of that --name: " + String.join(", ", tiedNames));
       }
       if (authority.expiry().isBefore(Instant.now().plus(validFor))) {
-        notes.append("\nThe authority ends first: renew or replace it before " + authority.expiry());
+        notes.append(
+            "\nThe authority ends first: renew or replace it before " + authority.expiry());
       }
     } catch (GeneralSecurityException e) {
       throw new Failure(
           "cannot use the authority in " + authorityFolder + ": " + e.getMessage(), e);
     }
     return result(
-        Json.object("authority", authorityFolder.toString(), "credentials", folders, "tied", tiedNames),
+        Json.object(
+            "authority", authorityFolder.toString(), "credentials", folders, "tied", tiedNames),
         "Give each holder its folder, as --credentials:%n  %s%nKeep %s off the nodes."
-            .formatted(
-                String.join("\n  ", folders.values()),
-                authorityFolder.resolve(Authority.KEY_FILE)) + notes);
+                .formatted(
+                    String.join("\n  ", folders.values()),
+                    authorityFolder.resolve(Authority.KEY_FILE))
+            + notes);
   }
 
   /**
    * A renewal must suit the nodes that hold the folder now. A new folder is taken to be one node's
    * if it has a name of its own and nothing but a node's role.
    */
-  private static boolean tiedByDefault(Path folder, String name, Set<Grant> grants) throws IOException {
+  private static boolean tiedByDefault(Path folder, String name, Set<Grant> grants)
+      throws IOException {
     Path former = folder.resolve(Credentials.CERTIFICATE_FILE);
     if (!Files.exists(former)) {
-      return Grant.NODES.stream().anyMatch(role -> grants.equals(Set.of(role)) && !name.equals(role.word()));
+      return Grant.NODES.stream()
+          .anyMatch(role -> grants.equals(Set.of(role)) && !name.equals(role.word()));
     }
     try {
       return !NodeNames.in(Pem.certificates(Files.readString(former)).getFirst()).names().isEmpty();

@@ -130,7 +130,9 @@ public final class HttpCaller implements AutoCloseable {
       // In turn, so that those needed only in a slow moment are still open when it comes.
       Idle next = waiting.removeFirst();
       ServerWatch watch = next.connection().channel().pipeline().get(ServerWatch.class);
-      if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS && !next.connection().hasInput() && (watch == null || !watch.lapsed())) {
+      if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS
+          && !next.connection().hasInput()
+          && (watch == null || !watch.lapsed())) {
         return next.connection();
       }
       next.connection().close();

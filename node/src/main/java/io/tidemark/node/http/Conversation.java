@@ -77,7 +77,11 @@ record Conversation(
       if (response.stream() == null && head.method().equals(HttpMethod.GET)) {
         memory.holdAnswer(response.bytes().length);
       }
-      reusable = responder.send(response, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), request::requireAdmitted);
+      reusable =
+          responder.send(
+              response,
+              HttpUtil.isKeepAlive(head) && body.canDiscardRest(),
+              request::requireAdmitted);
       connection.flush(limits.progress());
     } catch (Exception | StackOverflowError e) {
       if (responder.begun()) {
@@ -88,7 +92,8 @@ record Conversation(
         return Next.CLOSE;
       }
       Response error = explain(e, body.broken()).toResponse();
-      reusable = responder.send(error, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), () -> {});
+      reusable =
+          responder.send(error, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), () -> {});
     } finally {
       memory.release();
     }

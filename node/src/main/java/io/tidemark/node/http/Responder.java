@@ -44,7 +44,8 @@ final class Responder {
   /**
    * Returns whether the connection may carry another request.
    *
-   * @param admission runs before each piece of a long or streamed answer, and throws to withhold the rest
+   * @param admission runs before each piece of a long or streamed answer, and throws to withhold
+   *     the rest
    */
   boolean send(Response response, boolean mayKeepAlive, Runnable admission) throws Exception {
     boolean keepAlive = mayKeepAlive && !"close".equals(response.headers().get("Connection"));

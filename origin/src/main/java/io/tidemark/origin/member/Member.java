@@ -100,7 +100,12 @@ public final class Member implements Peers.Local {
   /** The first thing that is wrong with this origin; empty if nothing is. */
   public String problem() {
     return Stream.of(
-            whyNotReady(), consensus.problem(), feed.problem(), bulk.problem(), tables.problem(), env.network().credentialsProblem())
+            whyNotReady(),
+            consensus.problem(),
+            feed.problem(),
+            bulk.problem(),
+            tables.problem(),
+            env.network().credentialsProblem())
         .filter(Objects::nonNull)
         .findFirst()
         .orElse("");

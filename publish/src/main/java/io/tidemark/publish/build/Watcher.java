@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Notes where sources stand after new erasures, and which of them have changed those keys since. */
+/**
+ * Notes where sources stand after new erasures, and which of them have changed those keys since.
+ */
 record Watcher(BuildSite site, Job job) {
   /**
    * Each watch holds every source's offset for good. So the last one is continued, unless that

@@ -201,7 +201,8 @@ class AdmissionStoriesTest {
     fleet.healNetwork();
     until(() -> host().health().reason().contains("could not load the delta to version 3"));
     long refusedAtNanos = sim.nanos();
-    sim.afterEachEvent(() -> assertThat(host().health().reason()).doesNotContain("loading the delta"));
+    sim.afterEachEvent(
+        () -> assertThat(host().health().reason()).doesNotContain("loading the delta"));
     until(() -> host().health().version() == 4);
     assertThat(sim.nanos() - refusedAtNanos)
         .as("the snapshot outlasts the wait before a step is tried again")

@@ -149,7 +149,9 @@ class RestartStoriesTest {
     canary.host.powerLoss();
     canary.host.disk().broken(false);
     restartCutOff();
-    assertThat(ready() && canary.health().version() == 2).as("it serves the undone build").isFalse();
+    assertThat(ready() && canary.health().version() == 2)
+        .as("it serves the undone build")
+        .isFalse();
   }
 
   @Test

@@ -48,7 +48,9 @@ public final class ErasureRoutes {
         out ->
             work(job -> {
               try (var _ = new LogLease(site, job)) {
-                new StoredErasures(site, job).watched(site.erasures().state(), position, _ -> {}).writeTo(out);
+                new StoredErasures(site, job)
+                    .watched(site.erasures().state(), position, _ -> {})
+                    .writeTo(out);
               }
             }));
   }

@@ -90,7 +90,8 @@ record Census(
     Health health = report.health().with(clash);
     boolean silent = sighting.silent(survey.nowNanos());
     // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
-    boolean placed = !silent && health.position() != Health.NONE && !Audience.foreign(health, logId);
+    boolean placed =
+        !silent && health.position() != Health.NONE && !Audience.foreign(health, logId);
     Long staleness = silent ? null : known(watch.logStalenessMillis(sighting, logId));
     String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();
@@ -98,7 +99,9 @@ record Census(
         && health.state() == Health.State.LIVE
         && (staleness == null || staleness > LIMIT.toMillis())) {
       state = Health.State.BEHIND.word();
-      reason = "its reports are late, or this origin cannot vouch for them" + (reason.isEmpty() ? "" : "; " + reason);
+      reason =
+          "its reports are late, or this origin cannot vouch for them"
+              + (reason.isEmpty() ? "" : "; " + reason);
     }
     return new Member(
         node.name(),
@@ -153,7 +156,8 @@ record Census(
     // One that is loading serves nothing, so an unknown staleness of its own harms no read.
     List<@Nullable Long> reported =
         members.stream()
-            .filter(member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
+            .filter(
+                member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
             .map(Census::charted)
             .sorted(Comparator.nullsLast(Comparator.naturalOrder()))
             .toList();

@@ -129,10 +129,7 @@ public final class FleetMetrics {
         "feed",
         fleet ->
             fleet.feeds().stream()
-                .collect(
-                    Collectors.toMap(
-                        FleetStatus.Feed::name,
-                        feed -> seconds(feed.lagMs()))));
+                .collect(Collectors.toMap(FleetStatus.Feed::name, feed -> seconds(feed.lagMs()))));
     gauge(
         metrics,
         "rollout_serving_subscribers",
@@ -177,7 +174,13 @@ public final class FleetMetrics {
   private static Map<String, Double> spread(FleetStatus.@Nullable Spread millis) {
     return millis == null
         ? Map.of()
-        : Map.of("p50", seconds(millis.p50()), "p99", seconds(millis.p99()), "max", seconds(millis.max()));
+        : Map.of(
+            "p50",
+            seconds(millis.p50()),
+            "p99",
+            seconds(millis.p99()),
+            "max",
+            seconds(millis.max()));
   }
 
   private static double seconds(@Nullable Long millis) {
@@ -186,7 +189,8 @@ public final class FleetMetrics {
 
   private static long troubled(List<FleetStatus.Member> members) {
     return members.stream()
-        .filter(member -> !member.state().equals(FleetStatus.SILENT) && !member.problems().isEmpty())
+        .filter(
+            member -> !member.state().equals(FleetStatus.SILENT) && !member.problems().isEmpty())
         .count();
   }
 

@@ -182,7 +182,10 @@ public record StatusAssembler(
         standing.leader(),
         standing.head(),
         Stream.concat(
-                Stream.of(standing.problem().isEmpty() ? asTheLeaderFinds(node, catalog) : standing.problem()),
+                Stream.of(
+                    standing.problem().isEmpty()
+                        ? asTheLeaderFinds(node, catalog)
+                        : standing.problem()),
                 watch.nameClash(node.name()).stream().map(Problem::text))
             .filter(words -> !words.isEmpty())
             .collect(Collectors.joining("; ")));

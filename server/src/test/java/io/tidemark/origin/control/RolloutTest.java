@@ -118,7 +118,8 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedToFail("silent hosts leave the count, so a wave that dies passes and the next one starts")
+  @ExpectedToFail(
+      "silent hosts leave the count, so a wave that dies passes and the next one starts")
   void aBuildThatSparesTheCanariesAndKillsAWaveGoesNoFurther() {
     Story story = serving(200);
     story.publish();

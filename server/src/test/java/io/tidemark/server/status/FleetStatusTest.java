@@ -104,7 +104,8 @@ class FleetStatusTest {
   }
 
   @Test
-  void aProblemShowsInTheVerdictTheOrderAndTheMetricsWhateverTheNodeIsBusyWith() throws IOException {
+  void aProblemShowsInTheVerdictTheOrderAndTheMetricsWhateverTheNodeIsBusyWith()
+      throws IOException {
     story.refresh();
     story.actors.values().forEach(actor -> actor.loadingAt = 0);
     story.actors.get("sub-0").stalenessMillis = 900;

@@ -126,7 +126,7 @@ class ErasedRestoreTest {
     var records = new ArrayList<Consumer<OneOrigin>>();
     BiConsumer<String, String> next =
         (op, key) -> {
-          long offset = records.size() + 1;
+          long offset = records.size() + 1L;
           records.add(origin -> send(origin, "tags-0", offset, op, key));
           records.getLast().accept(former);
         };

@@ -67,9 +67,9 @@ class InPlace(Move):
         self.begin(side, *parts)
         self.note_rows(itertools.chain(*(part.open() for part in parts)), "the build")
         sh("rm -r /run/ballast")
+        connector, finish_kafka, finish_writer = side.connector(), self.load(producer, STREAMS[1:]), self.writer(side)
         for bidder in (0, 1):
             self.move_bidder(bidder, side)
-        connector, finish_kafka, finish_writer = side.connector(), self.load(producer, STREAMS[1:]), self.writer(side)
         self.background(self.bid)
         self.background(self.probe)
         time.sleep(20)

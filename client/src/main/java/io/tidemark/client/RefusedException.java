@@ -7,7 +7,10 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** A node answered with an error. Below status 500, this attempt changed nothing. */
+/**
+ * A node answered with an error. From a {@link Writer} it means that nothing of the write was
+ * saved, by any attempt. Elsewhere, below status 500, this attempt changed nothing.
+ */
 public final class RefusedException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -36,7 +36,8 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
 
   /**
    * Whether it serves. It becomes ready when it has a whole version and has caught up, or has one
-   * and could reach no fresh source for 30 seconds. It then stays ready, however stale.
+   * and could reach no fresh source for 30 seconds, or only origins with another log. It then stays
+   * ready, however stale.
    */
   boolean isReady();
 
@@ -57,8 +58,8 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
 
   /**
    * Captures the current state, to go through every row at leisure. Unlike a view it has no
-   * lifetime, and holds only the rows that it has yet to pass. It waits a moment for the table's
-   * writer, and must be closed.
+   * lifetime, and holds only the rows that it has yet to pass. It expires only if changes need that
+   * memory under the cap. It waits a moment for the table's writer, and must be closed.
    *
    * @throws io.tidemark.store.NotReadyException as {@link #view} does
    * @throws io.tidemark.store.DivergedException while any part of the table awaits repair

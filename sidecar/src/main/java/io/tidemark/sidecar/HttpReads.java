@@ -46,10 +46,17 @@ final class HttpReads {
   /** With {@code ?cursors}, the first line has all that a backup needs. */
   Response dump(Request request) {
     boolean withCursors = request.queryFlag("cursors");
-    Capture capture = served(subscriber::capture);
+    Capture capture;
+    Long staleness;
+    // The captured state is no older than a view that was opened before it.
+    try (View before = served(subscriber::view)) {
+      capture = served(subscriber::capture);
+      staleness = known(before.staleness().millis());
+    }
     Scan scan = capture.scan();
     var header =
         Json.object("version", scan.version(), "position", scan.position(), "rows", scan.rows());
+    header.put("staleness_ms", staleness);
     if (withCursors) {
       if (capture.cursors() == null) {
         scan.close();

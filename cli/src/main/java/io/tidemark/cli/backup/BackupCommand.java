@@ -39,7 +39,7 @@ import tools.jackson.databind.JsonNode;
       "",
       "Examples:",
       "  tidemark backup --to /backups/2027-01-05",
-      "  tidemark backup --to /backups/rescue --subscriber http://bidder-17:7402"
+      "  tidemark backup --to /backups/rescue --subscriber http://bidder-17:7422"
     })
 public final class BackupCommand extends Action {
   private static final int ATTEMPTS = 3;

@@ -37,7 +37,9 @@ public final class RollbackCommand extends Action {
   @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
   boolean oneWave;
 
-  @Option(names = "--wait", description = "Return once every live subscriber serves it.")
+  @Option(
+      names = "--wait",
+      description = "Return once every subscriber that is in touch serves it.")
   boolean await;
 
   @Option(names = "--timeout", paramLabel = "DURATION", description = "For --wait. Default: 1h.")

@@ -23,8 +23,8 @@ public final class RolloutWait {
   private RolloutWait() {}
 
   /**
-   * Returns once every live subscriber serves the version, or its canaries do if it is held. Rides
-   * out an outage of the origins.
+   * Returns once every subscriber that is in touch serves the version, or its canaries do if it is
+   * held. Rides out an outage of the origins.
    *
    * @throws Failure if the rollout is halted, the whole fleet stays away, or the time runs out
    */

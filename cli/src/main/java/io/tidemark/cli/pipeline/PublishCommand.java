@@ -70,7 +70,9 @@ public final class PublishCommand extends Action {
           "A JSON object with each source's last offset in the build. --at then covers only changes with no source, and defaults to 0.")
   @Nullable Path offsets;
 
-  @Option(names = "--wait", description = "Return only once every live subscriber serves it.")
+  @Option(
+      names = "--wait",
+      description = "Return only once every subscriber that is in touch serves it.")
   boolean waits;
 
   @Option(

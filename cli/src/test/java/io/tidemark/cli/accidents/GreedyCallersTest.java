@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -126,6 +127,20 @@ class GreedyCallersTest {
       cluster.origins.getFirst().signal("CONT");
     }
     soon().until(() -> ask(reader, replies, "EXISTS user-1").equals(":1"));
+  }
+
+  @Test
+  void aDumpSaysHowStaleItIs() throws Exception {
+    Callable<Long> staleness = () -> sidecar.firstLine("/v1/dump").path("staleness_ms").asLong(-1);
+    soon().until(staleness, millis -> millis >= 0 && millis < 1000);
+
+    cluster.origins.getFirst().signal("STOP");
+    try {
+      soon().until(staleness, millis -> millis > 1000);
+    } finally {
+      cluster.origins.getFirst().signal("CONT");
+    }
+    soon().until(staleness, millis -> millis >= 0 && millis < 1000);
   }
 
   /** What this build's nodes first send, as heard by a socket that one of them calls. */

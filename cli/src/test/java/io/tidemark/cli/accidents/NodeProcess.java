@@ -61,6 +61,10 @@ final class NodeProcess implements AutoCloseable {
     return "http://127.0.0.1:" + (port + 2);
   }
 
+  JsonNode firstLine(String path) throws IOException, InterruptedException {
+    return JSON.readTree(send(request(path)).body().lines().findFirst().orElseThrow());
+  }
+
   JsonNode get(String path) throws IOException, InterruptedException {
     return JSON.readTree(send(request(path)).body());
   }

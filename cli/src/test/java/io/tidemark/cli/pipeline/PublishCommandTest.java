@@ -2,6 +2,7 @@ package io.tidemark.cli.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.publish.PublishRequest;
@@ -18,8 +19,10 @@ import io.tidemark.node.http.Response;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -156,11 +159,12 @@ class PublishCommandTest {
     var request =
         new PublishRequest(
             "gone", 0, null, null, List.of("t line"), null, Set.of(), false, false, false);
+    String upload;
     try (Reply reply = origin.http().open(Call.post("/v1/publish").json(Json.bytes(request)))) {
       String first = new BufferedReader(new InputStreamReader(reply.body(), UTF_8)).readLine();
       var block = new UploadBlock();
       block.add(0, 1, new byte[] {1, 'k'}, 2);
-      String upload = Json.mapper().readTree(first).path("upload").asString();
+      upload = Json.mapper().readTree(first).path("upload").asString();
       origin
           .http()
           .call(
@@ -168,13 +172,16 @@ class PublishCommandTest {
                   .body(Call.BINARY, block.pack().getFirst()));
       assertThat(folder.resolve("origin/scratch")).isNotEmptyDirectory();
     }
+    Call prints =
+        Call.get("/v1/publish/" + upload + "/prints").query("from", 0).retryFor(Duration.ZERO);
     await()
-        .untilAsserted(() -> {
-          assertThat(
-                  origin.run("publish", table(10, "v"), "--at", 0, "--force", "--dry-run").code())
-              .isZero();
-          assertThat(folder.resolve("origin/scratch")).isEmptyDirectory();
-        });
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> origin.http().callAt(URI.create(origin.url()), prints))
+                .hasMessageContaining("no such upload"));
+
+    assertThat(origin.run("publish", table(10, "v"), "--at", 0, "--force", "--dry-run").code())
+        .isZero();
+    await().untilAsserted(() -> assertThat(folder.resolve("origin/scratch")).isEmptyDirectory());
     assertThat(versions()).isEqualTo(before);
   }
 

@@ -30,6 +30,8 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One subscriber's life, with every read checked against the model throughout. */
 class SubscriberStoriesTest {
@@ -383,21 +385,29 @@ class SubscriberStoriesTest {
     outlivesNewHistory(fleet::restoreFirstDay);
   }
 
-  @Test
-  void frozenWhileTheOriginsReusePositionsItFindsItselfInsideABatchAndAwaitsAdoption() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenWhileTheOriginsReusePositionsItFindsItselfInsideABatchAndAwaitsAdoption(boolean idle) {
     checking = false;
     sim.runFor(ofSeconds(8));
-    settle();
+    if (idle) {
+      settle();
+    }
     canary.host.pause();
     fleet.writing(true);
     long position = canary.health().position();
+    if (!idle) {
+      sim.runFor(ofSeconds(1));
+    }
+    long lost = fleet.truth().head();
     do {
       fleet.restoreFirstDay();
       sim.runUntil(() -> fleet.truth().head() > 2 * position, ofSeconds(100));
     } while (fleet.truth().isBatchEnd(position));
     canary.host.resume();
     sim.runFor(ofSeconds(30));
-    assertThat(canary.health().position()).isEqualTo(position);
+    // It may still apply what was on its way when it froze.
+    assertThat(canary.health().position()).isBetween(position, idle ? position : lost);
     assertThat(canary.health().reason()).contains("adopt");
     fleet.adopt();
     settle();

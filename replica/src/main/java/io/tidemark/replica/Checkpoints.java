@@ -7,7 +7,6 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.store.Table;
@@ -72,6 +71,10 @@ final class Checkpoints implements Keeper {
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
   private @Nullable ChunkId manifest;
   private long position = Health.NONE;
+
+  /** What {@link Served#appliedBytes} was at that position, or would have been. */
+  private long appliedBytes;
+
   private long seenLogAfter;
   private boolean obsolete;
   private boolean busy = true;
@@ -144,7 +147,9 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public void switched(Step step, Manifest.Table loaded) {
+  public void switched(Step step, Staging.Switched end) {
+    long loadedAt = end.loaded().position();
+    long bytesAt = parts.served().appliedBytes() - end.logBytes();
     if (step.kind() != Step.Kind.DELTA) {
       postpone(1);
     } else if (!obsolete) {
@@ -153,11 +158,12 @@ final class Checkpoints implements Keeper {
     }
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
     if (step.kind() == Step.Kind.CHECKPOINT) {
-      position = loaded.position();
+      position = loadedAt;
+      appliedBytes = bytesAt;
       keepLogFor(position);
     } else if (step.kind() == Step.Kind.SNAPSHOT && !busy) {
       ChunkId snapshot = step.transfer().manifest();
-      keep(lastDownload.thenApply(_ -> snapshot), loaded.position(), () -> {});
+      keep(lastDownload.thenApply(_ -> snapshot), loadedAt, bytesAt, () -> {});
     }
   }
 
@@ -203,7 +209,11 @@ final class Checkpoints implements Keeper {
       var state = parts.served().capture();
       var written =
           SnapshotWriter.checkpoint(parts.budget().paced(parts.env()), state, writer, CORES);
-      keep(written.thenApply(Catalog.Transfer::manifest), table.position(), writer::close);
+      keep(
+          written.thenApply(Catalog.Transfer::manifest),
+          table.position(),
+          parts.served().appliedBytes(),
+          writer::close);
     }
   }
 
@@ -233,7 +243,7 @@ final class Checkpoints implements Keeper {
     if (parts.integrity().diverged() || parts.env().clock().nanos() < fromNanos) {
       return false;
     }
-    long logBytes = parts.served().logBytes(position, table.position());
+    long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile =
         foreign
             ? 0
@@ -250,7 +260,7 @@ final class Checkpoints implements Keeper {
   }
 
   /** Makes a manifest the checkpoint once it is durable. */
-  private void keep(CompletableFuture<ChunkId> durable, long at, Runnable finished) {
+  private void keep(CompletableFuture<ChunkId> durable, long at, long bytesAt, Runnable finished) {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
     int begunIn = era;
@@ -266,6 +276,7 @@ final class Checkpoints implements Keeper {
               } else if (error == null) {
                 manifest = id;
                 position = at;
+                appliedBytes = bytesAt;
                 problem = "";
                 lastServed.checkpointed(logId, version);
                 retain();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * it, and nothing that is served ever waits for it.
  */
 final class CursorTracker {
-  private static final int SLICE_BATCHES = 50;
+  private static final int SLICE_CHANGES = 1000;
 
   private final LogReader reader;
   private @Nullable CursorBook book;
@@ -38,8 +38,9 @@ final class CursorTracker {
 
   /** Reads some of the log that a stage replayed, and tells whether more is at hand. */
   boolean catchUp(long position, long logAfter) {
-    for (int i = 0; book != null && book.position() < position; i++) {
-      if (i == SLICE_BATCHES) {
+    var slice = new Slice(SLICE_CHANGES);
+    while (book != null && book.position() < position) {
+      if (slice.full()) {
         return true;
       }
       Batch batch = reader.next(book.position());
@@ -47,6 +48,7 @@ final class CursorTracker {
         book = reader.failing() && book.position() < logAfter ? null : book;
         return false;
       }
+      slice.add(batch);
       try {
         book.apply(batch.contents(), BatchId.of(batch));
       } catch (MalformedException e) {

@@ -2,7 +2,6 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Problem;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +23,7 @@ interface Keeper {
 
   default void fetching(Download download) {}
 
-  default void switched(Step step, Manifest.Table loaded) {}
+  default void switched(Step step, Staging.Switched end) {}
 
   /** Called a few times a second. */
   default void housekeep() {}

@@ -226,7 +226,7 @@ final class Planner {
     } else if (end instanceof Staging.Switched switched) {
       routedBy = null;
       parts.integrity().replaced(step.shards(), switched.verifiedPosition());
-      keeper.switched(step, switched.loaded());
+      keeper.switched(step, switched);
       downloaded = switched.sameHistory() ? downloaded : Health.NONE;
       onSwitch.run();
     } else if (end instanceof Staging.Mismatched && step.kind() == Step.Kind.REPAIR) {

@@ -208,9 +208,6 @@ public final class Replica {
     if (!changes.isEmpty() && ready()) {
       parts.observer().onApplied(table.version(), table.position(), changes);
     }
-    if (changes.size() >= Served.SLICE_CHANGES) {
-      parts.env().loop().schedule(Duration.ZERO, this::wake);
-    }
   }
 
   private void onSwitch() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that reads see, and its way along the log: batches applied and ticks accepted. */
 final class Served {
   /** About a millisecond of applying, after which other work gets its turn on the loop. */
-  static final int SLICE_CHANGES = 1000;
+  private static final int SLICE_CHANGES = 1000;
 
   private static final long NO_PERIOD = Long.MIN_VALUE;
 
@@ -77,7 +77,8 @@ final class Served {
   }
 
   /**
-   * Applies one slice of the batches at hand, and returns their changes.
+   * Applies one slice of the batches at hand, and returns their changes. Wakes the replica if more
+   * may be left.
    *
    * @param afterEach run each time that reads show more
    */
@@ -94,8 +95,13 @@ final class Served {
     if (cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);
     }
-    while (applied.size() < SLICE_CHANGES && table.position() < Math.min(holdAt, through)) {
-      List<Batch> run = nextRun(SLICE_CHANGES - applied.size(), through);
+    var slice = new Slice(SLICE_CHANGES);
+    while (table.position() < Math.min(holdAt, through)) {
+      if (slice.full()) {
+        env.loop().schedule(Duration.ZERO, wake);
+        break;
+      }
+      List<Batch> run = nextRun(slice, through);
       if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
       }
@@ -111,15 +117,16 @@ final class Served {
    * The next batches that can be shown as one step, so that a hot row is written once for them all.
    * They end wherever the origins may state a digest, as the table has none inside a step.
    */
-  private List<Batch> nextRun(int maxChanges, long through) {
+  private List<Batch> nextRun(Slice slice, long through) {
     var run = new ArrayList<Batch>();
-    long end = Math.min(Math.min(holdAt, through), table.position() + maxChanges);
+    long end = Math.min(holdAt, through);
     Batch batch = reader.next(table.position());
     while (batch != null) {
       run.add(batch);
+      slice.add(batch);
       boolean mayBeMark = Batch.markPeriod(batch.savedAtMillis()) != markPeriod;
-      batch =
-          mayBeMark || batch.through() >= end ? null : reader.nextIn(markPeriod, batch.through());
+      boolean last = mayBeMark || slice.full() || batch.through() >= end;
+      batch = last ? null : reader.nextIn(markPeriod, batch.through());
     }
     return run;
   }
@@ -273,7 +280,12 @@ final class Served {
     return trail;
   }
 
-  /** The size of the log between two positions, by the changes seen so far. */
+  /** The size of all the log that this process has applied. */
+  long appliedBytes() {
+    return appliedBytes;
+  }
+
+  /** A guess at the size of the log between two positions, by the changes seen so far. */
   long logBytes(long after, long through) {
     double bytesPerChange = (appliedBytes + 100.0) / (appliedChanges + 1);
     return (long) (Math.max(0, through - after) * bytesPerChange);

@@ -33,8 +33,12 @@ final class Staging {
   /** How a staging ends. */
   sealed interface End {}
 
-  /** Reads now show the staged state, which was verified at this position. */
-  record Switched(Manifest.Table loaded, long verifiedPosition, boolean sameHistory)
+  /**
+   * Reads now show the staged state, which was verified at this position.
+   *
+   * @param logBytes the size of the log that was applied on top of what was loaded
+   */
+  record Switched(Manifest.Table loaded, long logBytes, long verifiedPosition, boolean sameHistory)
       implements End {}
 
   /** The snapshot's rows do not add up to its own digest. */
@@ -92,6 +96,8 @@ final class Staging {
   private boolean closed;
   private int chunksStaged;
   private long slices;
+  private long logBytes;
+  private long seenAppliedBytes;
   private long chain;
   private long verifiedPosition = Health.NONE;
   private long mismatchPosition = Long.MAX_VALUE;
@@ -109,6 +115,7 @@ final class Staging {
     this.admission = admission;
     this.lastServed = lastServed;
     this.startNanos = parts.env().clock().nanos();
+    this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
     this.sameHistory = continuesServed();
     this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
@@ -154,6 +161,11 @@ final class Staging {
 
   /** The table has applied batches, and so has the stage if it was level. */
   void onApplied() {
+    long applied = parts.served().appliedBytes();
+    if (loaded && stage != null && stage.position() == table.position()) {
+      logBytes += applied - seenAppliedBytes;
+    }
+    seenAppliedBytes = applied;
     if (merged && stage != null && stage.position() == table.position()) {
       trail.add(
           new Trail.Point(
@@ -246,7 +258,7 @@ final class Staging {
       if (step.kind() == Step.Kind.CHECKPOINT) {
         parts.served().restored();
       }
-      end(new Switched(to, verifiedPosition, sameHistory));
+      end(new Switched(to, logBytes, verifiedPosition, sameHistory));
     }
     return false;
   }
@@ -333,13 +345,16 @@ final class Staging {
     var changes = new ArrayList<Change>();
     long through = staged.position();
     long linked = chain;
-    while (changes.size() < REPLAY_PIECE && through < goal) {
+    long bytes = 0;
+    for (var slice = new Slice(REPLAY_PIECE); !slice.full() && through < goal; ) {
       Batch batch = reader.next(through);
       if (batch == null) {
         break;
       }
       Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
+      slice.add(batch);
       changes.addAll(batch.changes());
+      bytes += batch.packed().length;
       linked = batch.chain();
       through = batch.through();
     }
@@ -348,6 +363,7 @@ final class Staging {
     }
     staged.replay(changes, through);
     chain = linked;
+    logBytes += bytes;
     onApplied();
     return true;
   }

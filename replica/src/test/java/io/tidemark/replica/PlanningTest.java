@@ -10,10 +10,12 @@ import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Tags;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -85,8 +87,8 @@ class PlanningTest {
             parts, host.disk(), written::add, () -> CompletableFuture.completedFuture(null));
     checkpoints.find();
     sim.runFor(ofSeconds(1));
-    checkpoints.switched(
-        Step.delta(1, DELTA), new Manifest.Table(WholeLog.ID, 1, 1, 0, 0, table.digest(), 0, 0));
+    var loaded = new Manifest.Table(WholeLog.ID, 1, 1, 0, 0, table.digest(), 0, 0);
+    checkpoints.switched(Step.delta(1, DELTA), new Staging.Switched(loaded, 0, 0, true));
     sim.runFor(ofSeconds(15));
     checkpoints.housekeep();
     sim.runFor(ofSeconds(5));
@@ -96,6 +98,36 @@ class PlanningTest {
     checkpoints.housekeep();
     sim.runUntil(() -> !written.isEmpty(), ofSeconds(5));
     assertThat(checkpoints.problems()).isEmpty();
+  }
+
+  @Test
+  void aCheckpointIsDueByTheLogsTrueSizeThoughChangesUsedToBeSmall() {
+    var written = new ArrayList<Long>();
+    var checkpoints =
+        new Checkpoints(
+            parts, host.disk(), written::add, () -> CompletableFuture.completedFuture(null));
+    checkpoints.find();
+    sim.runFor(ofSeconds(1));
+    apply(Collections.nCopies(50_000, Change.increment("k", "n", 1)));
+    var loaded = new Manifest.Table(WholeLog.ID, 1, 0, table.position(), 0, table.digest(), 0, 0);
+    checkpoints.switched(
+        Step.checkpoint(SNAPSHOT.manifest()), new Staging.Switched(loaded, 0, 0, false));
+    sim.runFor(ofSeconds(20));
+
+    for (int megabytes = 1; megabytes <= 49; megabytes++) {
+      var noise = new byte[1 << 20];
+      sim.random().nextBytes(noise);
+      apply(List.of(Change.put(new byte[1], new Tags.Builder().put(new byte[1], noise).build())));
+      checkpoints.housekeep();
+      sim.runFor(ofSeconds(1));
+    }
+    assertThat(written).first().isEqualTo(50_000L);
+    assertThat(written).last().as("the log is kept from").matches(at -> at > 50_015);
+  }
+
+  private void apply(List<Change> changes) {
+    feed.save(changes);
+    parts.served().follow(() -> {});
   }
 
   private static Catalog rollout(double share) {

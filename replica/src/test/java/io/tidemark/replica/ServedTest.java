@@ -11,16 +11,19 @@ import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Where the table stops when many batches are at hand. Each batch here is one change. */
 class ServedTest {
-  private final Env env = new Simulation(1).host("subscriber").env();
+  private final Simulation sim = new Simulation(1);
+  private final Env env = sim.host("subscriber").env();
   private final Table table =
       new Table(TableSettings.defaults().withMemoryCapBytes(200 << 10), env.clock());
   private final WholeLog feed = new WholeLog();
@@ -81,6 +84,23 @@ class ServedTest {
     save(3, Change.put("large", Map.of("tag", "x".repeat(300 << 10))));
     assertThat(stops()).endsWith(3L);
     assertThat(served.block()).isEqualTo(Served.Block.MEMORY_FULL);
+  }
+
+  @Test
+  void unpacksOnlyAFewLargeChangesAtOnceAndAsksToGoOn() {
+    var wakes = new AtomicInteger();
+    try (var roomy = new Table(TableSettings.defaults(), env.clock())) {
+      var replaying = new Served(env, feed, roomy, wakes::incrementAndGet);
+      WholeLog.loadEmpty(roomy, replaying);
+      for (int i = 0; i < 20; i++) {
+        save(0, Change.put("large", Map.of("tag", "x".repeat(1 << 20))));
+      }
+      for (int slices = 1; roomy.position() < 20; slices++) {
+        assertThat(replaying.follow(() -> {})).hasSizeBetween(1, 3);
+        sim.runFor(Duration.ofMillis(1));
+        assertThat(wakes).hasValue(slices);
+      }
+    }
   }
 
   private List<Long> stops() {

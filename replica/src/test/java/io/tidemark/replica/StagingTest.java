@@ -90,11 +90,33 @@ class StagingTest {
     assertThat(table.position()).isEqualTo(3);
   }
 
+  @Test
+  void aStageReplaysOnlyAFewLargeChangesAtOnceAndCountsTheirLog() throws Exception {
+    WholeLog.loadEmpty(table, parts.served());
+    var to = new Manifest.Table(WholeLog.ID, 2, 0, 0, Batch.FIRST_CHAIN, table.digest(), 0, 0);
+    for (int i = 0; i < 60; i++) {
+      save(Change.put("k", Map.of("tag", "x".repeat(1 << 20))));
+    }
+    while (!parts.served().follow(() -> {}).isEmpty()) {}
+    Staging staging =
+        stage(Step.snapshot(2, store(to, new RowChunk(0, Shards.COUNT, new byte[0]))), 61);
+    sim.runUntil(() -> staging.level() != null, ofSeconds(5));
+    assertThat(staging.slices()).as("slices, of at most 16 MiB each").isGreaterThan(3);
+
+    save(Change.put("k", Map.of("tag", "new")));
+    parts.served().follow(staging::onApplied);
+    staging.release();
+    sim.runFor(ofSeconds(5));
+    assertThat(ends)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Staging.Switched.class,
+            end -> assertThat(end.logBytes()).isEqualTo(parts.served().appliedBytes()));
+  }
+
   /** Returns the chain after it. */
   private long save(Change change) {
-    long chain = feed.log.isEmpty() ? Batch.FIRST_CHAIN : feed.log.getLast().chain();
-    feed.log.add(Batch.of(feed.head(), chain, 0, List.of(Write.of(List.of(change)))));
-    return feed.log.getLast().chain();
+    return feed.save(List.of(change));
   }
 
   private static byte[] row(String value) {

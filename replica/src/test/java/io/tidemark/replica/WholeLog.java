@@ -4,6 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
@@ -11,12 +12,14 @@ import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.Feed;
+import io.tidemark.stream.log.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -62,6 +65,13 @@ final class WholeLog implements Feed {
     served.switched(ID, Batch.FIRST_CHAIN, false);
   }
 
+  /** Appends a batch of one write, and returns the chain after it. */
+  long save(List<Change> changes) {
+    long chain = log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
+    log.add(Batch.of(head(), chain, 0, List.of(Write.of(changes))));
+    return log.getLast().chain();
+  }
+
   @Override
   public long heldThrough(long after) {
     pricings++;
@@ -75,12 +85,12 @@ final class WholeLog implements Feed {
 
   @Override
   public long head() {
-    return log.size();
+    return log.isEmpty() ? 0 : log.getLast().through();
   }
 
   @Override
   public CompletableFuture<List<Batch>> read(long after) {
-    return CompletableFuture.completedFuture(log.subList((int) after, log.size()));
+    return CompletableFuture.completedFuture(Batches.after(log, after));
   }
 
   @Override

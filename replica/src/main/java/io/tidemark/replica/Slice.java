@@ -1,0 +1,34 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.MalformedException;
+
+/**
+ * Bounds how much of the log is unpacked at once, in changes and in bytes. Neither a count nor a
+ * packed size says what a batch takes on the heap. A batch is never split, so the last one may pass
+ * the bound.
+ */
+final class Slice {
+  private static final int RAW_BYTES = 2 << 20;
+
+  private long changesLeft;
+  private long bytesLeft = RAW_BYTES;
+
+  Slice(int changes) {
+    changesLeft = changes;
+  }
+
+  /** Is told of a batch before it is unpacked. */
+  void add(Batch batch) {
+    changesLeft -= batch.count();
+    try {
+      bytesLeft -= batch.rawLength();
+    } catch (MalformedException e) {
+      bytesLeft = 0; // Unpacking it fails too.
+    }
+  }
+
+  boolean full() {
+    return changesLeft <= 0 || bytesLeft <= 0;
+  }
+}

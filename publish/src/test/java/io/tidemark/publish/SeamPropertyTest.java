@@ -1,6 +1,7 @@
 package io.tidemark.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.publish.Guess;
@@ -37,9 +38,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random nights on a few hot rows with counters, where any change lost or doubled shows. */
 class SeamPropertyTest {
@@ -52,6 +55,9 @@ class SeamPropertyTest {
   private SplittableRandom random;
   private TestOrigin origin;
   private List<Logged> log;
+
+  /** Megabytes that change nothing, to be logged now and then. */
+  private @Nullable Change filler;
 
   /** Each version's rows at the position that it was rolled forward to. */
   private final List<Model> models = new ArrayList<>();
@@ -73,6 +79,20 @@ class SeamPropertyTest {
   @MethodSource("seeds")
   void anyBuildWithAnyStampTakesExactlyTheChangesThatItLacked(long seed) throws IOException {
     nights(seed, this::publishAnything);
+  }
+
+  /** A real night's log is read in many pieces, and a row's changes lie in several. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {0, 1, 2})
+  void aRowsChangesKeepTheirOrderHoweverFarApartTheyLie(long seed) throws IOException {
+    var noise = new SplittableRandom(seed);
+    String[] absent =
+        Stream.generate(() -> noise.ints(1000, '#', '{').mapToObj(Character::toString))
+            .map(letters -> letters.collect(joining()))
+            .limit(2800)
+            .toArray(String[]::new);
+    filler = Change.removeTags("nobody", absent);
+    nights(seed, seed == 0 ? this::publishAnything : this::publish);
   }
 
   private interface Nightly {
@@ -273,6 +293,9 @@ class SeamPropertyTest {
   private void traffic(int batches) {
     for (int left = batches; left > 0; left--) {
       origin.write(Stream.generate(this::write).limit(random.nextInt(1, 4)).toList());
+      if (filler != null && left % 6 == 0) {
+        origin.write(List.of(Write.of(List.of(filler))));
+      }
     }
   }
 

@@ -5,12 +5,10 @@ import io.tidemark.core.Change.Op;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,113 +20,107 @@ import org.jspecify.annotations.Nullable;
  * build's value, with the job's corrections, and takes the later increments that the build lacks.
  */
 final class Crossing {
-  private static final int NONE = -1;
+  /** A change's place in the log, and whether the build lacks it. */
+  private record Mark(long position, boolean lacking) {
+    static final Mark NONE = new Mark(-1, false);
+  }
 
-  private final List<Logged> changes;
-  private final Stamp stamp;
-  private final byte[] key;
+  private final long firstPosition;
 
-  /** By name, the index of the last change that sets or removes a tag, after the last replace. */
-  private final Map<ByteBuffer, Integer> overwrites = new HashMap<>();
+  /** By name, the last change that sets or removes a tag, after the last replace. */
+  private final Map<ByteBuffer, Mark> overwrites = new HashMap<>();
 
-  private int lastReplace = NONE;
+  private Mark lastReplace = Mark.NONE;
 
   /** The last change that decides whether the row exists, which removing tags never does. */
-  private int lastMaker = NONE;
+  private Mark lastMaker = Mark.NONE;
 
-  /** What brings a table with this stamp past a stretch of the log, in order for each row. */
-  static List<Change> needed(List<Logged> stretch, Stamp stamp, Rows table) {
-    if (stamp.offsets() == null) {
-      return stretch.stream().filter(stamp::lacks).map(Logged::change).toList();
-    }
-    var sinceFirstLacking = new HashMap<EncodedRow, List<Logged>>();
-    for (Logged logged : stretch) {
-      EncodedRow key = EncodedRow.ofKey(logged.change().key());
-      if (stamp.lacks(logged) || sinceFirstLacking.containsKey(key)) {
-        sinceFirstLacking.computeIfAbsent(key, _ -> new ArrayList<>()).add(logged);
-      }
-    }
-    var needed = new ArrayList<Change>();
-    sinceFirstLacking.forEach((key, own) -> {
-      if (own.stream().allMatch(stamp::lacks)) {
-        own.forEach(logged -> needed.add(logged.change()));
-      } else {
-        needed.addAll(new Crossing(own, stamp).over(table.get(key)));
-      }
-    });
-    return needed;
+  private boolean endsDeleted;
+  private boolean crossed;
+
+  /** Starts at the row's first change that the build lacks. */
+  Crossing(long firstPosition) {
+    this.firstPosition = firstPosition;
   }
 
-  private Crossing(List<Logged> changes, Stamp stamp) {
-    this.changes = changes;
-    this.stamp = stamp;
-    key = change(0).key();
-    for (int i = 0; i < changes.size(); i++) {
-      Op op = change(i).op().effect();
-      lastMaker = op == Op.REMOVE_TAGS ? lastMaker : i;
-      if (op.replaces()) {
-        lastReplace = i;
-        overwrites.clear();
-      } else if (op != Op.INCREMENT) {
-        for (TagCursor tag = change(i).tags().cursor(); tag.next(); ) {
-          overwrites.put(ByteBuffer.wrap(tag.name()), i);
-        }
+  /** Is shown each of the row's changes from that one on, in order. It keeps no values. */
+  void survey(Logged logged, boolean lacking) {
+    var mark = new Mark(logged.position(), lacking);
+    Op op = logged.change().op().effect();
+    crossed |= !lacking;
+    if (op != Op.REMOVE_TAGS) {
+      lastMaker = mark;
+      endsDeleted = op == Op.DELETE;
+    }
+    if (op.replaces()) {
+      lastReplace = mark;
+      overwrites.clear();
+    } else if (op != Op.INCREMENT) {
+      for (TagCursor tag = logged.change().tags().cursor(); tag.next(); ) {
+        overwrites.put(ByteBuffer.wrap(tag.name()), mark);
       }
     }
   }
 
-  private List<Change> over(@Nullable EncodedRow built) {
-    if (lacks(lastMaker) && change(lastMaker).op().effect() == Op.DELETE) {
-      return List.of(change(lastMaker));
-    }
-    var needed = new ArrayList<Change>();
-    if (lacks(lastMaker)) {
-      needed.add(Change.setTags(key, Tags.EMPTY));
-    }
-    if (built != null && lacks(lastReplace)) {
-      for (TagCursor tag = tags(built).cursor(); tag.next(); ) {
-        if (lacks(lastOverwrite(tag.name()))) {
-          needed.add(Change.removeTags(key, List.of(tag.name())));
-        }
+  /** Whether the build holds any of the changes that were surveyed. */
+  boolean crossed() {
+    return crossed;
+  }
+
+  /**
+   * After the whole survey, adds what is to be applied in the place of one of the row's changes.
+   *
+   * @param table still has the build's row when the first lacking change comes
+   */
+  void replace(Logged logged, boolean lacking, Rows table, List<Change> needed) {
+    if (lastMaker.lacking() && endsDeleted) {
+      if (logged.position() == lastMaker.position()) {
+        needed.add(logged.change());
       }
+      return;
     }
-    for (int i = Math.max(0, lastReplace); i < changes.size(); i++) {
-      Change part = partThatCounts(i);
+    byte[] key = logged.change().key();
+    if (logged.position() == firstPosition) {
+      prepare(key, table.get(EncodedRow.ofKey(key)), needed);
+    }
+    if (logged.position() >= Math.max(firstPosition, lastReplace.position())) {
+      Change part = partThatCounts(logged, lacking);
       if (!part.tags().equals(Tags.EMPTY)) {
         needed.add(part);
       }
     }
-    return needed;
+  }
+
+  /** Makes the row exist, and takes from it what a lacking put or delete has ended. */
+  private void prepare(byte[] key, @Nullable EncodedRow built, List<Change> needed) {
+    if (lastMaker.lacking()) {
+      needed.add(Change.setTags(key, Tags.EMPTY));
+    }
+    if (built != null && lastReplace.lacking()) {
+      for (TagCursor tag = tags(built).cursor(); tag.next(); ) {
+        if (lastOverwrite(tag.name()).lacking()) {
+          needed.add(Change.removeTags(key, List.of(tag.name())));
+        }
+      }
+    }
   }
 
   /** A change with only those of its tags that are to be applied. */
-  private Change partThatCounts(int index) {
-    Change change = change(index);
-    Predicate<byte[]> counts =
-        name -> {
-          int last = lastOverwrite(name);
-          return last <= index && (lacks(index) || lacks(last));
-        };
+  private Change partThatCounts(Logged logged, boolean lacking) {
+    Change change = logged.change();
     var tags = new Tags.Builder();
     for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
-      if (counts.test(tag.name())) {
+      Mark last = lastOverwrite(tag.name());
+      if (last.position() <= logged.position() && (lacking || last.lacking())) {
         tags.put(tag.name(), tag.value());
       }
     }
     Op op = change.op() == Op.PUT ? Op.SET_TAGS : change.op();
-    return new Change(op, key, tags.build(), change.by());
+    return new Change(op, change.key(), tags.build(), change.by());
   }
 
-  private int lastOverwrite(byte[] name) {
+  private Mark lastOverwrite(byte[] name) {
     return overwrites.getOrDefault(ByteBuffer.wrap(name), lastReplace);
-  }
-
-  private boolean lacks(int index) {
-    return index != NONE && stamp.lacks(changes.get(index));
-  }
-
-  private Change change(int index) {
-    return changes.get(index).change();
   }
 
   private static Tags tags(EncodedRow row) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Brings tables to one position, each by the changes that it lacks, in their place in the log's
@@ -92,24 +93,29 @@ public final class RollForward implements Closeable {
    */
   public Misfits apply(int partition, List<Rows> tables, List<Stamp> stamps) {
     var misfits = new Misfits();
-    spill.read(
-        partition,
-        records -> {
-          var changes = new ArrayList<Logged>();
-          for (var in = new Decoder(records); in.hasMore(); ) {
-            long position = in.varint();
-            String source = in.string();
-            long offset = source.isEmpty() ? position : in.varint();
-            changes.add(new Logged(position, source, offset, Change.decode(in)));
-          }
-          for (int i = 0; i < tables.size(); i++) {
-            Rows table = tables.get(i);
-            table.apply(
-                Crossing.needed(changes, stamps.get(i), table),
-                i == 0 ? misfits::see : (_, _) -> {});
-          }
-        });
+    Shortfall.Stretch stretch =
+        reader -> spill.read(partition, records -> reader.accept(decode(records)));
+    List<Shortfall> shortfalls =
+        IntStream.range(0, tables.size())
+            .mapToObj(i -> new Shortfall(stretch, stamps.get(i), tables.get(i)))
+            .toList();
+    stretch.forEachPiece(piece -> {
+      for (int i = 0; i < tables.size(); i++) {
+        tables.get(i).apply(shortfalls.get(i).in(piece), i == 0 ? misfits::see : (_, _) -> {});
+      }
+    });
     return misfits;
+  }
+
+  private static List<Logged> decode(byte[] records) {
+    var changes = new ArrayList<Logged>();
+    for (var in = new Decoder(records); in.hasMore(); ) {
+      long position = in.varint();
+      String source = in.string();
+      long offset = source.isEmpty() ? position : in.varint();
+      changes.add(new Logged(position, source, offset, Change.decode(in)));
+    }
+    return changes;
   }
 
   @Override

@@ -23,6 +23,9 @@ public final class Workers implements AutoCloseable {
   private static final int GROUP_BYTES = 2 << 20;
   private static final int GROUP_CHANGES = 50_000;
 
+  /** A stretch of log is unpacked, decoded, and then written into buffers that grow by doubling. */
+  private static final int COPIES = 8;
+
   private final int threads;
   private final ExecutorService pool;
 
@@ -36,27 +39,32 @@ public final class Workers implements AutoCloseable {
     return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 12));
   }
 
+  /** Work, and the memory that it needs until its result is taken. */
+  private record Task<T>(long bytes, Supplier<T> work) {}
+
+  private record Running<T>(long bytes, CompletableFuture<T> result) {}
+
   /**
-   * Runs tasks in parallel and takes their results in order. No task is still running on return.
+   * Runs tasks in parallel and takes their results in order. Those under way fit in a quarter of
+   * the heap, unless there is only one. No task is still running on return.
    *
-   * @param taskBytes the memory that one task needs, which bounds how many are under way
    * @param tasks gives the next task, or null after the last
    */
-  private <T> void inOrder(
-      Job job, long taskBytes, Supplier<@Nullable Supplier<T>> tasks, Consumer<T> results) {
-    long affordable = Runtime.getRuntime().maxMemory() / 4 / Math.max(1, taskBytes);
-    int window = Math.clamp(affordable, 1, 2 * threads);
-    HeapTarget.raiseFor(() -> run(job, window, tasks, results));
+  private <T> void inOrder(Job job, Supplier<@Nullable Task<T>> tasks, Consumer<T> results) {
+    HeapTarget.raiseFor(() -> run(job, tasks, results));
   }
 
-  private <T> void run(
-      Job job, int window, Supplier<@Nullable Supplier<T>> tasks, Consumer<T> results) {
-    var running = new ArrayDeque<CompletableFuture<T>>();
+  private <T> void run(Job job, Supplier<@Nullable Task<T>> tasks, Consumer<T> results) {
+    var running = new ArrayDeque<Running<T>>();
     try {
-      for (Supplier<T> task; (task = tasks.get()) != null; ) {
+      for (Task<T> task; (task = tasks.get()) != null; ) {
         job.check();
-        running.add(CompletableFuture.supplyAsync(task, pool));
-        if (running.size() == window) {
+        while (lacksRoom(running, task.bytes())) {
+          takeFirst(job, running, results);
+        }
+        running.add(new Running<>(task.bytes(), CompletableFuture.supplyAsync(task.work(), pool)));
+        // Making the next task may take memory too.
+        if (lacksRoom(running, task.bytes())) {
           takeFirst(job, running, results);
         }
       }
@@ -64,13 +72,18 @@ public final class Workers implements AutoCloseable {
         takeFirst(job, running, results);
       }
     } finally {
-      running.forEach(task -> task.handle((_, _) -> true).join());
+      running.forEach(task -> task.result().handle((_, _) -> true).join());
     }
   }
 
-  private static <T> void takeFirst(
-      Job job, Deque<CompletableFuture<T>> running, Consumer<T> results) {
-    T result = job.await(running.getFirst());
+  private <T> boolean lacksRoom(Deque<Running<T>> running, long bytes) {
+    long held = running.stream().mapToLong(Running::bytes).sum();
+    return running.size() == 2 * threads
+        || (!running.isEmpty() && held + bytes > Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  private static <T> void takeFirst(Job job, Deque<Running<T>> running, Consumer<T> results) {
+    T result = job.await(running.getFirst().result());
     running.removeFirst();
     results.accept(result);
   }
@@ -86,15 +99,18 @@ public final class Workers implements AutoCloseable {
     var next = new AtomicInteger();
     inOrder(
         job,
-        taskBytes,
         () -> {
           job.report(step, (double) next.get() / partitions);
-          return next.get() < partitions ? task.apply(next.getAndIncrement()) : null;
+          return next.get() < partitions
+              ? new Task<>(taskBytes, task.apply(next.getAndIncrement()))
+              : null;
         },
         results);
   }
 
-  /** Makes a task for each few megabytes of the batches that overlap a range of the log. */
+  /**
+   * Makes a task for each few unpacked megabytes of the batches that overlap a range of the log.
+   */
   public <T> void eachStretch(
       Job job,
       Log log,
@@ -105,7 +121,6 @@ public final class Workers implements AutoCloseable {
     Iterator<Batch> batches = log.range(after, through);
     inOrder(
         job,
-        4L * Block.FULL_BYTES,
         () -> {
           List<Batch> group = group(batches);
           if (group.isEmpty()) {
@@ -113,7 +128,9 @@ public final class Workers implements AutoCloseable {
           }
           job.report(
               "reading the log", (double) (group.getLast().after() - after) / (through - after));
-          return () -> task.apply(group);
+          long rawBytes = group.stream().mapToLong(Batch::rawLength).sum();
+          return new Task<>(
+              Math.max(4L * Block.FULL_BYTES, COPIES * rawBytes), () -> task.apply(group));
         },
         results);
   }
@@ -123,7 +140,7 @@ public final class Workers implements AutoCloseable {
     for (int bytes = 0, count = 0;
         bytes < GROUP_BYTES && count < GROUP_CHANGES && batches.hasNext(); ) {
       group.add(batches.next());
-      bytes += group.getLast().packed().length;
+      bytes += group.getLast().rawLength();
       count += group.getLast().count();
     }
     return group;

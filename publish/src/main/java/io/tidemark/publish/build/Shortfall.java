@@ -1,0 +1,61 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Change;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * What one partition of a table needs from a stretch of the log. The stretch comes in pieces, and a
+ * change in the last can decide the fate of one in the first, so all are surveyed before any is
+ * applied.
+ */
+final class Shortfall {
+  /** A partition's changes, which can be read any number of times. */
+  interface Stretch {
+    void forEachPiece(Consumer<List<Logged>> reader);
+  }
+
+  private final Stamp stamp;
+  private final Rows table;
+  private final Map<EncodedRow, Crossing> crossings = new HashMap<>();
+
+  Shortfall(Stretch stretch, Stamp stamp, Rows table) {
+    this.stamp = stamp;
+    this.table = table;
+    // A stamp by position holds nothing after a change that it lacks.
+    if (stamp.offsets() != null) {
+      stretch.forEachPiece(piece -> piece.forEach(this::survey));
+      crossings.values().removeIf(row -> !row.crossed());
+    }
+  }
+
+  private void survey(Logged logged) {
+    EncodedRow key = EncodedRow.ofKey(logged.change().key());
+    boolean lacking = stamp.lacks(logged);
+    Crossing row =
+        lacking
+            ? crossings.computeIfAbsent(key, _ -> new Crossing(logged.position()))
+            : crossings.get(key);
+    if (row != null) {
+      row.survey(logged, lacking);
+    }
+  }
+
+  /** What brings the table past the next piece, in order for each row. */
+  List<Change> in(List<Logged> piece) {
+    var needed = new ArrayList<Change>();
+    for (Logged logged : piece) {
+      Crossing row =
+          crossings.isEmpty() ? null : crossings.get(EncodedRow.ofKey(logged.change().key()));
+      if (row != null) {
+        row.replace(logged, stamp.lacks(logged), table, needed);
+      } else if (stamp.lacks(logged)) {
+        needed.add(logged.change());
+      }
+    }
+    return needed;
+  }
+}

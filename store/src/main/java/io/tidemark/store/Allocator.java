@@ -75,9 +75,29 @@ final class Allocator {
     spares.keep(most / 2, most);
   }
 
-  long allocate(int bytes) {
+  private static int cellBytes(int bytes) {
     int step = Math.max(8, Integer.highestOneBit(bytes - 1) >>> 3);
-    int cellBytes = bytes > LARGE_BYTES ? bytes : (bytes + step - 1) & -step;
+    return bytes > LARGE_BYTES ? bytes : (bytes + step - 1) & -step;
+  }
+
+  private boolean opensHuge(SizeClass sizeClass) {
+    return huge() && sizeClass.slabs > 0;
+  }
+
+  /** What {@link #allocate} would add to the resident bytes: nothing, if it has a free cell. */
+  long growthFor(int bytes) {
+    if (bytes > LARGE_BYTES) {
+      return Slab.wholePages(bytes);
+    }
+    SizeClass sizeClass = classes[classOf(cellBytes(bytes))];
+    if (!sizeClass.withRoom.isEmpty()) {
+      return sizeClass.withRoom.getFirst().growth();
+    }
+    return opensHuge(sizeClass) ? Space.UNIT_BYTES : Slab.wholePages(cellBytes(bytes));
+  }
+
+  long allocate(int bytes) {
+    int cellBytes = cellBytes(bytes);
     usedBytes += cellBytes;
     if (bytes > LARGE_BYTES) {
       Slab own = open(new Slab(cellBytes, 1));
@@ -90,7 +110,7 @@ final class Allocator {
     if (sizeClass.withRoom.isEmpty()) {
       Slab fresh =
           open(
-              huge() && sizeClass.slabs > 0
+              opensHuge(sizeClass)
                   ? new Slab(cellBytes, spares)
                   : new Slab(cellBytes, Space.UNIT_BYTES / cellBytes));
       residentBytes += fresh.residentBytes();

@@ -104,10 +104,12 @@ final class Editing {
           || row.changes.isEmpty()) {
         return placePartial(shard, row.keyHash, slot);
       }
-      long bytes = row.bytesAfter(shard);
-      engine.requireRoomToStage(bytes);
-      engine.rows.apply(row, shard, null);
-      return (int) bytes;
+      long usedBefore = engine.allocator.usedBytes();
+      var drafts = new ArrayList<Draft>(1);
+      engine.drafting.allOrNone(
+          engine::requireRoomToReplay, () -> drafts.add(engine.rows.draft(row, shard, null)));
+      engine.rows.link(drafts.getFirst());
+      return (int) Math.max(0, engine.allocator.usedBytes() - usedBefore);
     } catch (DivergedException e) {
       shard.markDamaged();
       return 0;

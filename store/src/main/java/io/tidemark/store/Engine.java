@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writer's machinery, which a table and its stage share, and the memory cap over it. */
@@ -22,6 +23,7 @@ final class Engine {
   final Reclaimer reclaimer;
   final Renewal renewal;
   final ShardWriter shards;
+  final Drafting drafting;
   final RowWriter rows;
   final Upkeep upkeep;
 
@@ -51,8 +53,9 @@ final class Engine {
     prefetch = new Prefetch(allocator, dictionary);
     reclaimer = new Reclaimer(allocator, pins, clock);
     renewal = new Renewal(allocator, reclaimer, dictionary);
-    shards = new ShardWriter(allocator, reclaimer, renewal);
-    rows = new RowWriter(shards, dictionary);
+    drafting = new Drafting(allocator, reclaimer);
+    shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
+    rows = new RowWriter(shards, drafting, dictionary);
     upkeep = new Upkeep(allocator, reclaimer, shards);
     Allocator memory = allocator;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
@@ -72,37 +75,49 @@ final class Engine {
     return reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
   }
 
-  /** Makes room for changes, at the expense of slow views and then of scans if it must. */
-  void requireRoomToApply(long bytes) {
-    if (!makeRoom(bytes, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR)) {
+  /** Makes room for a change's block, at the expense of slow views and then of scans if it must. */
+  void requireRoomToApply(int blockBytes) {
+    LongSupplier growth = () -> allocator.growthFor(blockBytes);
+    if (!makeRoom(growth, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR)) {
       reclaimer.expireScans();
-      require(bytes, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR);
+      require(growth, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR);
     }
+  }
+
+  /** Makes room for a block of a change to a stage alone. */
+  void requireRoomToReplay(int blockBytes) {
+    require(() -> allocator.growthFor(blockBytes), stageLimit(), viewLifetimeNanos);
   }
 
   void requireRoomToStage(long bytes) {
-    require(bytes, capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT, viewLifetimeNanos);
+    require(() -> bytes, stageLimit(), viewLifetimeNanos);
   }
 
-  private void require(long bytes, long limit, long lifetimeNanos) {
-    if (!makeRoom(bytes, limit, lifetimeNanos)) {
+  private long stageLimit() {
+    return capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT;
+  }
+
+  private void require(LongSupplier growth, long limit, long lifetimeNanos) {
+    if (!makeRoom(growth, limit, lifetimeNanos)) {
       throw new TableFullException(
           "the table takes %d bytes, and %d more would not fit under its memory cap of %d"
-              .formatted(takenBytes(), bytes, capBytes));
+              .formatted(takenBytes(), growth.getAsLong(), capBytes));
     }
   }
 
-  private boolean makeRoom(long bytes, long limit, long lifetimeNanos) {
+  private boolean makeRoom(LongSupplier growth, long limit, long lifetimeNanos) {
     Runnable free = freeShared;
-    if (free != null && takenBytes() + bytes + sharedBytes > limit) {
+    if (free != null && takenBytes() + growth.getAsLong() + sharedBytes > limit) {
       free.run();
       freeShared = null;
     }
-    boolean more = true;
-    while (more && takenBytes() + bytes > limit) {
+    for (boolean more = true; takenBytes() + growth.getAsLong() > limit; ) {
+      if (!more) {
+        return false;
+      }
       more = reclaimer.reclaim(1000, lifetimeNanos) <= 0;
     }
-    return takenBytes() + bytes <= limit;
+    return true;
   }
 
   void close() {

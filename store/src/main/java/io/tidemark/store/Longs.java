@@ -18,6 +18,10 @@ final class Longs {
     return values[--size];
   }
 
+  void clear() {
+    size = 0;
+  }
+
   int size() {
     return size;
   }

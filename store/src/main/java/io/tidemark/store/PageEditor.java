@@ -20,6 +20,7 @@ final class PageEditor {
   private record Touched(Encoder before, RowDraft draft) {}
 
   private final ShardWriter shards;
+  private final Drafting drafting;
   private final ImageReader reader;
   private final ImagePacker packer;
   private final Encoder firstRead = new Encoder(0);
@@ -37,8 +38,9 @@ final class PageEditor {
   private int anomalies;
   private Digest difference = Digest.ZERO;
 
-  PageEditor(ShardWriter shards, ImageReader reader, ImagePacker packer) {
+  PageEditor(ShardWriter shards, Drafting drafting, ImageReader reader, ImagePacker packer) {
     this.shards = shards;
+    this.drafting = drafting;
     this.reader = reader;
     this.packer = packer;
   }
@@ -129,7 +131,7 @@ final class PageEditor {
     carry(copied, Pages.count(list, end), inherits);
     for (int place : touched.keySet()) {
       if (inherits && place % 2 == 1) {
-        shards.retirePage(Pages.page(list, place / 2));
+        drafting.replace(Pages.page(list, place / 2));
       }
     }
     difference = difference.forKey(row.key, 0, row.key.length);

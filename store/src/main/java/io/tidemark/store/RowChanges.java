@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,23 +37,6 @@ final class RowChanges implements Comparable<RowChanges> {
 
   int shard() {
     return Shards.of(keyHash);
-  }
-
-  /** An upper bound on the size of the row's next image in this shard. */
-  long bytesAfter(Shard shard) {
-    long bytes = Block.HEADER_BYTES;
-    try {
-      long slot = shard.find(keyHash, key);
-      bytes += slot == 0 ? 0 : ImageReader.canonicalBytes(Slot.address(slot));
-    } catch (DivergedException | MalformedException e) {
-      return 0;
-    }
-    for (Change change : changes) {
-      boolean replaces = change.op().replaces();
-      bytes = (replaces ? Block.HEADER_BYTES : bytes) + change.size() + 4;
-    }
-    // Pages have headers of their own.
-    return bytes + bytes / 8;
   }
 
   @Override

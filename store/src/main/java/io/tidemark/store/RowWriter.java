@@ -22,28 +22,22 @@ final class RowWriter {
   private final Encoder loaded = new Encoder(0);
   private final TagList loadedParts = new TagList();
   private final Encoder packed = new Encoder(0);
-  private long anomalies;
 
-  RowWriter(ShardWriter shards, Dictionary dictionary) {
+  RowWriter(ShardWriter shards, Drafting drafting, Dictionary dictionary) {
     this.shards = shards;
     this.dictionary = dictionary;
     reader = new ImageReader(dictionary);
     packer = new ImagePacker(dictionary);
-    pages = new PageEditor(shards, reader, packer);
-  }
-
-  /** How many changes have met a non-number, an overflow or the row limit, in any version. */
-  long anomalies() {
-    return anomalies;
+    pages = new PageEditor(shards, drafting, reader, packer);
   }
 
   /**
-   * Applies a row's changes, and returns the difference that they make. A row that cannot be read
-   * marks its shard as damaged.
+   * Writes the image that a row's changes lead to, within {@link Drafting#allOrNone}. A row that
+   * cannot be read marks its shard as damaged.
    *
    * @param sharer a twin that holds the same image, and is to get the same new one
    */
-  Totals apply(RowChanges row, Shard shard, @Nullable Shard sharer) {
+  Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
     try {
       long previous = shard.find(row.keyHash, row.key);
       if (previous != 0 && !shards.genuine(previous, shard.number)) {
@@ -53,42 +47,52 @@ final class RowWriter {
       if (Slot.live(previous) && Pages.paged(image) && pages.draft(row, image)) {
         boolean inherits = sharer != null || !ShardWriter.sharedWithTwin(shard, previous);
         long slot = pages.write(row, previous, inherits);
-        anomalies += pages.anomalies();
-        return link(shard, sharer, previous, slot, inherits, pages.difference());
+        return new Draft(
+            shard, sharer, previous, slot, inherits, pages.difference(), pages.anomalies());
       }
       if (Slot.live(previous) && splice(row, image)) {
         long slot =
             shards.newImage(row.keyHash, previous, true, packed.array(), 0, packed.length());
-        anomalies += splicer.anomalies();
         var difference = new Totals(splicer.difference(row.key), 0, splicer.grownBytes());
-        return link(shard, sharer, previous, slot, false, difference);
+        return new Draft(shard, sharer, previous, slot, false, difference, splicer.anomalies());
       }
       Totals before = totalsOf(previous);
-      if (Slot.live(previous) && !row.changes.getFirst().op().replaces()) {
-        reader.readRow(image, loaded.length(0), loadedParts);
-        editor.load(loaded.array(), 0, loaded.length());
-      } else {
-        editor.loadAbsent(row.key);
-        loadedParts.clear();
-      }
-      for (Change change : row.changes) {
-        if (editor.apply(change) != RowEditor.Outcome.APPLIED) {
-          anomalies++;
-        }
-      }
+      int anomalies = edit(row, previous);
       if (!editor.exists() && !Slot.live(previous)) {
-        return Totals.NONE;
+        return new Draft(shard, sharer, previous, 0, false, Totals.NONE, anomalies);
       }
       Totals after =
           editor.exists() ? Totals.ofRow(editor.array(), 0, editor.length()) : Totals.NONE;
       long slot = write(row.keyHash, previous, editor.exists(), editor.array(), editor.length());
-      return link(shard, sharer, previous, slot, false, after.minus(before));
+      return new Draft(shard, sharer, previous, slot, false, after.minus(before), anomalies);
     } catch (DivergedException | MalformedException e) {
-      shard.markDamaged();
-      if (sharer != null) {
-        sharer.markDamaged();
+      markDamaged(shard, sharer);
+      return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0);
+    }
+  }
+
+  /** Leaves the changed row in {@code editor}, and returns how many changes went amiss. */
+  private int edit(RowChanges row, long previous) {
+    if (Slot.live(previous) && !row.changes.getFirst().op().replaces()) {
+      reader.readRow(Slot.address(previous), loaded.length(0), loadedParts);
+      editor.load(loaded.array(), 0, loaded.length());
+    } else {
+      editor.loadAbsent(row.key);
+      loadedParts.clear();
+    }
+    int anomalies = 0;
+    for (Change change : row.changes) {
+      if (editor.apply(change) != RowEditor.Outcome.APPLIED) {
+        anomalies++;
       }
-      return Totals.NONE;
+    }
+    return anomalies;
+  }
+
+  private static void markDamaged(Shard shard, @Nullable Shard sharer) {
+    shard.markDamaged();
+    if (sharer != null) {
+      sharer.markDamaged();
     }
   }
 
@@ -113,20 +117,26 @@ final class RowWriter {
         packed.length(0).bytes(row.key));
   }
 
-  private Totals link(
-      Shard shard,
-      @Nullable Shard sharer,
-      long previous,
-      long slot,
-      boolean inherits,
-      Totals difference) {
-    shards.link(shard, previous, slot, inherits);
-    shard.count(difference);
-    if (sharer != null) {
-      shards.link(sharer, previous, slot, inherits);
-      sharer.count(difference);
+  /** Puts a draft in its indexes, and returns the difference that it makes. */
+  Totals link(Draft draft) {
+    if (draft.slot() == 0) {
+      return Totals.NONE;
     }
-    return difference;
+    try {
+      link(draft, draft.shard());
+      if (draft.sharer() != null) {
+        link(draft, draft.sharer());
+      }
+      return draft.difference();
+    } catch (DivergedException | MalformedException e) {
+      markDamaged(draft.shard(), draft.sharer());
+      return Totals.NONE;
+    }
+  }
+
+  private void link(Draft draft, Shard shard) {
+    shards.link(shard, draft.previous(), draft.slot(), draft.inherits());
+    shard.count(draft.difference());
   }
 
   private long write(long keyHash, long previous, boolean exists, byte[] row, int length) {

@@ -18,14 +18,16 @@ final class ShardWriter {
   private static final int REBUILT_PERCENT = 55;
 
   private final Allocator allocator;
+  private final Drafting drafting;
   private final Reclaimer reclaimer;
   private final Renewal renewal;
 
   /** Shards in which tombstones have piled up. */
   final BitSet untidy = new BitSet();
 
-  ShardWriter(Allocator allocator, Reclaimer reclaimer, Renewal renewal) {
+  ShardWriter(Allocator allocator, Drafting drafting, Reclaimer reclaimer, Renewal renewal) {
     this.allocator = allocator;
+    this.drafting = drafting;
     this.reclaimer = reclaimer;
     this.renewal = renewal;
   }
@@ -36,7 +38,7 @@ final class ShardWriter {
   }
 
   private long newBlock(int shard, long previous, int length) {
-    long block = allocator.allocate(Block.HEADER_BYTES + length);
+    long block = drafting.allocate(Block.HEADER_BYTES + length);
     Block.writeHeader(block, reclaimer.step(), previous, shard, length);
     return block;
   }
@@ -156,7 +158,7 @@ final class ShardWriter {
     }
   }
 
-  void retirePage(long page) {
+  private void retirePage(long page) {
     if (genuinePage(page)) {
       reclaimer.retire(page);
     }
@@ -261,7 +263,7 @@ final class ShardWriter {
   /** The header goes along, so views and scans take the copy for the block itself. */
   private long copyOf(long block) {
     int bytes = Block.HEADER_BYTES + Block.length(block);
-    long copy = allocator.allocate(bytes);
+    long copy = drafting.allocate(bytes);
     MemorySegment.copy(MEMORY, block, MEMORY, copy, bytes);
     renewal.onWritten(copy);
     return copy;

@@ -43,9 +43,17 @@ final class Slab {
   long take() {
     int cell = books.take();
     used++;
-    residentBytes =
-        Math.max(residentBytes, ((cell + 1L) * cellBytes + PAGE_BYTES - 1) & -PAGE_BYTES);
+    residentBytes = Math.max(residentBytes, wholePages((cell + 1L) * cellBytes));
     return address + (long) cell * cellBytes;
+  }
+
+  /** What {@link #take} would add to the resident bytes. */
+  long growth() {
+    return Math.max(0, wholePages((used + 1L) * cellBytes) - residentBytes);
+  }
+
+  static long wholePages(long bytes) {
+    return (bytes + PAGE_BYTES - 1) & -PAGE_BYTES;
   }
 
   boolean wants(long block) {

@@ -6,6 +6,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -145,7 +146,7 @@ public final class Stage {
    * Applies the changes after the stage's position to the stage alone. A stage with a delta must
    * not pass the table.
    *
-   * @throws TableFullException if they might not fit; the stage has then not changed
+   * @throws TableFullException if they do not fit; the stage has then not changed
    */
   public void replay(List<Change> changes, long through) {
     seal();
@@ -154,9 +155,10 @@ public final class Stage {
     List<RowChanges> rows = RowChanges.group(changes);
     engine.prefetch.rows(rows, shards);
     rows.removeIf(row -> !staged(row));
-    engine.requireRoomToStage(
-        rows.stream().mapToLong(row -> row.bytesAfter(shards[row.shard()])).sum());
-    rows.forEach(this::applyAlone);
+    var drafts = new ArrayList<Draft>(rows.size());
+    engine.drafting.allOrNone(
+        engine::requireRoomToReplay, () -> rows.forEach(row -> drafts.add(draftAlone(row))));
+    link(drafts);
     position = through;
     table.publish();
     engine.reclaim(2 * rows.size());
@@ -212,8 +214,14 @@ public final class Stage {
     }
   }
 
-  private void applyAlone(RowChanges row) {
-    count(engine.rows.apply(row, shards[row.shard()], null));
+  private Draft draftAlone(RowChanges row) {
+    return engine.rows.draft(row, shards[row.shard()], null);
+  }
+
+  /** Takes drafts that are the stage's alone. */
+  void link(List<Draft> drafts) {
+    drafts.sort(Draft.LINK_ORDER);
+    drafts.forEach(draft -> count(engine.rows.link(draft)));
   }
 
   /** A view of the staged state, which opens only while the stage is {@link #whole}. */
@@ -327,17 +335,13 @@ public final class Stage {
     return phase == Phase.SEALED && table.loaded() && position == table.position();
   }
 
-  /** The memory that the row's changes need in a level stage, beyond what the table needs. */
-  long ownBytesAfter(RowChanges row) {
-    return forked(row.shard()) && !shared(row) ? row.bytesAfter(shards[row.shard()]) : 0;
-  }
-
   /**
-   * Does the stage's part of changes that the table is about to apply. Returns the staged shard if
-   * it is to share the table's new image.
+   * Drafts the stage's part of changes that the table is about to apply. Returns the staged shard
+   * instead if it is to share the table's new image.
    */
-  @Nullable Shard takeOrShare(RowChanges row, boolean level) {
+  @Nullable Shard draftOrShare(RowChanges row, List<Draft> own) {
     int number = row.shard();
+    boolean level = followsTable();
     if (!forked(number) || (replaced.get(number) && !level)) {
       return null;
     }
@@ -345,12 +349,12 @@ public final class Stage {
       return shards[number];
     }
     if (level) {
-      applyAlone(row);
+      own.add(draftAlone(row));
     }
     return null;
   }
 
-  /** The table has changed a row, in this shard and in any that {@link #takeOrShare} returned. */
+  /** The table has changed a row, in this shard and in any that {@link #draftOrShare} returned. */
   void onApplied(int shard, @Nullable Shard sharer, Totals difference) {
     if (sharer != null || !forked(shard)) {
       count(difference);

@@ -9,6 +9,7 @@ import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -182,7 +183,7 @@ public final class Table implements AutoCloseable {
   /**
    * Shows all the changes at once. A sealed stage at the table's position takes them too.
    *
-   * @throws TableFullException if they might not fit; neither table nor stage has then changed
+   * @throws TableFullException if they do not fit; neither table nor stage has then changed
    */
   public void apply(List<Change> changes, long through) {
     requireWhole();
@@ -191,25 +192,36 @@ public final class Table implements AutoCloseable {
     List<RowChanges> rows = RowChanges.group(changes);
     engine.prefetch.rows(rows, shards);
     Stage level = stage != null && stage.followsTable() ? stage : null;
-    long bytes = 0;
-    for (RowChanges row : rows) {
-      bytes += row.bytesAfter(shards[row.shard()]) + (level == null ? 0 : level.ownBytesAfter(row));
-    }
-    engine.requireRoomToApply(bytes);
+    var drafts = new ArrayList<Draft>(rows.size());
+    var stageDrafts = new ArrayList<Draft>();
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
+    try {
+      engine.drafting.allOrNone(
+          engine::requireRoomToApply,
+          () -> {
+            for (RowChanges row : rows) {
+              Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
+              drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
+            }
+          });
+    } catch (TableFullException e) {
+      torn = false;
+      throw e;
+    }
     steps.add(position, engine.reclaimer.step());
-    for (RowChanges row : rows) {
+    drafts.sort(Draft.LINK_ORDER);
+    for (Draft draft : drafts) {
       midway.run();
-      Shard shard = shards[row.shard()];
-      Shard sharer = stage == null ? null : stage.takeOrShare(row, level != null);
-      long anomaliesBefore = engine.rows.anomalies();
-      Totals difference = engine.rows.apply(row, shard, sharer);
-      anomalies += engine.rows.anomalies() - anomaliesBefore;
+      Totals difference = engine.rows.link(draft);
+      anomalies += draft.anomalies();
       totals = totals.plus(difference);
       if (stage != null) {
-        stage.onApplied(row.shard(), sharer, difference);
+        stage.onApplied(draft.shard().number, draft.sharer(), difference);
       }
+    }
+    if (level != null) {
+      level.link(stageDrafts);
     }
     position = through;
     shrinking.observe(totals.rowBytes(), through);

@@ -3,6 +3,7 @@ package io.tidemark.store;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static io.tidemark.store.Fixtures.settle;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,14 +11,19 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryTest {
   private static final long CAP_BYTES = 64 << 20;
@@ -115,6 +121,73 @@ class MemoryTest {
     assertThat(table.digest()).isEqualTo(digest);
     assertThat(table.position()).isEqualTo(ROWS);
     assertThat(Model.read(table.newView().open(), "user-1")).isNotNull();
+  }
+
+  /** As text, each table is larger than its cap. */
+  @ParameterizedTest(name = "{0} rows of {1} tags")
+  @CsvSource({"8000, 40", "40, 8000"})
+  void aWriteThatTouchesEveryRowNeedsOnlyTheRoomThatItTakes(int rows, int tags) {
+    try (Table small = Fixtures.emptyTable(Fixtures.SETTINGS.withMemoryCapBytes(7 << 20), clock)) {
+      var counters = new HashMap<String, String>();
+      for (int tag = 0; tag < tags; tag++) {
+        counters.put("segment-%05d".formatted(tag), "" + (1_799_000_000 + tag * 17 % 5000));
+      }
+      Tags row = Tags.of(counters);
+      var increments = new ArrayList<Change>();
+      for (int i = 0; i < rows; i++) {
+        apply(small, Change.put(("user-" + i).getBytes(UTF_8), row));
+        increments.add(Change.increment("user-" + i, "n", 1));
+      }
+      assertThat(small.rowBytes()).isGreaterThan(7 << 20);
+      for (int round = 0; round < 3; round++) {
+        small.apply(increments, small.position() + rows);
+        assertThat(small.memoryBytes()).isLessThanOrEqualTo(7 << 20);
+      }
+      assertThat(Model.read(small.newView().open(), "user-7")).containsEntry("n", "3");
+    }
+  }
+
+  @Test
+  void aRefusedWriteLeavesNothingInTheTableOrItsStage() {
+    var model = new Model();
+    var wide = new HashMap<String, String>();
+    IntStream.range(0, 500).forEach(tag -> wide.put("t" + tag, "x".repeat(100)));
+    model.rows.putAll(Map.of("shared", wide, "own", wide));
+    Fixtures.load(table, model);
+    model.rows.put("own", Map.of("v", "staged"));
+    Stage stage = table.stage(9, table.position());
+    stage.replace(model.snapshot(0, Shards.COUNT));
+    Digest staged = stage.digest();
+    Digest served = table.digest();
+    settle(table);
+    long before = table.memoryBytes();
+
+    var edits = List.of(Change.increment("shared", "t7", 1), Change.increment("own", "n", 1));
+    var changes = new ArrayList<>(edits);
+    IntStream.range(0, 22).forEach(i -> changes.add(put("large-" + i, 3 << 20)));
+    for (int tries = 0; tries < 3; tries++) {
+      assertThatThrownBy(() -> table.apply(changes, 24)).isInstanceOf(TableFullException.class);
+      assertThatThrownBy(() -> stage.replay(changes, 24)).isInstanceOf(TableFullException.class);
+      settle(table);
+    }
+    assertThat(table.memoryBytes()).isLessThan(before + (64 << 10));
+    assertThat(table.anomalies()).isZero();
+    assertThat(table.digest()).isEqualTo(served);
+    assertThat(stage.digest()).isEqualTo(staged);
+
+    table.apply(edits, 2);
+    assertThat(IntStream.range(0, Shards.COUNT))
+        .allMatch(shard -> table.scrub(shard) && stage.scrub(shard));
+  }
+
+  @Test
+  void aDeletedRowComesBackInTheWriteThatGrowsItsIndex() {
+    List<String> keys = Fixtures.crowdedKeys(40, 1);
+    apply(table, put(keys.getLast(), 10));
+    apply(table, Change.delete(keys.getLast()));
+    table.apply(keys.stream().map(key -> put(key, 10)).toList(), 42);
+    assertThat(table.scrub(0)).isTrue();
+    assertThat(table.rows()).isEqualTo(40);
   }
 
   @Test

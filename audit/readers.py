@@ -19,14 +19,27 @@ def summary(table: Table) -> Event:
 class Reader:
     def __init__(self, cluster: Cluster, node: Node) -> None:
         self.cluster, self.node = cluster, node
+        self.dump_due = threading.Event()
 
     def poll(self, done: threading.Event) -> None:
         ways: dict[Callable[[], object], float]
-        ways = {self.read: 1, self.redis: 0.5, self.status: 0.3, self.dump: 150 / self.cluster.rows}
+        ways = {self.read: 1, self.redis: 0.5, self.status: 0.3, self.ask_for_dump: 150 / self.cluster.rows}
         if self.node.role == "origin":
             ways = {self.read: 1, self.fleet: 0.2, self.recent_log: 0.03}
         while not done.wait(0.02 if self.node.role == "origin" else 0.01):
             random.choices(list(ways), list(ways.values()))[0]()
+
+    def ask_for_dump(self) -> None:
+        """Only once the node serves, or the dump could seem to have been answered before a refusal."""
+        if self.read():
+            self.dump_due.set()
+
+    def keep_dumping(self, done: threading.Event) -> None:
+        """A dump can take seconds, in which the other reads must go on."""
+        while not done.is_set():
+            if self.dump_due.wait(0.1):
+                self.dump()
+                self.dump_due.clear()
 
     def begin(self, via: str) -> Event:
         return {"node": self.node.name, "life": self.node.life, "via": via, "t0": now()}
@@ -39,13 +52,14 @@ class Reader:
     def keys(self) -> list[str]:
         return FIXED_KEYS + [f"u{random.randrange(8)}", f"u{random.randrange(8, self.cluster.rows)}"]
 
-    def read(self) -> None:
+    def read(self) -> bool:
         began, keys = self.begin("http"), self.keys()
         status, answer = request(self.node.host, "POST /v1/read", {"keys": keys})
         if status == 200:
             self.end("read", began, **answer | {"rows": dict(zip(keys, answer["rows"], strict=True))})
         elif status and self.node.role != "origin":
             self.end("refusal", began, error=answer["error"])
+        return status == 200
 
     def redis(self) -> None:
         began, keys = self.begin("redis"), self.keys()
@@ -76,6 +90,7 @@ class Reader:
         if status == 200:
             head, rows = lines[0], lines[1:]
             state = {"version": head["version"], "position": head["position"], "count": head["rows"]}
+            state |= {field: head[field] for field in STANDING if field in head}
             self.end("read", began, digest=sum(row_hash(row["key"], row["tags"]) for row in rows), **state)
 
     def fleet(self) -> None:

@@ -217,7 +217,8 @@ class Run:
         cluster = self.cluster
         for node in cluster.nodes:
             cluster.start(node)
-        readers = [self.spawn(Reader(cluster, n).poll, self.stop_readers) for n in cluster.of("origin", "sidecar")]
+        polled = [Reader(cluster, node) for node in cluster.of("origin", "sidecar")]
+        readers = [self.spawn(job, self.stop_readers) for each in polled for job in (each.poll, each.keep_dumping)]
         self.wait(lambda: self.unready("origin"))
         self.pipeline.first()
         ends = dict.fromkeys(SOURCES, -1)

@@ -10,11 +10,13 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ final class Links {
 
   /** Less than this is sent sooner than a new link is made. */
   private static final int BACKLOG_BYTES = 32 << 10;
+
+  /** How much of a snapshot is encoded ahead of the link. The rest is shared with its holder. */
+  private static final int AHEAD_BYTES = 2 << 20;
 
   private static final byte[] PING = {};
 
@@ -79,11 +84,7 @@ final class Links {
 
   void send(int to, Envelope envelope) {
     int peer = to < settings.rank() ? to : to - 1;
-    Link link =
-        outgoing.get(2 * peer + (envelope.message() instanceof Message.InLine ? 1 : 0)).link;
-    if (link != null) {
-      link.send(envelope.encode());
-    }
+    outgoing.get(2 * peer + (envelope.message() instanceof Message.InLine ? 1 : 0)).send(envelope);
   }
 
   void tick(long now) {
@@ -128,7 +129,7 @@ final class Links {
   /** A former leader's entries are of use to nobody, and its answers would wait behind them. */
   void dropBacklog(long now) {
     for (Outgoing out : outgoing) {
-      if (out.link != null && out.link.queuedBytes() > BACKLOG_BYTES) {
+      if (out.link != null && (out.link.queuedBytes() > BACKLOG_BYTES || !out.unsent.isEmpty())) {
         out.drop();
         out.dial(now);
       }
@@ -146,6 +147,9 @@ final class Links {
     private final String address;
     private @Nullable Link link;
 
+    /** A snapshot's pieces that are not yet encoded, and what must follow them. */
+    private final Queue<Envelope> unsent = new ArrayDeque<>();
+
     /** When to give up the link, or to dial if there is none. */
     private long deadline;
 
@@ -156,11 +160,33 @@ final class Links {
       this.address = address;
     }
 
+    void send(Envelope envelope) {
+      if (link != null) {
+        unsent.add(envelope);
+        flush();
+      }
+    }
+
+    private void flush() {
+      while (link != null
+          && !unsent.isEmpty()
+          && !(unsent.element().message() instanceof Message.Piece
+              && link.queuedBytes() >= AHEAD_BYTES)) {
+        link.send(unsent.remove().encode());
+      }
+    }
+
+    @Override
+    public void onDrained() {
+      flush();
+    }
+
     void review(long now) {
       if (now >= deadline) {
         drop();
         dial(now);
       }
+      flush();
     }
 
     void dial(long now) {
@@ -170,6 +196,7 @@ final class Links {
     }
 
     void drop() {
+      unsent.clear();
       if (link != null) {
         link.close();
         link = null;
@@ -194,6 +221,7 @@ final class Links {
     @Override
     public void onClose(String reason) {
       link = null;
+      unsent.clear();
       deadline = env.clock().nanos() + REDIAL_NANOS;
       problem = reason;
     }

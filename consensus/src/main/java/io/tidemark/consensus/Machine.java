@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Rope;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ public interface Machine {
   void apply(EntryId id, byte[] entry);
 
   /** Jumps ahead to a snapshot: this member's own as it starts, or the leader's. */
-  void restore(EntryId last, byte[] state);
+  void restore(EntryId last, Rope state);
 
   /**
    * Captures the state as of the last entry applied. The future completes, on any thread, once the
@@ -25,7 +26,7 @@ public interface Machine {
    * within a second. That must not wait for further commits, since a member that is 256 MiB past
    * its snapshot takes no more entries.
    */
-  @Nullable CompletableFuture<byte[]> snapshot();
+  @Nullable CompletableFuture<Rope> snapshot();
 
   /** Called whenever the status has changed. */
   void onStatus(Status status);

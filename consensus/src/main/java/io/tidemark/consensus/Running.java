@@ -13,6 +13,7 @@ import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
@@ -266,7 +267,7 @@ final class Running implements Output {
       return;
     }
     snapshotAt = env.clock().nanos() + CHORES_NANOS;
-    CompletableFuture<byte[]> capture = machine.snapshot();
+    CompletableFuture<Rope> capture = machine.snapshot();
     if (capture == null) {
       return;
     }

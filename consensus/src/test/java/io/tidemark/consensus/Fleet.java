@@ -5,6 +5,7 @@ import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
@@ -36,6 +37,11 @@ final class Fleet {
 
   /** 2,000 changes a second, of 100 bytes each. */
   int writeBytes = 800;
+
+  int stateBytes = 600_000;
+
+  /** The most that any link has had waiting. */
+  long mostQueuedBytes;
 
   private final Deque<Long> unsaved = new ArrayDeque<>();
   private long saved;
@@ -215,15 +221,15 @@ final class Fleet {
     }
 
     @Override
-    public void restore(EntryId last, byte[] state) {
+    public void restore(EntryId last, Rope state) {
       restores++;
-      lastWrite = ByteBuffer.wrap(state).getLong();
+      lastWrite = ByteBuffer.wrap(state.toBytes()).getLong();
     }
 
     @Override
-    public CompletableFuture<byte[]> snapshot() {
+    public CompletableFuture<Rope> snapshot() {
       return CompletableFuture.completedFuture(
-          ByteBuffer.allocate(600_000).putLong(lastWrite).array());
+          Rope.of(ByteBuffer.allocate(stateBytes).putLong(lastWrite).array()));
     }
 
     @Override
@@ -247,12 +253,16 @@ final class Fleet {
 
       @Override
       public Link connect(String address, Plane plane, Link.Receiver receiver) {
+        Link link = env.network().connect(address, plane, receiver);
         return new LossyLink(
             env,
-            env.network().connect(address, plane, receiver),
+            link,
             () -> loss,
             Origin.this::queueNanos,
-            Origin.this::stallsBefore);
+            frame -> {
+              mostQueuedBytes = Math.max(mostQueuedBytes, link.queuedBytes());
+              return stallsBefore(frame);
+            });
       }
     }
   }

@@ -78,6 +78,25 @@ class RaftDriverTest {
   }
 
   @Test
+  void aLargeSnapshotIsEncodedOnlyAsTheLinkTakesItAndIsReadBackFromDisk() {
+    var fleet = new Fleet(seed, 3);
+    fleet.stateBytes = 12 << 20;
+    fleet.settle().sim.runFor(ofSeconds(6));
+    Origin wiped = fleet.follower();
+    wiped.host.powerLoss();
+    wiped.host.disk().wipe();
+    wiped.start();
+    awaitCaughtUp(fleet, wiped);
+    assertThat(wiped.restores).isOne();
+    assertThat(fleet.mostQueuedBytes).isBetween(1L << 20, 3L << 20);
+
+    fleet.sim.runFor(ofSeconds(1));
+    wiped.start();
+    awaitCaughtUp(fleet, wiped);
+    assertThat(wiped.restores).isEqualTo(2);
+  }
+
+  @Test
   void aHandOverCostsLittleAndGoesOnlyToAnHeir() {
     var fleet = new Fleet(seed, 3).settle();
     Origin heir = fleet.follower();

@@ -1,9 +1,13 @@
 package io.tidemark.formats;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,5 +42,15 @@ public final class Json {
     MAPPER.writeValue(bytes, value);
     bytes.write('\n');
     return bytes.toByteArray();
+  }
+
+  /** The same for a value that is too large to spell in memory. The stream stays open. */
+  public static void write(OutputStream out, Object value) throws IOException {
+    try {
+      MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, value);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
+    out.write('\n');
   }
 }

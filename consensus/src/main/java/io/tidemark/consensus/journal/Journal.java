@@ -10,6 +10,7 @@ import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -142,7 +143,7 @@ public final class Journal implements Closeable {
       byte[] bytes = disk.load(SNAPSHOT);
       return bytes == null
           ? Snapshot.NONE
-          : Decoder.whole(bytes, in -> new Snapshot(EntryId.decode(in), in.bytes()));
+          : Decoder.whole(bytes, in -> new Snapshot(EntryId.decode(in), Rope.of(in.bytes())));
     } catch (MalformedException e) {
       throw new DamageException("the snapshot is damaged");
     }
@@ -219,9 +220,9 @@ public final class Journal implements Closeable {
   }
 
   private void save(Snapshot snapshot) throws IOException {
-    var out = new Encoder(snapshot.state().length + 40);
+    var out = new Encoder();
     snapshot.last().encode(out);
-    disk.save(SNAPSHOT, out.bytes(snapshot.state()).toBytes());
+    disk.save(SNAPSHOT, out.varint(snapshot.state().length()).toBytes(), snapshot.state());
   }
 
   /** Does not block. */

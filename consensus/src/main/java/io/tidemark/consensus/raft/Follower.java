@@ -10,7 +10,7 @@ import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.TakeOver;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.Rope;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ final class Follower implements Role {
   private long statedSynced = -1;
   private boolean answerDue;
   private EntryId arriving = EntryId.NONE;
-  private Encoder pieces = new Encoder(0);
+  private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
   private long busyUntil;
   private long announced = -1;
@@ -143,13 +143,13 @@ final class Follower implements Role {
   private void onPiece(Piece piece) {
     if (piece.offset() == 0) {
       arriving = piece.last();
-      pieces = new Encoder(piece.bytes().length);
+      pieces = new Rope.Builder();
     }
     if (!piece.last().equals(arriving) || piece.offset() != pieces.length()) {
       self.note(Event.DROPPED_A_STRAY_PIECE);
       return;
     }
-    if (pieces.raw(piece.bytes()).length() < piece.size()) {
+    if (pieces.share(piece.bytes().toBytes(), piece.bytes().length()).length() < piece.size()) {
       return;
     }
     if (log.has(arriving) || arriving.index() < log.base().index()) {
@@ -157,12 +157,12 @@ final class Follower implements Role {
     } else {
       self.requireUncommitted(arriving.index());
       self.note(Event.INSTALLED_SNAPSHOT);
-      self.storage.install(new Snapshot(arriving, pieces.toBytes()), self.commit());
+      self.storage.install(new Snapshot(arriving, pieces.build()), self.commit());
     }
     matched = Math.max(matched, arriving.index());
     leaderCommit = Math.max(leaderCommit, arriving.index());
     arriving = EntryId.NONE;
-    pieces = new Encoder(0);
+    pieces = new Rope.Builder();
   }
 
   /** This is the only place that acknowledges, and it states only what the disk has reported. */

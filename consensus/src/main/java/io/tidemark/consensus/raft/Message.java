@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import io.tidemark.core.Rope;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ public sealed interface Message {
       implements FromLeader, InLine {}
 
   /** A stretch of a snapshot of {@code size} bytes. */
-  record Piece(long term, EntryId last, int size, int offset, byte[] bytes)
+  record Piece(long term, EntryId last, int size, int offset, Rope bytes)
       implements FromLeader, InLine {}
 
   record Commit(long term, long commit) implements FromLeader, InLine {}

@@ -3,6 +3,7 @@ package io.tidemark.consensus.raft;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Rope;
 
 /** The messages' encoding. An index may be -1, so one more is written. */
 final class Messages {
@@ -55,7 +56,7 @@ final class Messages {
       }
       case Message.Piece m -> {
         m.last().encode(out.u8(10).varint(m.term()));
-        out.varint(m.size()).varint(m.offset()).bytes(m.bytes());
+        out.varint(m.size()).varint(m.offset()).bytes(m.bytes().toBytes());
       }
       case Message.Commit m -> out.u8(11).varint(m.term()).varint(m.commit() + 1);
       case Message.TakeOver m -> m.last().encode(out.u8(12).varint(m.term()));
@@ -107,7 +108,7 @@ final class Messages {
               EntryId.decode(in),
               in.upTo(Integer.MAX_VALUE),
               in.upTo(Integer.MAX_VALUE),
-              in.bytes());
+              Rope.of(in.bytes()));
       case 11 -> new Message.Commit(in.varint(), in.varint() - 1);
       case 12 -> new Message.TakeOver(in.varint(), EntryId.decode(in));
       case 13 -> new Message.Ack(in.varint(), in.i64(), in.varint() - 1, in.varint() - 1);

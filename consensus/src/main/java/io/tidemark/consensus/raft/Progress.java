@@ -8,7 +8,7 @@ import io.tidemark.consensus.raft.Message.Commit;
 import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
-import java.util.Arrays;
+import io.tidemark.core.Rope;
 import java.util.List;
 
 /**
@@ -159,16 +159,15 @@ final class Progress {
   private void sendSnapshot() {
     self.note(Event.SENT_SNAPSHOT);
     Snapshot snapshot = self.storage.snapshot();
-    byte[] state = snapshot.state();
+    Rope state = snapshot.state();
     int offset = 0;
     do {
-      int end = offset + Math.min(state.length - offset, self.sizes.messageBytes());
-      byte[] bytes = Arrays.copyOfRange(state, offset, end);
-      self.send(peer, new Piece(self.term(), snapshot.last(), state.length, offset, bytes));
-      offset = end;
-    } while (offset < state.length);
+      Rope bytes = state.slice(offset, self.sizes.messageBytes());
+      self.send(peer, new Piece(self.term(), snapshot.last(), state.length(), offset, bytes));
+      offset += bytes.length();
+    } while (offset < state.length());
     sent = snapshot.last();
     resumed = sent.index();
-    snapshotBytes = state.length;
+    snapshotBytes = state.length();
   }
 }

@@ -13,6 +13,7 @@ import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
 import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Rope;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimDisk;
@@ -71,7 +72,7 @@ class JournalTest {
 
   private static Write snapshot(long term, long index, long purgeThrough) {
     return new Write.OfSnapshot(
-        new Snapshot(new EntryId(term, index), new byte[] {9}), purgeThrough);
+        new Snapshot(new EntryId(term, index), Rope.of(new byte[] {9})), purgeThrough);
   }
 
   private static void write(Disk disk, Settings settings, List<Write> writes) throws IOException {
@@ -227,7 +228,7 @@ class JournalTest {
     var state =
         new Stored(
             new Ballot(ID, 4, "b"),
-            new Snapshot(new EntryId(3, 45), new byte[] {7}),
+            new Snapshot(new EntryId(3, 45), Rope.of(new byte[] {7})),
             base,
             entries(2, 40, 3, 60).entries());
     boolean finished = false;

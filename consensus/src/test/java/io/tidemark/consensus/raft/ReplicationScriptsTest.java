@@ -14,6 +14,7 @@ import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.TakeOver;
 import io.tidemark.consensus.raft.Message.Vote;
+import io.tidemark.core.Rope;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -230,7 +231,7 @@ class ReplicationScriptsTest {
 
   @Test
   void aSnapshotThatTheLogPassesThroughOnlyCommits() {
-    var follower = new Solo(1, 1, 1, 1).hear(B, new Piece(1, id(1, 2), 1, 0, new byte[1]));
+    var follower = new Solo(1, 1, 1, 1).hear(B, new Piece(1, id(1, 2), 1, 0, Rope.of(new byte[1])));
     assertThat(follower.terms()).hasSize(4);
     assertThat(follower.commit()).isEqualTo(2);
   }
@@ -238,16 +239,16 @@ class ReplicationScriptsTest {
   @Test
   void anyOtherSnapshotReplacesTheLogAndIsAcknowledgedOnceSynced() {
     var follower = new Solo(1, 1, 1, 1);
-    follower.hear(B, new Piece(2, id(2, 2), 2, 0, new byte[] {5}));
+    follower.hear(B, new Piece(2, id(2, 2), 2, 0, Rope.of(new byte[] {5})));
     follower
-        .hear(B, new Piece(2, id(2, 2), 2, 1, new byte[] {6}))
+        .hear(B, new Piece(2, id(2, 2), 2, 1, Rope.of(new byte[] {6})))
         .hear(B, append(2, 2, id(2, 2), 2));
     assertThat(follower.terms()).containsExactly(2);
     assertThat(follower.said(Ack.class)).isEmpty();
     assertThat(follower.raft.nextCommitted())
         .matches(next ->
             next instanceof Committed.Jump jump
-                && Arrays.equals(jump.snapshot().state(), new byte[] {5, 6}));
+                && Arrays.equals(jump.snapshot().state().toBytes(), new byte[] {5, 6}));
     assertThat(follower.sync().said(Ack.class)).extracting(Ack::synced).containsExactly(2L, 3L);
     follower.hear(B, append(2, 2, id(1, 0), 1));
     assertThat(follower.said(Reject.class))

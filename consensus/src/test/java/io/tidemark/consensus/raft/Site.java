@@ -2,6 +2,7 @@ package io.tidemark.consensus.raft;
 
 import io.tidemark.consensus.FaultyDisk;
 import io.tidemark.consensus.journal.Journal;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimHost;
 import java.io.IOException;
@@ -302,7 +303,9 @@ final class Site implements Output {
         }
         case Committed.Jump(Snapshot snapshot) -> {
           applied = snapshot.last();
-          state = ByteBuffer.wrap(snapshot.state()).getLong(snapshot.state().length - Long.BYTES);
+          state =
+              ByteBuffer.wrap(snapshot.state().toBytes())
+                  .getLong(snapshot.state().length() - Long.BYTES);
         }
       }
       if (!foreign) {
@@ -317,7 +320,7 @@ final class Site implements Output {
       Runnable take =
           () -> {
             snapshotting = false;
-            raft.onSnapshot(new Snapshot(due, bytes));
+            raft.onSnapshot(new Snapshot(due, Rope.of(bytes)));
           };
       after(random.nextLong(50_000), () -> input(take));
     }

@@ -2,6 +2,7 @@ package io.tidemark.core.io;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Rope;
 import io.tidemark.core.Shards;
 import java.io.Closeable;
 import java.io.IOException;
@@ -121,10 +122,30 @@ public interface Disk {
 
   /** Replaces a small file durably and in one step, with a checksum behind its content. */
   default void save(String name, byte[] content) throws IOException {
-    var out = new Encoder().raw(content).i64(Shards.hash(content, 0, content.length));
+    save(name, new byte[0], Rope.of(content));
+  }
+
+  /** The same for a large content behind a head, which it copies only a step at a time. */
+  default void save(String name, byte[] head, Rope rest) throws IOException {
+    int stepBytes = 1 << 20;
+    var hash = Shards.KEY_HASHER.hashStream();
+    var out = new Encoder().raw(head);
     try (File file = open(name + ".new")) {
       file.truncate(0);
-      file.write(0, out.array(), 0, out.length());
+      long position = 0;
+      int done = 0;
+      do {
+        Rope step = rest.slice(done, stepBytes);
+        done += step.length();
+        out.raw(step.toBytes());
+        hash.putBytes(out.array(), 0, out.length());
+        if (done == rest.length()) {
+          out.i64(hash.getAsLong());
+        }
+        file.write(position, out.array(), 0, out.length());
+        position += out.length();
+        out.length(0);
+      } while (done < rest.length());
       file.sync();
     }
     rename(name + ".new", name);

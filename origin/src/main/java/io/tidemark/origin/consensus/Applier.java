@@ -5,6 +5,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
+import io.tidemark.core.Rope;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -192,13 +193,13 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
    * The state as it is now. A snapshot holds no changes, so it completes only once this member's
    * log has them all on disk, and fails while that has a gap.
    */
-  synchronized CompletableFuture<byte[]> snapshot() {
+  synchronized CompletableFuture<Rope> snapshot() {
     if (!catchUp.isLogWhole()) {
       // Raft stops taking entries far past a snapshot, so this cannot wait for a tick.
       catchUp.fill(control.logAfter(), ledger.head(), ledger.chain());
       return CompletableFuture.failedFuture(new IOException("the log has a gap"));
     }
-    byte[] state = ledger.snapshot();
+    Rope state = ledger.capture();
     return feed.sync().thenApply(_ -> state);
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.ledger.Outcome;
@@ -108,14 +109,14 @@ final class Replication implements Machine, EntryBatcher.Log {
   }
 
   @Override
-  public void restore(EntryId last, byte[] state) {
+  public void restore(EntryId last, Rope state) {
     requireOwnLog();
-    lane.run(ApplyLane.HEAVY, () -> applier.restore(state), _ -> {});
+    lane.run(ApplyLane.HEAVY, () -> applier.restore(state.toBytes()), _ -> {});
   }
 
   @Override
-  public CompletableFuture<byte[]> snapshot() {
-    var taken = new CompletableFuture<CompletableFuture<byte[]>>();
+  public CompletableFuture<Rope> snapshot() {
+    var taken = new CompletableFuture<CompletableFuture<Rope>>();
     lane.run(ApplyLane.HEAVY, applier::snapshot, taken::complete);
     return taken.thenCompose(durable -> durable);
   }

@@ -8,6 +8,7 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Rope;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
 public final class Ledger {
+  /** How many of a named writer's latest numbers a retry is answered for. */
+  public static final int NUMBERS_KEPT = Writers.KEPT;
+
   private static final int OLD_FORMAT = 2;
   private static final int FORMAT = 4;
   private static final int MARKS = 4;
@@ -332,16 +336,26 @@ public final class Ledger {
     return seed;
   }
 
+  /** The {@link #capture} in one array. */
   public byte[] snapshot() {
-    var out = new Encoder().u8(FORMAT).varint(index).optional(logId, (id, to) -> to.uuid(id));
+    return capture().toBytes();
+  }
+
+  /** The state as it is now, which shares its bulk with the ledger. */
+  public Rope capture() {
+    var rope = new Rope.Builder();
+    Encoder out = rope.encoder();
+    out.u8(FORMAT).varint(index).optional(logId, (id, to) -> to.uuid(id));
     out.varint(head).i64(chain).varint(wallMillis).list(marks, (mark, to) -> to.varint(mark));
-    writers.encode(out);
+    writers.encode(rope);
     sources.encode(out);
     herald.encode(out.optional(seed, Seed::encode));
     feeds.encode(out);
     bookmarks.encode(out);
     out.optional(lastErasureBatch, BatchId::encode);
-    return out.bytes(control.snapshot()).toBytes();
+    byte[] rest = control.snapshot();
+    out.varint(rest.length);
+    return rope.share(rest, rest.length).build();
   }
 
   /** Moves to a snapshot's state, unless the ledger is already past it. */
@@ -356,6 +370,8 @@ public final class Ledger {
       chain = in.i64();
       wallMillis = in.varint();
       marks = in.list(Decoder::varint);
+      // The heap need not have room for the old writers beside the new.
+      writers = new Writers();
       writers = Writers.decode(in);
       sources = Sources.decode(in, format);
       if (format > OLD_FORMAT) {

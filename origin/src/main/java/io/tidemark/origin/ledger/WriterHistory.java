@@ -3,16 +3,22 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** One writer's latest writes, at 16 bytes each: ten thousand writers keep ten million. */
+/**
+ * One writer's latest writes, at 16 bytes each: ten thousand writers keep ten million. A snapshot
+ * shares them until the writer's next write, so the heap holds them twice at most.
+ */
 final class WriterHistory {
   private static final int COUNT_BITS = 17;
+  private static final int WRITE_BYTES = 2 * Long.BYTES;
 
   /** In place of positions: a write to a former log, whose fingerprint did not come along. */
   private static final long UNKNOWN = -1;
@@ -21,7 +27,10 @@ final class WriterHistory {
   private final TreeMap<Long, List<Receipt.Fault>> faults = new TreeMap<>();
 
   /** A fingerprint and the packed positions for each write, by its number modulo {@code kept}. */
-  private long[] ring = {};
+  private ByteBuffer ring = ByteBuffer.allocate(0);
+
+  /** Whether a snapshot has the ring, which then must not change. */
+  private boolean shared;
 
   private long lastSeq;
   private long usedAtMillis;
@@ -39,12 +48,11 @@ final class WriterHistory {
     var history = new WriterHistory(kept, nowMillis);
     history.lastSeq = lastSeq;
     int slots = (int) Math.min(lastSeq, kept);
-    history.ring = new long[2 * slots];
-    Arrays.fill(history.ring, UNKNOWN);
+    history.ring = ByteBuffer.allocate(history.usedBytes());
+    Arrays.fill(history.ring.array(), (byte) UNKNOWN);
     for (int back = 0; back < Math.min(slots, latest.length); back++) {
       int slot = history.slot(lastSeq - back);
-      history.ring[slot] = latest[latest.length - 1 - back];
-      history.ring[slot + 1] = 0;
+      history.ring.putLong(slot, latest[latest.length - 1 - back]).putLong(slot + Long.BYTES, 0);
     }
     return history;
   }
@@ -53,8 +61,8 @@ final class WriterHistory {
   long[] latest(int most) {
     long after = Math.max(lastSeq - Math.min(most, kept), faults.isEmpty() ? 0 : faults.lastKey());
     return LongStream.rangeClosed(after + 1, lastSeq)
-        .filter(seq -> ring[slot(seq) + 1] != UNKNOWN)
-        .map(seq -> ring[slot(seq)])
+        .filter(seq -> positions(seq) != UNKNOWN)
+        .map(seq -> ring.getLong(slot(seq)))
         .toArray();
   }
 
@@ -67,14 +75,13 @@ final class WriterHistory {
     if (seq > lastSeq) {
       return refuse(Reason.SKIPPED_NUMBER, seq, "skips a number");
     }
-    if (seq < 1 || seq <= lastSeq - kept || ring[slot(seq) + 1] == UNKNOWN) {
+    if (seq < 1 || seq <= lastSeq - kept || positions(seq) == UNKNOWN) {
       return refuse(Reason.NUMBER_TOO_OLD, seq, "is too old to check against what was saved");
     }
-    int slot = slot(seq);
-    if (ring[slot] != claim.fingerprint()) {
+    if (ring.getLong(slot(seq)) != claim.fingerprint()) {
       return refuse(Reason.REUSED_NUMBER, seq, "was already used for other changes");
     }
-    long packed = ring[slot + 1];
+    long packed = positions(seq);
     int count = (int) (packed & ((1 << COUNT_BITS) - 1));
     return new Outcome.Saved(
         new Receipt(packed >>> COUNT_BITS, count, faults.getOrDefault(seq, List.of())));
@@ -88,11 +95,13 @@ final class WriterHistory {
   /** Records the next write. */
   void add(long fingerprint, Receipt receipt, long nowMillis) {
     int slot = slot(++lastSeq);
-    if (slot == ring.length) {
-      ring = Arrays.copyOf(ring, Math.clamp(2L * slot, 2, 2 * kept));
+    if (shared || slot == ring.capacity()) {
+      int bytes = Math.min(2 * usedBytes(), WRITE_BYTES * kept);
+      ring = ByteBuffer.wrap(Arrays.copyOf(ring.array(), bytes));
+      shared = false;
     }
-    ring[slot] = fingerprint;
-    ring[slot + 1] = receipt.after() << COUNT_BITS | receipt.count();
+    ring.putLong(slot, fingerprint);
+    ring.putLong(slot + Long.BYTES, receipt.after() << COUNT_BITS | receipt.count());
     faults.remove(lastSeq - kept);
     if (!receipt.faults().isEmpty()) {
       faults.put(lastSeq, receipt.faults());
@@ -101,7 +110,15 @@ final class WriterHistory {
   }
 
   private int slot(long seq) {
-    return 2 * (int) ((seq - 1) % kept);
+    return WRITE_BYTES * (int) ((seq - 1) % kept);
+  }
+
+  private long positions(long seq) {
+    return ring.getLong(slot(seq) + Long.BYTES);
+  }
+
+  private int usedBytes() {
+    return WRITE_BYTES * (int) Math.min(lastSeq, kept);
   }
 
   long lastSeq() {
@@ -112,11 +129,10 @@ final class WriterHistory {
     return usedAtMillis;
   }
 
-  void encode(Encoder out) {
-    out.varint(usedAtMillis).varint(lastSeq);
-    for (int i = 0; i < 2 * Math.min(lastSeq, kept); i++) {
-      out.i64(ring[i]);
-    }
+  void encode(Rope.Builder rope) {
+    Encoder out = rope.encoder().varint(usedAtMillis).varint(lastSeq);
+    rope.share(ring.array(), usedBytes());
+    shared = true;
     out.list(
         faults.entrySet(),
         (entry, to) -> to.varint(entry.getKey()).list(entry.getValue(), Receipt.Fault::encode));
@@ -126,8 +142,7 @@ final class WriterHistory {
     var history = new WriterHistory(kept, in.varint());
     history.lastSeq = in.varint();
     Decoder.require(history.lastSeq >= 0, "negative write number");
-    history.ring = new long[2 * (int) Math.min(history.lastSeq, kept)];
-    Arrays.setAll(history.ring, _ -> in.i64());
+    history.ring = ByteBuffer.wrap(in.raw(history.usedBytes()));
     for (int left = in.count(); left > 0; left--) {
       history.faults.put(in.varint(), in.list(Receipt.Fault::decode));
     }

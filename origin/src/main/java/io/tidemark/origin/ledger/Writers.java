@@ -5,6 +5,7 @@ import io.tidemark.api.write.Submission;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -105,11 +106,14 @@ final class Writers {
     named.put(from.name(), WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis));
   }
 
-  void encode(Encoder out) {
-    out.varint(opened);
+  void encode(Rope.Builder rope) {
+    Encoder out = rope.encoder().varint(opened);
     for (var writers : List.of(named, generated)) {
-      out.list(
-          writers.entrySet(), (entry, to) -> entry.getValue().encode(to.string(entry.getKey())));
+      out.varint(writers.size());
+      writers.forEach((name, history) -> {
+        out.string(name);
+        history.encode(rope);
+      });
     }
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.consensus.raft.Stored;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.origin.ledger.Entry;
 import java.io.IOException;
@@ -80,7 +81,7 @@ public final class RatisImport {
   /** Before anything is changed, so that the old release can still open the folder. */
   private static void requireRoom(Disk disk, Stored state, Settings settings) throws IOException {
     long needed =
-        state.snapshot().state().length
+        state.snapshot().state().length()
             + state.entries().stream().mapToLong(entry -> entry.bytes().length + 16).sum()
             + 2L * settings.sizes().segmentBytes();
     long free = disk.freeBytes();
@@ -115,7 +116,7 @@ public final class RatisImport {
     Snapshot snapshot =
         old == null
             ? Snapshot.NONE
-            : new Snapshot(new EntryId(old.term(), old.index()), old.bytes());
+            : new Snapshot(new EntryId(old.term(), old.index()), Rope.of(old.bytes()));
     UUID stated = statedLogId(log);
     if (stated == null) {
       return Stored.EMPTY; // No write or command ever reached it.

@@ -70,7 +70,7 @@ class RatisImportTest {
         .isEqualTo(RatisLog.NOBODY.equals(old.vote()) ? Ballot.NOBODY : old.vote());
     assertThat(now.last())
         .isEqualTo(new EntryId(old.entries().getLast().term(), old.entries().getLast().index()));
-    assertThat(now.snapshot().state())
+    assertThat(now.snapshot().state().toBytes())
         .isEqualTo(old.snapshot() == null ? new byte[0] : old.snapshot().bytes());
     assertThat(now.entries()).hasSameSizeAs(old.entries());
     for (int i = 0; i < old.entries().size(); i++) {

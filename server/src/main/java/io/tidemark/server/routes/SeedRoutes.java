@@ -12,6 +12,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.ledger.Ledger;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
@@ -36,8 +37,10 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
 
   private static final int PART_BYTES = Limits.BATCH_BYTES - (4 << 20);
 
+  private static final int CURSOR_BYTES = 256;
+
   public void register(HttpServer http) {
-    http.get("/v1/cursors", Permission.PUBLISH, _ -> cursors());
+    http.get("/v1/cursors", Permission.PUBLISH, this::cursors);
     http.get("/v1/seed", Permission.OBSERVE, _ -> describe());
     http.post("/v1/seed", Permission.ADMIN, this::sow);
     http.post(
@@ -60,11 +63,12 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
         : null;
   }
 
-  private Response cursors() {
+  private Response cursors(Request request) {
     UUID logId = sync();
     if (awaited() != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
     }
+    request.hold(heapBytes(member.cursors(0)));
     Cursors cursors;
     try {
       cursors = CleanCursors.take(() -> member.cursors(Integer.MAX_VALUE), site);
@@ -72,7 +76,16 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
       throw Errors.explain(e);
     }
     String chain = ExportRoutes.chainAt(cursors.position(), site);
-    return Response.json(new LogCursors(logId, cursors, chain));
+    var answer = new LogCursors(logId, cursors, chain);
+    return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+  }
+
+  /** About what these cursors take once they have their fingerprints. */
+  private static long heapBytes(Cursors bare) {
+    return (long) CURSOR_BYTES * (bare.sources().size() + bare.writers().size())
+        + bare.writers().stream()
+            .mapToLong(writer -> Long.BYTES * Math.min(writer.seq(), Ledger.NUMBERS_KEPT))
+            .sum();
   }
 
   private Response sow(Request request) throws IOException {

@@ -59,7 +59,9 @@ class Rerun(Run):
         for node in self.cluster.servers:
             self.cluster.start(node)
         for node in self.cluster.of("sidecar"):
-            self.spawn(Reader(self.cluster, node).poll, self.stop_readers)
+            reader = Reader(self.cluster, node)
+            self.spawn(reader.poll, self.stop_readers)
+            self.spawn(reader.keep_dumping, self.stop_readers)
         self.wait(lambda: self.unready("origin"))
         self.pipeline.first()
         self.level()

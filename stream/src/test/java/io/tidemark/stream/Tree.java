@@ -7,6 +7,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
@@ -15,9 +16,12 @@ import io.tidemark.simkit.TappedLink;
 import io.tidemark.stream.tree.Up;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,6 +44,12 @@ final class Tree {
 
   /** Is shown every message that a relay sends a child. */
   Consumer<byte[]> onMessageDown = _ -> {};
+
+  /** May change what a relay answers on the history plane. */
+  BiFunction<String, byte[], byte[]> onAnswer = (_, answer) -> answer;
+
+  /** The relays' ends of the links on which they have sent something to a child. */
+  final Set<Link> relayLinks = new LinkedHashSet<>();
 
   /** How many connections from children the relays have taken. */
   int linksAccepted;
@@ -114,7 +124,7 @@ final class Tree {
     relays.put(
         name,
         new Relay(
-            tapped(host.env()),
+            tapped(name, host.env()),
             relayBulks.get(name),
             host.disk().folder("log"),
             node,
@@ -123,21 +133,30 @@ final class Tree {
     return relays.get(name);
   }
 
-  private Env tapped(Env env) {
+  private Env tapped(String name, Env env) {
     Executor workers =
         task -> {
           if (!relayDisksHang) {
             env.workers().execute(task);
           }
         };
+    Env answering =
+        TappedLink.around(
+            new Env(env.clock(), env.loop(), workers, env.network(), env.random()),
+            (plane, end) -> plane == Plane.HISTORY && end == TappedLink.End.ACCEPTED,
+            (answer, link) -> {
+              relayLinks.add(link);
+              link.send(onAnswer.apply(name, answer));
+            });
     return TappedLink.around(
-        new Env(env.clock(), env.loop(), workers, env.network(), env.random()),
+        answering,
         (plane, end) -> {
           boolean child = plane == Plane.STREAM && end == TappedLink.End.ACCEPTED;
           linksAccepted += child ? 1 : 0;
           return child;
         },
         (message, link) -> {
+          relayLinks.add(link);
           onMessageDown.accept(message);
           link.send(message);
         });

@@ -54,6 +54,12 @@ final class Connections {
     return progressNanos;
   }
 
+  /** When anything last came from this node. */
+  long heardNanos(Node node) {
+    Connection connection = connections.get(node);
+    return connection == null ? Long.MIN_VALUE : connection.heardNanos;
+  }
+
   void closeAll() {
     List.copyOf(connections.values()).forEach(connection -> connection.onClose("closed"));
   }
@@ -63,6 +69,7 @@ final class Connections {
     final Link link;
     final Map<Long, Open> open = new LinkedHashMap<>();
     long quietSinceNanos;
+    long heardNanos = Long.MIN_VALUE;
     boolean closed;
 
     Connection(Node node) {
@@ -88,12 +95,14 @@ final class Connections {
       }
       open.remove(response.id());
       quietSinceNanos = env.clock().nanos();
+      heardNanos = quietSinceNanos;
       asked.then().accept(response.answer());
     }
 
     @Override
     public void onProgress() {
       progressNanos = env.clock().nanos();
+      heardNanos = progressNanos;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
@@ -18,17 +19,21 @@ import io.tidemark.core.io.Loop;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Slice;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +59,7 @@ public final class History {
   private final Supplier<List<Node>> sources;
   private final Connections connections;
   private final StretchCache cache;
+  private final Unfinished unfinished;
   private final long aheadChanges;
   private final Map<Long, CompletableFuture<List<Batch>>> diskReads = new HashMap<>();
   private final TreeMap<Long, Fetch> fetches = new TreeMap<>();
@@ -68,6 +74,12 @@ public final class History {
   private long dropped;
 
   private @Nullable Node lastToAnswer;
+
+  /** The large batch that is being fetched. Others wait for it, which bounds their memory. */
+  private CompletableFuture<?> assembling = completedFuture(null);
+
+  /** The sources whose slices made a damaged batch, since one was last sound. */
+  private final Set<Node> suspects = new HashSet<>();
 
   /** The sources are those to ask for what this node lacks, best first. */
   public History(
@@ -86,6 +98,7 @@ public final class History {
     this.sources = sources;
     this.connections = new Connections(env, role);
     this.cache = new StretchCache(settings.windowBytes(role));
+    this.unfinished = new Unfinished(env);
     this.aheadChanges = settings.sealedChanges();
   }
 
@@ -128,12 +141,20 @@ public final class History {
     return read(after, through, false);
   }
 
+  /** Keeps the start of a large batch, so that only its rest is fetched. */
+  public void keep(Assembly assembly) {
+    unfinished.keep(assembly);
+  }
+
+  /** As {@link #read}, but gives nothing unless it is in memory. */
+  List<Batch> readMemory(long after, long through) {
+    List<Batch> batches = live.window().read(after, through, Batches.READ_BYTES);
+    return batches.isEmpty() ? cache.read(after, through) : batches;
+  }
+
   /** As {@link #read}, but gives nothing rather than ask upstream. */
   public CompletableFuture<List<Batch>> readHeld(long after, long through) {
-    List<Batch> batches = live.window().read(after, through, Batches.READ_BYTES);
-    if (batches.isEmpty()) {
-      batches = cache.read(after, through);
-    }
+    List<Batch> batches = readMemory(after, through);
     if (!batches.isEmpty()
         || !log.held().hasAfter(after)
         || (role == Role.RELAY && log.isStalled())) {
@@ -162,6 +183,7 @@ public final class History {
     era++;
     dropped = 0;
     cache.clear();
+    unfinished.clear();
     diskReads.clear();
     fetches.clear();
     connections.closeAll();
@@ -247,7 +269,16 @@ public final class History {
 
   private CompletableFuture<List<Batch>> fetch(long after, long through, boolean takesSealed) {
     int askedIn = era;
-    return ask(new HistoryRequest.Log(after, through, takesSealed))
+    return askLog(after, through, takesSealed)
+        .thenCompose(reply -> {
+          if (!(reply.answer() instanceof HistoryResponse.Sliced)) {
+            return completedFuture(reply);
+          }
+          CompletableFuture<HistoryFetch.Reply> whole =
+              assembling.thenCompose(_ -> assemble(reply, after, askedIn));
+          assembling = whole.handle((_, _) -> null);
+          return whole;
+        })
         .thenCompose(reply -> {
           if (era != askedIn) {
             return failedFuture(new IOException("the log was replaced"));
@@ -268,6 +299,36 @@ public final class History {
           log.flush();
           return completedFuture(batches);
         });
+  }
+
+  private CompletableFuture<HistoryFetch.Reply> askLog(
+      long after, long through, boolean takesSealed) {
+    int offset = unfinished.filled(after);
+    return ask(new HistoryRequest.Log(after, through, takesSealed && offset == 0, offset));
+  }
+
+  /** Asks for slice after slice, and gives their batch as if it had come in one answer. */
+  private CompletableFuture<HistoryFetch.Reply> assemble(
+      HistoryFetch.Reply reply, long after, int askedIn) {
+    if (era != askedIn || !(reply.answer() instanceof HistoryResponse.Sliced(Slice slice))) {
+      return completedFuture(reply);
+    }
+    Batch whole;
+    try {
+      whole = unfinished.add(slice);
+    } catch (MalformedException e) {
+      suspects.add(reply.from());
+      if (suspects.containsAll(sources.get())) {
+        suspects.clear();
+      }
+      return failedFuture(new IOException(reply.from().name() + ": " + e.getMessage(), e));
+    }
+    if (whole == null) {
+      return askLog(after, after + 1, false).thenCompose(next -> assemble(next, after, askedIn));
+    }
+    suspects.clear();
+    return completedFuture(
+        new HistoryFetch.Reply(reply.from(), new HistoryResponse.Log(List.of(whole))));
   }
 
   private CompletableFuture<List<Batch>> takeSealed(
@@ -330,7 +391,7 @@ public final class History {
             env,
             this::bestFirst,
             (node, then) -> connections.ask(node, logId, question, then),
-            connections::progressNanos)
+            connections)
         .thenApply(reply -> {
           lastToAnswer = reply.from();
           return reply;
@@ -339,10 +400,10 @@ public final class History {
 
   /** Nothing else ranks an origin's peers, so a silent one would cost every question a wait. */
   private List<Node> bestFirst() {
-    return role != Role.ORIGIN
-        ? sources.get()
-        : sources.get().stream()
-            .sorted(Comparator.comparing(node -> !node.equals(lastToAnswer)))
-            .toList();
+    return sources.get().stream()
+        .sorted(
+            Comparator.<Node, Boolean>comparing(suspects::contains)
+                .thenComparing(node -> role == Role.ORIGIN && !node.equals(lastToAnswer)))
+        .toList();
   }
 }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -46,7 +45,7 @@ final class HistoryFetch {
   private final Env env;
   private final Supplier<List<Node>> sources;
   private final BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask;
-  private final LongSupplier progressNanos;
+  private final Connections connections;
   private final CompletableFuture<Reply> result = new CompletableFuture<>();
   private final Set<Node> asked = new HashSet<>();
   private final long startNanos;
@@ -60,9 +59,9 @@ final class HistoryFetch {
       Env env,
       Supplier<List<Node>> sources,
       BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask,
-      LongSupplier progressNanos) {
+      Connections connections) {
     this.env = env;
-    this.progressNanos = progressNanos;
+    this.connections = connections;
     this.sources = sources;
     this.ask = ask;
     this.startNanos = env.clock().nanos();
@@ -72,8 +71,8 @@ final class HistoryFetch {
       Env env,
       Supplier<List<Node>> sources,
       BiConsumer<Node, Consumer<HistoryResponse.Answer>> ask,
-      LongSupplier progressNanos) {
-    var errand = new HistoryFetch(env, sources, ask, progressNanos);
+      Connections connections) {
+    var errand = new HistoryFetch(env, sources, ask, connections);
     errand.look();
     return errand.result;
   }
@@ -92,7 +91,7 @@ final class HistoryFetch {
     long now = env.clock().nanos();
     List<Node> nodes = sources.get();
     Node next = nodes.stream().filter(node -> !asked.contains(node)).findFirst().orElse(null);
-    long movedNanos = Math.max(startNanos, progressNanos.getAsLong());
+    long movedNanos = Math.max(startNanos, connections.progressNanos());
     if (now - movedNanos > DEADLINE_NANOS) {
       result.completeExceptionally(new IOException("no source answered in time"));
     } else if (next == null && unanswered == 0) {
@@ -100,12 +99,18 @@ final class HistoryFetch {
           missing == asked.size()
               ? new MissingEverywhere(refusal, missingThrough, missing)
               : new IOException(refusal));
-    } else if (next != null
-        && (unanswered == 0 || next.equals(nodes.getFirst()) || now - askedNanos > HEDGE_NANOS)) {
+    } else if (next != null && (unanswered == 0 || next.equals(nodes.getFirst()) || isLate(now))) {
       asked.add(next);
       unanswered++;
       send(next);
     }
+  }
+
+  /** A second answer would share the link with one that is coming, so that gets longer. */
+  private boolean isLate(long now) {
+    boolean coming =
+        asked.stream().anyMatch(node -> connections.heardNanos(node) > now - HEDGE_NANOS);
+    return now - askedNanos > (coming ? DEADLINE_NANOS : HEDGE_NANOS);
   }
 
   private void send(Node node) {
@@ -131,6 +136,7 @@ final class HistoryFetch {
         onRefusal(node, "it lacks the log through position " + gap.through());
       }
       case HistoryResponse.Log _,
+          HistoryResponse.Sliced _,
           HistoryResponse.Sealed _,
           HistoryResponse.Digests _,
           HistoryResponse.Dropped _ ->

@@ -19,8 +19,12 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
   /** What is asked. */
   sealed interface Question {}
 
-  /** Asks for batches from the one that contains the position after {@code after}. */
-  record Log(long after, long through, boolean takesSealed) implements Question {}
+  /**
+   * Asks for batches from the one that contains the position after {@code after}.
+   *
+   * @param offset how much of that batch has come already, in slices
+   */
+  record Log(long after, long through, boolean takesSealed, int offset) implements Question {}
 
   record Digests(long version) implements Question {}
 
@@ -32,7 +36,12 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
             .constant(role)
             .optional(logId, (log, to) -> to.uuid(log));
     return (switch (question) {
-          case Log log -> out.u8(0).varint(log.after).varint(log.through).bool(log.takesSealed);
+          case Log log ->
+              out.u8(0)
+                  .varint(log.after)
+                  .varint(log.through)
+                  .bool(log.takesSealed)
+                  .varint(log.offset);
           case Digests digests -> out.u8(1).varint(digests.version);
         })
         .toBytes();
@@ -52,7 +61,7 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
   private static Question question(Decoder in) {
     return switch (in.u8()) {
       case 0 -> {
-        var log = new Log(in.varint(), in.varint(), in.bool());
+        var log = new Log(in.varint(), in.varint(), in.bool(), in.upTo(Integer.MAX_VALUE));
         Decoder.require(log.after >= 0 && log.through > log.after, "empty range");
         yield log;
       }

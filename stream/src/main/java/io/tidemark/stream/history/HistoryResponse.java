@@ -7,6 +7,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Slice;
 import java.util.List;
 
 /** The answer to a {@link HistoryRequest}. */
@@ -15,6 +16,9 @@ record HistoryResponse(long id, Answer answer) {
   sealed interface Answer {}
 
   record Log(List<Batch> batches) implements Answer {}
+
+  /** The first batch is too large for one answer. The asker comes back for the next slice. */
+  record Sliced(Slice slice) implements Answer {}
 
   /** The log that was asked for is in this manifest, which the sender holds. */
   record Sealed(ChunkId manifest) implements Answer {}
@@ -44,6 +48,7 @@ record HistoryResponse(long id, Answer answer) {
       case Unavailable unavailable -> out.u8(4).string(unavailable.reason);
       case Dropped dropped -> out.u8(5).varint(dropped.through);
       case Missing missing -> out.u8(6).varint(missing.through);
+      case Sliced sliced -> sliced.slice.encode(out.u8(7));
     }
     return out.toBytes();
   }
@@ -62,6 +67,7 @@ record HistoryResponse(long id, Answer answer) {
                   case 4 -> new Unavailable(in.string());
                   case 5 -> new Dropped(in.varint());
                   case 6 -> new Missing(in.varint());
+                  case 7 -> new Sliced(Slice.decode(in));
                   default -> throw new MalformedException("unknown answer");
                 }));
   }
@@ -72,8 +78,11 @@ record HistoryResponse(long id, Answer answer) {
       case Log log ->
           question instanceof HistoryRequest.Log asked
               && !log.batches.isEmpty()
-              && log.batches.getFirst().after() <= asked.after()
-              && log.batches.getFirst().through() > asked.after();
+              && follows(log.batches.getFirst(), asked);
+      case Sliced sliced ->
+          question instanceof HistoryRequest.Log asked
+              && follows(sliced.slice.piece(), asked)
+              && (sliced.slice.offset() == asked.offset() || sliced.slice.offset() == 0);
       case Sealed _ -> question instanceof HistoryRequest.Log asked && asked.takesSealed();
       case Digests given ->
           question instanceof HistoryRequest.Digests asked
@@ -84,5 +93,9 @@ record HistoryResponse(long id, Answer answer) {
           question instanceof HistoryRequest.Log asked && missing.through > asked.after();
       case Busy _, Unavailable _ -> true;
     };
+  }
+
+  private static boolean follows(Batch batch, HistoryRequest.Log asked) {
+    return batch.after() <= asked.after() && batch.through() > asked.after();
   }
 }

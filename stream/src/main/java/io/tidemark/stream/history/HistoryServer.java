@@ -2,11 +2,11 @@ package io.tidemark.stream.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Limits;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
@@ -16,6 +16,7 @@ import io.tidemark.core.io.Plane;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Slice;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Answers children's requests for old log and shard digests. Large answers are paced within a
  * budget that leaves the link to the live stream, and past it a child is told when to come back.
  * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
- * frames.
+ * frames. No answer is larger than a child's share of the memory: a batch that is goes in slices.
  */
 public final class HistoryServer {
   private static final long SMALL_CHANGES = 4096;
@@ -38,12 +39,17 @@ public final class HistoryServer {
   /** Small enough to cross a crowded link before the child gives up and asks another parent too. */
   private static final int ANSWER_BYTES = 192 << 10;
 
+  /** What one answer to each child may take together, while none gets less than the least. */
+  private static final int ALL_ANSWERS_BYTES = 16 << 20;
+
+  private static final int LEAST_ANSWER_BYTES = 8 << 10;
+
   private static final long MOST_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Answers to about eight children are waiting their turn. */
   private static final long CROWDED_NANOS = Duration.ofMillis(50).toNanos();
 
-  private static final int MOST_LARGE_AT_ONCE = 16;
+  private static final int MOST_READS_AT_ONCE = 16;
   private static final int MOST_OPEN_PER_LINK = 256;
   private static final long MOST_QUEUED_BYTES = 4 << 20;
   private static final int MOST_REQUEST_BYTES = 128;
@@ -57,7 +63,15 @@ public final class HistoryServer {
   private final LongFunction<CompletableFuture<ShardDigests>> digests;
   private final Pace budget;
   private final Set<Client> clients = new LinkedHashSet<>();
-  private int largeAtOnce;
+
+  /**
+   * For reading a large batch again, for its next slice. When children want more of them than the
+   * cache holds, this lets each stay there for a while.
+   */
+  private final Pace rereads;
+
+  private boolean rereading;
+  private int readsAtOnce;
   private boolean closed;
 
   /** The sealer is null at an origin, whose children are few. */
@@ -74,6 +88,7 @@ public final class HistoryServer {
     this.sealer = sealer;
     this.digests = digests;
     this.budget = new Pace(settings.historyBytesPerSecond(), Duration.ZERO);
+    this.rereads = new Pace(Math.ceilDiv(settings.historyBytesPerSecond(), 2), Duration.ZERO);
   }
 
   public void listen() {
@@ -128,21 +143,46 @@ public final class HistoryServer {
       return completedFuture(
           new HistoryResponse.Unavailable("it is itself at position " + live.head()));
     }
-    int large = isLarge(asked) ? 1 : 0;
-    if (large > 0 && (isSpent() || largeAtOnce >= MOST_LARGE_AT_ONCE)) {
+    boolean resumed = asked.offset() > 0;
+    if ((resumed || isLarge(asked)) && isSpent()) {
       return completedFuture(BUSY);
     }
-    int maxBytes = isSpent() ? SMALL_BYTES : ANSWER_BYTES;
-    largeAtOnce += large;
+    long through = peer ? asked.through() : Math.min(asked.through(), live.head());
+    List<Batch> recent = history.readMemory(asked.after(), through);
+    if (!recent.isEmpty()) {
+      return completedFuture(cut(recent, asked));
+    }
+    if (readsAtOnce >= MOST_READS_AT_ONCE
+        || (resumed && (rereading || rereads.waitNanos(env.clock().nanos()) > 0))) {
+      return completedFuture(BUSY);
+    }
+    readsAtOnce++;
+    rereading |= resumed;
     // Origins ask each other, so an origin's question must go no further.
-    return (peer
-            ? history.readHeld(asked.after(), asked.through())
-            : history.read(asked.after(), Math.min(asked.through(), live.head())))
-        .whenComplete((_, _) -> largeAtOnce -= large)
-        .thenApply(batches ->
-            batches.isEmpty()
-                ? lack(asked.after(), peer)
-                : new HistoryResponse.Log(Batches.take(batches, asked.through(), maxBytes)));
+    return (peer ? history.readHeld(asked.after(), through) : history.read(asked.after(), through))
+        .whenComplete((batches, failure) -> {
+          readsAtOnce--;
+          if (resumed) {
+            rereading = false;
+            rereads.spend(failure == null ? Batches.weight(batches) : 0, env.clock().nanos());
+          }
+        })
+        .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked));
+  }
+
+  /** As much as one answer may hold. */
+  private HistoryResponse.Answer cut(List<Batch> batches, HistoryRequest.Log asked) {
+    int maxBytes =
+        Math.clamp(
+            ALL_ANSWERS_BYTES / (clients.size() + 1),
+            LEAST_ANSWER_BYTES,
+            isSpent() ? SMALL_BYTES : ANSWER_BYTES);
+    Batch first = batches.getFirst();
+    int length = first.packed().length;
+    return length <= maxBytes
+        ? new HistoryResponse.Log(Batches.take(batches, asked.through(), maxBytes))
+        : new HistoryResponse.Sliced(
+            Slice.of(first, asked.offset() < length ? asked.offset() : 0, maxBytes));
   }
 
   /** Another origin is told why, as it waits for that log before it serves. */
@@ -189,7 +229,9 @@ public final class HistoryServer {
       Decoder.require(frame.length <= MOST_REQUEST_BYTES, "oversized request");
       HistoryRequest request = HistoryRequest.fromBytes(frame);
       Decoder.require(link.peerMayBe(request.role()), "its credentials are for another role");
-      Decoder.require(link.queuedBytes() < 4L * Limits.BATCH_BYTES, "it does not read its answers");
+      Decoder.require(
+          link.queuedBytes() < 2 * MOST_QUEUED_BYTES + (long) MOST_OPEN_PER_LINK * ANSWER_BYTES,
+          "it does not read its answers");
       active = true;
       if (open >= MOST_OPEN_PER_LINK || link.queuedBytes() > MOST_QUEUED_BYTES) {
         link.send(new HistoryResponse(request.id(), BUSY).toBytes());

@@ -40,6 +40,10 @@ public final class Sealer {
   private static final int FORMAT = 1;
   private static final int CHUNK_BYTES = 256 << 10;
   private static final long MOST_STRETCH_BYTES = 256 << 20;
+
+  /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in slices. */
+  private static final int MOST_BATCH_BYTES = 4 << 20;
+
   private static final int STRETCHES_KEPT = 32;
   private static final int MOST_AT_ONCE = 2;
   private static final int MOST_HALVINGS = 4;
@@ -201,6 +205,9 @@ public final class Sealer {
       }
       for (Batch batch : batches) {
         if (batch.after() >= from) {
+          if (Batches.weight(batch) > MOST_BATCH_BYTES) {
+            throw new IOException("a batch is too large to seal");
+          }
           next.add(batch);
           nextBytes += Batches.weight(batch);
         }

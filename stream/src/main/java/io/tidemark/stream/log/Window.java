@@ -89,6 +89,11 @@ public final class Window {
         : Batches.take(Batches.after(batches, after), through, maxBytes);
   }
 
+  /** The batch that follows the position; null if that is outside the window. */
+  public @Nullable Batch next(long position) {
+    return position < after() || position >= head ? null : batches.get(indexAfter(position));
+  }
+
   /** Whether the window covers this position, and no batch ends there with this chain. */
   public boolean contradicts(long position, long chainThere) {
     if (position >= head || position < after()) {

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A parent's connection to one child: its cursor in the window, and what it may say. */
 final class Child implements Link.Receiver {
-  /** Past this, a child gets nothing more until it has read what it has. */
-  private static final long MOST_QUEUED_BYTES = 256 << 10;
-
   private static final int MOST_SUBSCRIBER_BYTES = 16 << 10;
   private static final int MOST_RELAY_BYTES = 16 << 20;
 
@@ -45,6 +42,11 @@ final class Child implements Link.Receiver {
   /** It has, or has been sent, everything through this position. */
   long cursor;
 
+  /** The slices that it has been sent since its last frame, as a position and a count of bytes. */
+  long slicedAfter;
+
+  int slicedBytes;
+
   long heardNanos;
   private boolean skipped;
   private boolean closed;
@@ -58,7 +60,7 @@ final class Child implements Link.Receiver {
 
   /** Whether it can take more now. If not, it is served again when it has caught up on reading. */
   boolean hasRoom() {
-    skipped = link.queuedBytes() > MOST_QUEUED_BYTES;
+    skipped = link.queuedBytes() > owner.roomBytes();
     return !skipped;
   }
 

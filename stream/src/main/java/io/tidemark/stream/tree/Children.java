@@ -26,6 +26,13 @@ import java.util.function.Consumer;
  */
 public final class Children {
   private static final int MOST_CONNECTIONS = 10_000;
+
+  /** What may wait in the queues of all the children that follow this node, and of each. */
+  private static final long ROOM_BYTES = 48 << 20;
+
+  private static final long LEAST_ROOM_BYTES = 16 << 10;
+  private static final long MOST_ROOM_BYTES = 256 << 10;
+
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
   private static final Duration RETRY_LATER = Duration.ofSeconds(3);
@@ -104,6 +111,11 @@ public final class Children {
 
   public void dropAll() {
     List.copyOf(all).forEach(child -> child.onClose("dropped"));
+  }
+
+  /** Past this, a child gets nothing more until it has read what it has. */
+  long roomBytes() {
+    return Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
   }
 
   void greet(Child child, Node node) {

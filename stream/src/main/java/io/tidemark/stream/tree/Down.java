@@ -9,6 +9,7 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Codebook;
+import io.tidemark.stream.log.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,6 +67,11 @@ sealed interface Down {
     private static final int TICK = 8;
     private static final int DIGESTS = 16;
 
+    Frame with(List<Batch> others) {
+      return new Frame(
+          sentNanos, rooted, draining, intervalMillis, head, chain, tick, digests, others);
+    }
+
     /** Leaves out whatever it can, as a subscriber gets well over a hundred a second. */
     private void encode(Codebook book, Encoder out) {
       boolean endsAtHead =
@@ -113,6 +119,9 @@ sealed interface Down {
   /** A piece of a large message, so that a parent sending one does not look frozen. */
   record Part(boolean last, byte[] bytes) implements Down {}
 
+  /** A piece of a large batch. A frame with no batches of its own follows the last. */
+  record Sliced(Slice slice) implements Down {}
+
   default byte[] toBytes() {
     return toBytes(Codebook.NONE);
   }
@@ -128,6 +137,7 @@ sealed interface Down {
       case Frame frame -> frame.encode(book, out.u8(4));
       case Part part -> out.u8(5).bool(part.last).bytes(part.bytes);
       case NewCodebook news -> news.book.encode(out.u8(6));
+      case Sliced sliced -> sliced.slice.encode(out.u8(7));
     }
     return out.toBytes();
   }
@@ -159,6 +169,7 @@ sealed interface Down {
               case 4 -> Frame.decode(book, in);
               case 5 -> new Part(in.bool(), in.bytes());
               case 6 -> new NewCodebook(Codebook.decode(in));
+              case 7 -> new Sliced(Slice.decode(in));
               default -> throw new MalformedException("unknown message");
             });
   }

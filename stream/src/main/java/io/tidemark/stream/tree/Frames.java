@@ -9,6 +9,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Codebooks;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Slice;
 import io.tidemark.stream.log.Window;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class Frames {
   /** Short enough to be coded. Or a parent that ran late would send more bytes, and stay late. */
   private static final int FRAME_BYTES = 24 << 10;
 
+  /** A larger batch goes in slices, each cut from the window when the child has room for it. */
+  private static final int WHOLE_BYTES = 32 << 10;
+
   /**
    * A child further behind jumps to the head, and fetches the rest as history, behind live traffic.
    */
@@ -40,12 +44,16 @@ final class Frames {
   /** A frame, and the position that it takes a child to. */
   private record Encoded(List<byte[]> wire, long cursor) {}
 
+  /** Where a slice starts. */
+  private record Cut(long after, int offset) {}
+
   private final Clock clock;
   private final Live live;
   private final Codebooks books;
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
   private final Map<Need, Encoded> round = new HashMap<>();
+  private final Map<Cut, List<byte[]>> roundSlices = new HashMap<>();
   private @Nullable Catalog encodedCatalog;
   private List<byte[]> catalogWire = List.of();
 
@@ -59,6 +67,7 @@ final class Frames {
 
   /** Tells the child where this node stands. */
   void sendHead(Child child) {
+    child.slicedBytes = 0;
     child.send(frame(new Need(HEAD_ONLY, true, false, 0, Codebook.NONE)).wire());
   }
 
@@ -71,7 +80,8 @@ final class Frames {
   void sendNews(Child child, boolean coded) {
     Window window = live.window();
     sendCatalog(child);
-    if (window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
+    boolean midBatch = slicedBytes(child) > 0 && child.cursor >= window.after();
+    if (!midBatch && window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
       child.cursor = window.head();
       child.send(new Down.Jump(window.head(), window.chain()).toWire(Codebook.NONE));
     }
@@ -97,19 +107,47 @@ final class Frames {
     Lane lane = child.lane;
     int interval = lane == null ? 0 : lane.intervalMillis();
     do {
+      Batch next = live.window().next(child.cursor);
+      boolean sliced = next != null && next.packed().length > WHOLE_BYTES;
+      if (next != null && sliced && !sendSlices(child, next)) {
+        return;
+      }
       Encoded frame =
           frame(
               new Need(
-                  child.cursor,
+                  sliced ? HEAD_ONLY : child.cursor,
                   child.sentTick != tick,
                   child.sentDigests != digests,
                   interval,
                   book));
       child.send(frame.wire());
-      child.cursor = frame.cursor();
+      child.cursor = next != null && sliced ? next.through() : frame.cursor();
+      child.slicedBytes = 0;
       child.sentTick = tick;
       child.sentDigests = digests;
     } while (child.cursor < live.head() && child.hasRoom());
+  }
+
+  /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */
+  private boolean sendSlices(Child child, Batch batch) {
+    int length = batch.packed().length;
+    int sent = slicedBytes(child);
+    while (sent < length && child.hasRoom()) {
+      int bytes = sent == 0 ? Down.FIRST_PART_BYTES : Down.BACKLOG_PART_BYTES;
+      child.send(
+          roundSlices.computeIfAbsent(
+              new Cut(batch.after(), sent),
+              cut -> List.of(new Down.Sliced(Slice.of(batch, cut.offset(), bytes)).toBytes())));
+      sent += bytes;
+    }
+    child.slicedAfter = child.cursor;
+    child.slicedBytes = sent;
+    return sent >= length;
+  }
+
+  /** How much the child has been sent of the batch after its cursor. */
+  private static int slicedBytes(Child child) {
+    return child.slicedAfter == child.cursor ? child.slicedBytes : 0;
   }
 
   void sendCatalog(Child child) {
@@ -128,6 +166,7 @@ final class Frames {
   /** Forgets the frames made so far, before the head can move. */
   void endRound() {
     round.clear();
+    roundSlices.clear();
   }
 
   private Encoded frame(Need need) {

@@ -11,6 +11,7 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.tree.Situation.Candidate;
@@ -32,6 +33,9 @@ final class Parent implements Link.Receiver {
     void onJump(Parent parent, Down.Jump jump);
 
     void onLost(Parent parent, String reason, Duration retryAfter);
+
+    /** The parent will not send the rest of this batch. */
+    void onUnfinished(Assembly assembly);
   }
 
   /** In this time a primary that lives sends at least two frames, and a standby meets a poll. */
@@ -46,6 +50,7 @@ final class Parent implements Link.Receiver {
   final Node node;
   final DelayMeter delay = new DelayMeter();
   final StandbyLead lead = new StandbyLead();
+  final SliceIntake slices;
 
   private final Env env;
   private final Owner owner;
@@ -85,6 +90,7 @@ final class Parent implements Link.Receiver {
     this.env = env;
     this.node = node;
     this.owner = owner;
+    this.slices = new SliceIntake(owner::onUnfinished);
     this.link = env.network().connect(node.address(), Plane.STREAM, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
@@ -141,7 +147,7 @@ final class Parent implements Link.Receiver {
 
   /** Whether a large frame is on its way in. */
   boolean isMidFrame() {
-    return parts != null;
+    return parts != null || slices.isUnderWay();
   }
 
   /** For how long it has owed a message. */
@@ -252,6 +258,7 @@ final class Parent implements Link.Receiver {
 
   void close() {
     closed = true;
+    slices.breakOff();
     link.close();
   }
 
@@ -312,9 +319,14 @@ final class Parent implements Link.Receiver {
       case Down.NewCodebook news -> book = news.book();
       case Down.Jump jump -> {
         Decoder.require(hasAnswered(), "a jump before any frame");
+        slices.breakOff();
         owner.onJump(this, jump);
       }
-      case Down.Frame frame -> receive(frame);
+      case Down.Frame frame -> receive(slices.complete(frame));
+      case Down.Sliced sliced -> {
+        Decoder.require(hasAnswered(), "a slice before any frame");
+        slices.add(sliced.slice(), heardNanos);
+      }
       case Down.Part part -> assemble(part);
     }
   }

@@ -3,11 +3,13 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ final class Parents implements Parent.Owner {
   private final Live live;
   private final FrameIntake intake;
   private final Runnable onNewPrimary;
+  private final Consumer<Assembly> onUnfinished;
   private final Habits habits;
   private final Duration patience;
   private final ParentSet roster;
@@ -46,11 +49,13 @@ final class Parents implements Parent.Owner {
       Live live,
       FrameIntake intake,
       Runnable onNewPrimary,
+      Consumer<Assembly> onUnfinished,
       StreamSettings settings) {
     this.env = env;
     this.live = live;
     this.intake = intake;
     this.onNewPrimary = onNewPrimary;
+    this.onUnfinished = onUnfinished;
     this.habits = Habits.of(self.role());
     this.patience = settings.patience();
     var hello = new Up.Hello(self, (int) settings.frameInterval().toMillis());
@@ -164,6 +169,13 @@ final class Parents implements Parent.Owner {
     changedNanos = env.clock().nanos();
     roster.drop(parent, reason, retryAfter);
     choose();
+  }
+
+  @Override
+  public void onUnfinished(Assembly assembly) {
+    if (assembly.after() >= live.head()) {
+      onUnfinished.accept(assembly);
+    }
   }
 
   private void act(ParentStep action) {

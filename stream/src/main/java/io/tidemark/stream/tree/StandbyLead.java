@@ -38,11 +38,12 @@ final class StandbyLead {
 
   /** Whether by that time the primary had owed it for the patience, beyond its own interval. */
   boolean isOverdue(Parent primary, Live live, Duration patience, long byNanos) {
-    long allowedNanos =
-        primary.isMidFrame() && !primary.isSilent(byNanos)
-            ? MID_FRAME_NANOS
-            : patience.toNanos() + primary.intervalNanos();
-    return byNanos - sinceNanos >= allowedNanos && !isMatched(primary, live);
+    boolean coming = primary.isMidFrame() && !primary.isSilent(byNanos);
+    long allowedNanos = coming ? MID_FRAME_NANOS : patience.toNanos() + primary.intervalNanos();
+    // A large batch that began in time takes as long as the link needs.
+    long judgedNanos =
+        coming && primary.slices.isUnderWay() ? primary.slices.beganNanos() : byNanos;
+    return judgedNanos - sinceNanos >= allowedNanos && !isMatched(primary, live);
   }
 
   private boolean isMatched(Parent primary, Live live) {

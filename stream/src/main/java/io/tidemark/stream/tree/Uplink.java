@@ -71,6 +71,7 @@ public final class Uplink {
             live,
             new FrameIntake(env.clock(), live, log, lineage, self.role()),
             this::onNewPrimary,
+            history::keep,
             settings);
     roster = parents.roster();
   }

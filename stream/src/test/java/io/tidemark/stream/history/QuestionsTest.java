@@ -7,6 +7,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Role;
 import io.tidemark.stream.Fuzz;
+import io.tidemark.stream.log.Slice;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -21,7 +22,7 @@ class QuestionsTest {
     Fuzz.decoder(
         random,
         Stream.<HistoryRequest.Question>of(
-                new HistoryRequest.Log(1, 9, true), new HistoryRequest.Digests(1))
+                new HistoryRequest.Log(1, 9, true, 7), new HistoryRequest.Digests(1))
             .map(question -> new HistoryRequest(1, Role.RELAY, new UUID(1, 2), question).toBytes())
             .toList(),
         HistoryRequest::fromBytes);
@@ -30,6 +31,7 @@ class QuestionsTest {
         Stream.<HistoryResponse.Answer>of(
                 new HistoryResponse.Log(batches),
                 new HistoryResponse.Sealed(new ChunkId(1, 2, 3, 4)),
+                new HistoryResponse.Sliced(Slice.of(batches.getFirst(), 1, 5)),
                 new HistoryResponse.Busy(1),
                 new HistoryResponse.Unavailable("no"))
             .map(answer -> new HistoryResponse(1, answer).toBytes())
@@ -43,7 +45,7 @@ class QuestionsTest {
   @Test
   void anAnswerThatSkipsWhatWasAskedForDoesNotFit() {
     List<Batch> batches = Fuzz.batches(Fuzz.random(), 3);
-    var question = new HistoryRequest.Log(batches.get(1).after(), Long.MAX_VALUE, false);
+    var question = new HistoryRequest.Log(batches.get(1).after(), Long.MAX_VALUE, false, 0);
 
     assertThat(
             new HistoryResponse(1, new HistoryResponse.Log(batches.subList(1, 3))).fits(question))

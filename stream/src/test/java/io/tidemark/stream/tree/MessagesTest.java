@@ -16,6 +16,7 @@ import io.tidemark.core.Validity;
 import io.tidemark.stream.Fuzz;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.log.Codebook;
+import io.tidemark.stream.log.Slice;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -59,6 +60,7 @@ class MessagesTest {
                 new Down.Refusal("no", 1),
                 new Down.Pong(1, 2),
                 new Down.Jump(1, 2),
+                new Down.Sliced(Slice.of(Fuzz.batches(random, 1).getFirst(), 1, 5)),
                 new Down.NewCodebook(Codebook.NONE),
                 new Down.Part(true, new byte[9]),
                 new Down.NewCatalog(

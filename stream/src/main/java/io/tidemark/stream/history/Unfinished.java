@@ -1,0 +1,78 @@
+package io.tidemark.stream.history;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import io.tidemark.stream.log.Assembly;
+import io.tidemark.stream.log.Slice;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What has come of the last large batches, so that no failure or change of parent loses it. */
+final class Unfinished {
+  /** The one that a reader waits for, and the one that is fetched ahead of it. */
+  private static final int MOST_KEPT = 2;
+
+  private static final Duration KEEP_UNUSED = Duration.ofMinutes(5);
+
+  private final Env env;
+  private final ArrayDeque<Assembly> oldestFirst = new ArrayDeque<>();
+  private Loop.@Nullable Timer expiry;
+
+  Unfinished(Env env) {
+    this.env = env;
+  }
+
+  /** How many bytes have come of the batch that follows this position. */
+  int filled(long position) {
+    Assembly known = find(position);
+    return known == null ? 0 : known.filled();
+  }
+
+  /** Keeps it, unless more of that batch is here. */
+  void keep(Assembly assembly) {
+    Assembly known = find(assembly.after());
+    oldestFirst.remove(known);
+    oldestFirst.add(known != null && known.filled() > assembly.filled() ? known : assembly);
+    if (oldestFirst.size() > MOST_KEPT) {
+      oldestFirst.remove();
+    }
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    expiry = env.loop().schedule(KEEP_UNUSED, this::clear);
+  }
+
+  /**
+   * Gives the batch if this slice completes it. One that does not fit what has come, as from a
+   * parent that packed the batch otherwise, makes it start again.
+   *
+   * @throws MalformedException if the batch fails its chain
+   */
+  @Nullable Batch add(Slice slice) {
+    Assembly assembly = find(slice.piece().after());
+    oldestFirst.remove(assembly);
+    if (assembly != null && assembly.takes(slice)) {
+      assembly.add(slice);
+    } else if (slice.offset() == 0) {
+      assembly = new Assembly(slice);
+    } else {
+      return null;
+    }
+    if (assembly.isWhole()) {
+      return assembly.verified();
+    }
+    keep(assembly);
+    return null;
+  }
+
+  void clear() {
+    oldestFirst.clear();
+  }
+
+  private @Nullable Assembly find(long position) {
+    return oldestFirst.stream().filter(it -> it.follows(position)).findAny().orElse(null);
+  }
+}

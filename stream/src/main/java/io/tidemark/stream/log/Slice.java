@@ -1,0 +1,48 @@
+package io.tidemark.stream.log;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import java.util.Arrays;
+
+/**
+ * A piece of a large batch on the wire. A parent cuts each as the link takes it, so a child costs
+ * it a few slices and never a copy of the batch. An {@link Assembly} joins them.
+ *
+ * @param piece the batch, with only this slice of its packed bytes
+ * @param length of all its packed bytes
+ */
+public record Slice(Batch piece, int offset, int length) {
+  /** Packing adds a few bytes to what does not compress. */
+  private static final int MOST_LENGTH = Limits.BATCH_BYTES + (1 << 20);
+
+  public static Slice of(Batch batch, int offset, int mostBytes) {
+    byte[] packed = batch.packed();
+    int end = Math.min(packed.length, offset + mostBytes);
+    return new Slice(
+        withPacked(batch, Arrays.copyOfRange(packed, offset, end)), offset, packed.length);
+  }
+
+  static Batch withPacked(Batch like, byte[] packed) {
+    return new Batch(
+        like.after(), like.count(), like.chainBefore(), like.chain(), like.savedAtMillis(), packed);
+  }
+
+  /** Where the next slice starts. */
+  public int end() {
+    return offset + piece.packed().length;
+  }
+
+  public void encode(Encoder out) {
+    piece.encode(out.varint(offset).varint(length));
+  }
+
+  public static Slice decode(Decoder in) {
+    int offset = in.upTo(MOST_LENGTH);
+    int length = in.upTo(MOST_LENGTH);
+    var slice = new Slice(Batch.decode(in), offset, length);
+    Decoder.require(slice.end() > offset && slice.end() <= length, "a slice out of range");
+    return slice;
+  }
+}

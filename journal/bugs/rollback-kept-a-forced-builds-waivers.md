@@ -16,5 +16,4 @@ its seed says otherwise. Position 0 counts as a cut only while there is one.
 **Test:** `AdmissionTest.aRollbackTakesBack…`, `buildsByPositionAndTheirRollbacks…` and `aClusterThatTheFormerReleaseRestored…`.
 The last two cases have scripts only.
 
-**Cost:** Still open: a subscriber's backup lacks a source that a publish started until the next change is logged, and a source
-that release 0.2.0 placed has no floor.
+**Cost:** Still open: a source that release 0.2.0 placed has no floor.

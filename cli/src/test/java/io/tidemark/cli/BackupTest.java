@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.client.RefusedException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A backup's files, and a restore's refusals and retries. */
 class BackupTest {
@@ -64,6 +66,49 @@ class BackupTest {
   @AfterAll
   static void stop() {
     former.close();
+  }
+
+  @Test
+  void aSubscribersBackupHasTheSourceThatItsTableStarted(@TempDir Path own) throws Exception {
+    String row = "{\"key\": \"ann\", \"tags\": {\"n\": \"%d\"}}";
+    Path build = Files.writeString(own.resolve("night.jsonl"), row.formatted(100));
+    Path offsets = Files.writeString(own.resolve("offsets.json"), "{\"t-0\": 99}");
+    try (var origin = new OneOrigin(own, row.formatted(0));
+        var sidecar =
+            SidecarNode.start(
+                NodeOptions.loopback(own.resolve("bidder"), "bidder", List.of(origin.url())))) {
+      awaitVersion(sidecar, 1);
+      origin.run("publish", build, "--at-offsets", offsets, "--force", "--wait");
+      awaitVersion(sidecar, 2);
+      JsonNode started = restoredSource(sidecar, own.resolve("started"));
+      assertThat(started.path("offset").asLong(-1)).isEqualTo(99);
+      assertThat(started.path("unresolved").asLong()).isZero();
+
+      origin.run("rollback", "--wait");
+      awaitVersion(sidecar, 3);
+      JsonNode undone = restoredSource(sidecar, own.resolve("undone"));
+      assertThat(undone.path("unresolved").asLong()).isEqualTo(100);
+    }
+  }
+
+  private static void awaitVersion(SidecarNode sidecar, long version) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> {
+          try (var view = sidecar.subscriber().view()) {
+            return view.version() == version;
+          }
+        });
+  }
+
+  private static JsonNode restoredSource(SidecarNode sidecar, Path in) throws IOException {
+    try (var restored = new OneOrigin(in)) {
+      restored.run("backup", "--to", in.resolve("rescue"), "--subscriber", sidecar.node().http());
+      Outcome outcome = restored.run("restore", "--from", in.resolve("rescue"));
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      return restored.call(Call.get("/v1/sources")).at("/sources/0");
+    }
   }
 
   private static Path copy() throws IOException {

@@ -90,7 +90,9 @@ final class HttpProxy implements AutoCloseable {
       byte[] body = answer.body();
       if (old && !path.equals("/v1/erasures")) {
         body =
-            new String(body, ISO_8859_1).replaceAll(",\"chain\":\"\\w+\"", "").getBytes(ISO_8859_1);
+            new String(body, ISO_8859_1)
+                .replaceAll(",\"(chain|bookmarks)\":\"[^\"]+\"", "")
+                .getBytes(ISO_8859_1);
       }
       body = next(edits, path, UnaryOperator.identity()).apply(body);
       answer

@@ -1,6 +1,8 @@
 package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What can happen while a standby takes a new table. Each test begins with both at one build. */
 class ReloadTest {
@@ -165,12 +168,134 @@ class ReloadTest {
 
   @Test
   void aSourceThatARolledBackBuildStartedIsNotCarried() throws IOException {
-    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": 99}");
-    Path build = Files.writeString(dir.resolve("night.jsonl"), row("bad", 100));
-    ok(primary.run("publish", build, "--at-offsets", offsets, "--force", "--wait"));
+    publishStartingASource("bad");
     ok(primary.run("rollback", "--wait"));
     ok(reload(link.url()));
     assertThat(standby.call(Call.get("/v1/sources")).toString()).doesNotContain("t-0");
+  }
+
+  private void publishStartingASource(String build) throws IOException {
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": 99}");
+    Path file = Files.writeString(dir.resolve("night.jsonl"), row(build, 100));
+    ok(primary.run("publish", file, "--at-offsets", offsets, "--force", "--wait"));
+  }
+
+  /** Returns the first source as it then stands. */
+  private JsonNode takeOver() {
+    ok(standby.run("sources", "retire", "tidemark.followed"));
+    return standby.call(Call.get("/v1/sources")).at("/sources/0");
+  }
+
+  @Test
+  void aSourceIsCarriedWhileARollbackServesTheBuildThatStartedIt() throws IOException {
+    publishStartingASource("next");
+    publishStartingASource("bad");
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    JsonNode source = takeOver();
+    assertThat(source.path("offset").asLong()).isEqualTo(99);
+    assertThat(source.path("unresolved").asLong()).isZero();
+  }
+
+  @Test
+  void aTakeoverMarksWhatARollbackThereTookFromASource() throws IOException {
+    publishStartingASource("bad");
+    ok(reload(link.url()));
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    assertThat(takeOver().path("unresolved").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void aTakeoverMarksWhatOnlyATableThatHasNotComeHolds() throws IOException {
+    publishStartingASource("next");
+    count(primary, 100);
+    link.edit("/v1/status", this::withVersionTwoHeld);
+    ok(reload(link.url()));
+    awaitRow("good", 1);
+    assertThat(takeOver().path("unresolved").asLong()).isEqualTo(100);
+  }
+
+  private byte[] withVersionTwoHeld(byte[] status) {
+    link.edit("/v1/status", this::withVersionTwoHeld);
+    return new String(status, UTF_8).replace("\"version\":2", "\"version\":1").getBytes(UTF_8);
+  }
+
+  @Test
+  void aTakeoverMarksWhatARollbackHereTookFromASource() throws IOException {
+    publishStartingASource("bad");
+    ok(reload(link.url()));
+    awaitRow("bad", 100);
+    ok(standby.run("rollback", "--wait"));
+    assertThat(takeOver().path("unresolved").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void aTakeoverInheritsFeedsAndWhatIsStillSetAside() {
+    primary.write(
+        """
+        {"source": "t-0", "after": -1, "through": 1, "changes": [],
+         "unusable": [{"offset": 0, "error": "bad"}, {"offset": 1, "error": "bad"}]}\
+        """);
+    String declared = "{\"feed\": \"t\", \"ends\": {\"t-0\": 1}}";
+    primary.call(Call.post("/v1/feeds/proof").json(declared.getBytes(UTF_8)));
+    ok(reload(link.url()));
+    ok(primary.run("set-aside", "dismiss", 1));
+    ok(reload(link.url()));
+    assertThat(standby.call(Call.get("/v1/set-aside")).path("records")).isEmpty();
+    assertThat(standby.call(Call.get("/v1/feeds")).path("feeds")).hasSize(1);
+
+    assertThat(takeOver().path("unresolved").asLong()).isEqualTo(1);
+    JsonNode feed = standby.call(Call.get("/v1/feeds")).at("/feeds/0");
+    assertThat(feed.path("name").asString("")).isEqualTo("t");
+    assertThat(feed.path("lag_ms").isNumber()).isFalse();
+  }
+
+  @Test
+  void aFollowedFileGoesOnAfterAMoveFromTheFormerRelease() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    try (var old = new HttpProxy(primary.url());
+        var next = new OneOrigin(dir.resolve("next"))) {
+      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
+      ok(next.run(follow));
+      followFile(feed, primary, 5);
+      ok(next.run(follow));
+      ok(next.run("sources", "retire", "tidemark.followed"));
+      followFile(feed, next, 6);
+      assertThat(next.rows()).containsExactly(row("good", 6));
+    }
+  }
+
+  @Test
+  void aFollowedFileGoesOnAtAStandbyFromWhereItWasCopied() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    try (var late = new OneOrigin(dir.resolve("late"))) {
+      ok(late.run("follow", "--from", primary.url(), "--until-end"));
+      ok(reload(link.url()));
+      followFile(feed, primary, 5);
+      for (OneOrigin each : List.of(standby, late)) {
+        ok(each.run("sources", "retire", "tidemark.followed"));
+        int lines = Files.readAllLines(feed).size() + 1;
+        followFile(feed, each, lines);
+        assertThat(each.rows()).containsExactly(row("good", lines));
+      }
+    }
+  }
+
+  /** Fills the file up to so many lines, and follows it until they are saved, as one write. */
+  private void followFile(Path feed, OneOrigin origin, int lines) throws Exception {
+    int had = Files.exists(feed) ? Files.readAllLines(feed).size() : 0;
+    Files.writeString(feed, ("{" + ADD + "}\n").repeat(lines - had), CREATE, APPEND);
+    long before = origin.head();
+    List<String> words = List.of("write", "--follow", feed.toString(), "--origin", origin.url());
+    Process writer = Launcher.launch(words, dir.resolve("said"));
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> origin.head() > before);
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
   }
 
   private static byte[] longSilent(byte[] sources) {

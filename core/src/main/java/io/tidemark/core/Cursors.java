@@ -91,6 +91,23 @@ public record Cursors(
       return new Source(name, identity, offset, offset, 0, false, "", "", List.of());
     }
 
+    /** See {@link SourcePast#startedBy}. */
+    public long startedBy() {
+      return past == null ? 0 : past.startedBy();
+    }
+
+    /** See {@link SourcePast#built}. */
+    public long built() {
+      return past == null ? -1 : past.built();
+    }
+
+    /** Beside a table from before the build that started it. */
+    public Source lacking() {
+      SourcePast without = past == null ? null : past.lacking();
+      return new Source(
+          name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, without);
+    }
+
     /** With no copy of any record that it has set aside. */
     public Source redacted() {
       return redacted(Unusable::hasCopy);
@@ -180,11 +197,11 @@ public record Cursors(
 
   /** A named place that moves with a write, such as a line of a file. */
   public record Bookmark(String name, long seq, String note) {
-    void encode(Encoder out) {
+    public void encode(Encoder out) {
       out.string(name).varint(seq).string(note);
     }
 
-    static Bookmark decode(Decoder in) {
+    public static Bookmark decode(Decoder in) {
       return new Bookmark(in.string(), in.varint(), in.string());
     }
   }

@@ -21,10 +21,17 @@ public record SourcePast(
     long startedBy,
     long built,
     @Nullable Span replayed) {
+  /** As {@code startedBy}: a rollback or restore has brought back a table without those records. */
+  public static final long LACKING = Long.MAX_VALUE;
+
   public static final SourcePast NONE = new SourcePast(0, List.of(), -1, 0, -1, null);
 
   public SourcePast {
     reused = List.copyOf(reused);
+  }
+
+  SourcePast lacking() {
+    return new SourcePast(generation, reused, floor, LACKING, built, replayed);
   }
 
   void encode(Encoder out) {

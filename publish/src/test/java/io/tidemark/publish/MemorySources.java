@@ -1,10 +1,16 @@
 package io.tidemark.publish;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.Map;
 
 /** The sources of a {@link MemoryLog}. */
 record MemorySources(Map<String, Long> standing) implements SourceLedger {
+  @Override
+  public Cursors cursors() {
+    return Cursors.none(0);
+  }
+
   @Override
   public Map<String, Long> offsets() {
     return Map.copyOf(standing);

@@ -5,6 +5,9 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.SourcePast;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,29 @@ final class CursorTracker {
   void loaded(@Nullable Cursors offered, boolean sameHistory, long position) {
     if (!sameHistory || book == null || book.position() < position) {
       book = offered == null ? null : new CursorBook(offered);
+    } else if (offered != null) {
+      book = withStarts(book, offered);
     }
+  }
+
+  /** A commit starts sources, or takes their earlier records away, with no batch to say so. */
+  private static CursorBook withStarts(CursorBook book, Cursors offered) {
+    var news = new ArrayList<Cursors.Source>();
+    for (Cursors.Source source : offered.sources()) {
+      Cursors.Source known = book.source(source.name());
+      if (known == null && source.startedBy() > 0) {
+        if (source.lastChange() >= 0) {
+          return new CursorBook(offered); // Those changes are still to come here.
+        }
+        news.add(source);
+      } else if (known != null
+          && source.startedBy() == SourcePast.LACKING
+          && known.built() <= source.built()) {
+        news.add(known.lacking());
+      }
+    }
+    book.state(new Cursors(book.position(), news, List.of()));
+    return book;
   }
 
   /** The table has applied a batch. */

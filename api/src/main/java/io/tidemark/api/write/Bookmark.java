@@ -17,6 +17,9 @@ public record Bookmark(long seq, @Nullable String note, long forgotten) {
   public static final String FINISHED = "";
   public static final int NOTE_BYTES = 1024;
 
+  /** Starts the name of a followed file's. */
+  public static final String OF_FILE = "follow/";
+
   /** The note of a client that has begun and not finished, or else null. */
   public @Nullable String place() {
     return FINISHED.equals(note) ? null : note;

@@ -1,10 +1,12 @@
 package io.tidemark.api.write;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Write;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary body of {@code POST /v1/copies}: a stretch of another cluster's log, saved all or
@@ -15,9 +17,18 @@ import java.util.UUID;
  *     one that a write names
  * @param writes under their own sources and offsets. A negative gap says that the write is new
  *     although its offsets are not: a record was replayed, or the source had gone back
+ * @param bookmarks those of followed files that the stretch moves
+ * @param standings in place of all that were sent before; null if they have not changed
  */
 public record Copy(
-    UUID log, long after, long through, String mark, List<Reach> sources, List<Write> writes) {
+    UUID log,
+    long after,
+    long through,
+    String mark,
+    List<Reach> sources,
+    List<Write> writes,
+    List<Cursors.Bookmark> bookmarks,
+    @Nullable List<Standing> standings) {
   public static final String SOURCE = "tidemark.followed";
 
   /** The id of the seed with which a cluster begins to follow another. */
@@ -53,6 +64,31 @@ public record Copy(
     }
   }
 
+  /**
+   * What a takeover must know of one of the other cluster's sources, beside its offset.
+   *
+   * @param feed the continuous feed that it belongs to; or empty
+   * @param unresolved how many of its records are set aside there
+   * @param startedBy see {@link io.tidemark.core.SourcePast}, as for the floor
+   */
+  public record Standing(String source, String feed, long unresolved, long startedBy, long floor) {
+    public void encode(Encoder out) {
+      out.string(source).string(feed).varint(unresolved).varint(startedBy).varint(floor + 1);
+    }
+
+    public static Standing decode(Decoder in) {
+      return new Standing(in.string(), in.string(), in.varint(), in.varint(), in.varint() - 1);
+    }
+  }
+
+  /**
+   * A run's bookmark is not: the log hears of its end only with a later change, and the same input
+   * would meanwhile pass for a retry here.
+   */
+  public static boolean isCarried(Cursors.Bookmark bookmark) {
+    return bookmark.name().startsWith(Bookmark.OF_FILE) && !bookmark.note().isEmpty();
+  }
+
   /** The other cluster's mark of a source, as this one keeps it. */
   public static String copied(String mark) {
     return mark.isEmpty() || mark.startsWith(COPIED) ? mark : COPIED + mark;
@@ -60,7 +96,10 @@ public record Copy(
 
   public byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).uuid(log).varint(after).varint(through).string(mark);
-    return out.list(sources, Reach::encode).list(writes, Write::encode).toBytes();
+    out.list(sources, Reach::encode)
+        .list(writes, Write::encode)
+        .list(bookmarks, Cursors.Bookmark::encode);
+    return out.optional(standings, (all, to) -> to.list(all, Standing::encode)).toBytes();
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -73,6 +112,8 @@ public record Copy(
                 in.varint(),
                 in.string(),
                 in.list(Reach::decode),
-                in.list(Write::decode)));
+                in.list(Write::decode),
+                in.list(Cursors.Bookmark::decode),
+                in.optional(each -> each.list(Standing::decode))));
   }
 }

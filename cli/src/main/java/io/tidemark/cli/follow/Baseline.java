@@ -31,6 +31,7 @@ record Baseline(
     long version,
     Place place,
     List<Cursors.Source> sources,
+    List<Cursors.Bookmark> bookmarks,
     @Nullable Boolean sourceless,
     String cut) {
   /** A first copy of the largest table takes minutes. A cut that a crash leaves ends by itself. */
@@ -63,8 +64,12 @@ record Baseline(
       LogCursors head = Replies.as(LogCursors.class, exact);
       Upstream.requireLog(look.log(), head.logId());
       Place place = Place.ofChain(head.cursors().position(), head.chain());
+      Cursors cursors = head.cursors();
+
+      List<Cursors.Bookmark> bookmarks =
+          cursors.bookmarks().stream().filter(Copy::isCarried).toList();
       return of(
-          name, look.log(), version, place, head.cursors().sources(), head.cursors().sourceless());
+          name, look.log(), version, place, cursors.sources(), bookmarks, cursors.sourceless());
     }
     // Before 0.2.0 the sources are listed at no stated position, so the log must bring them level.
     var sources = new TreeMap<String, Cursors.Source>();
@@ -89,7 +94,8 @@ record Baseline(
                           : Cursors.Source.at(listed.name(), listed.identity(), logged.offset())));
     }
     sources.remove("");
-    return of(name, look.log(), version, new Place(position, ""), sources.values(), null);
+    return of(
+        name, look.log(), version, new Place(position, ""), sources.values(), List.of(), null);
   }
 
   /** The call that takes a cut under this name. */
@@ -121,6 +127,7 @@ record Baseline(
       long version,
       Place place,
       Collection<Cursors.Source> all,
+      List<Cursors.Bookmark> bookmarks,
       @Nullable Boolean sourceless) {
     return new Baseline(
         log,
@@ -141,6 +148,7 @@ record Baseline(
                     List.of(),
                     each.past()))
             .toList(),
+        bookmarks,
         sourceless,
         cut);
   }

@@ -156,6 +156,7 @@ final class ClusterFollower {
       copier =
           new Copier(upstream, origins, savedPlace(), offsets().keySet(), options.splitWrites());
     }
+    copier.bookmarks().askIfDue(log);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();
     if (newer && !options.reload() && taken.version() != 0) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Saves the followed log here, piece by piece. For one thread. */
 final class Copier {
@@ -28,10 +29,13 @@ final class Copier {
   private final Upstream upstream;
   private final Courier courier;
   private final boolean splitWrites;
+  private final FileBookmarks bookmarks;
 
   /** The sources that this cluster has. A stamp can start one that never writes. */
   private final Set<String> known = new HashSet<>();
 
+  private List<Copy.Standing> standings = List.of();
+  private @Nullable List<Copy.Standing> sent;
   private Place place;
   private long contactNanos = System.nanoTime();
 
@@ -46,6 +50,11 @@ final class Copier {
     this.courier = new Courier(origins);
     this.place = place;
     this.splitWrites = splitWrites;
+    bookmarks = new FileBookmarks(upstream);
+  }
+
+  FileBookmarks bookmarks() {
+    return bookmarks;
   }
 
   Place place() {
@@ -65,9 +74,9 @@ final class Copier {
       place = Place.find(position, upstream, look);
     }
     if (through > position) {
-      // A look's sources are older than its head, and a mark says nothing of later offsets.
-      boolean marked = look.sources().stream().anyMatch(source -> !source.mark().isEmpty());
-      List<Upstream.Source> later = marked ? upstream.look().sources() : List.of();
+      // A look's sources are older than its head, and say nothing of later offsets.
+      Upstream.Look later = upstream.look();
+      standings = upstream.standings(later);
       var stretch =
           new Stretch(
               upstream::wasHead,
@@ -77,7 +86,7 @@ final class Copier {
                   throw new UnavailableException(
                       "a record with an old offset waits for the new table", null);
                 }
-                save(look, later, piece);
+                save(look, later.sources(), piece);
               });
       try (Reply log = upstream.log(look, position, through)) {
         // Only now, or the origin could go back between the check and the changes.
@@ -88,17 +97,21 @@ final class Copier {
       upstream.forgetHeadsThrough(place.position());
     } else {
       place.require(upstream, look);
+      standings = upstream.standings(look);
       if (isContactDue()
-          || (look.sources().stream().anyMatch(this::isNew) && upstream.servesNewestBuild(look))) {
+          || bookmarks.areDue(position)
+          || !standings.equals(sent)
+          || look.sources().stream().anyMatch(source -> isNew(source, look))) {
         save(look, look.sources(), List.of());
       }
     }
   }
 
-  private boolean isNew(Upstream.Source source) {
+  private boolean isNew(Upstream.Source source, Upstream.Look look) {
     return !source.retired()
         && source.position() <= place.position()
-        && !known.contains(source.name());
+        && !known.contains(source.name())
+        && upstream.servesStartOf(source, look);
   }
 
   private boolean isContactDue() {
@@ -120,12 +133,15 @@ final class Copier {
             through,
             end.mark(),
             reaches(look, later, piece, through),
-            writes);
+            writes,
+            bookmarks.take(piece, through),
+            standings.equals(sent) ? null : standings);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
         System.nanoTime() + RETRY_LIMIT.toNanos(),
         () -> {});
     place = end;
+    sent = standings;
   }
 
   private List<Copy.Reach> reaches(
@@ -133,16 +149,13 @@ final class Copier {
     Map<String, Long> offsets = new TreeMap<>();
     Map<String, String> identities = new HashMap<>();
     boolean contactDue = isContactDue();
-    // A build that starts a source holds its earlier records, so they count only while it is
-    // served.
-    boolean starts =
-        look.sources().stream().anyMatch(each -> !each.retired() && !known.contains(each.name()))
-            && upstream.servesNewestBuild(look);
     for (Upstream.Source source : look.sources()) {
       identities.put(source.name(), source.identity());
       boolean alive = source.silentMs() < 2 * CONTACT.toMillis();
-      boolean due = known.contains(source.name()) ? contactDue && alive : starts;
-      if (due && !source.retired() && source.position() <= through) {
+      boolean isKnown = known.contains(source.name());
+      if (!source.retired()
+          && source.position() <= through
+          && (isKnown ? contactDue && alive : upstream.servesStartOf(source, look))) {
         offsets.put(source.name(), source.offset());
       }
     }

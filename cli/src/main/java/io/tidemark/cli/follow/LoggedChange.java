@@ -1,12 +1,16 @@
 package io.tidemark.cli.follow;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Decoder;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -19,6 +23,7 @@ import tools.jackson.core.JsonParser;
  * @param repeated whether it starts a write whose first offset is not past every earlier change's
  * @param rewound whether that is because its source had gone back, rather than a replay
  * @param chain the log's, if it ends a write; before 0.3.0 that is not said
+ * @param bookmarks those that its batch moves, if it ends one; before 0.3.0 that is not said
  */
 record LoggedChange(
     Change change,
@@ -28,7 +33,8 @@ record LoggedChange(
     boolean endsWrite,
     boolean repeated,
     boolean rewound,
-    @Nullable String chain) {
+    @Nullable String chain,
+    @Nullable List<Cursors.Bookmark> bookmarks) {
   static void forEach(InputStream lines, Consumer<LoggedChange> visitor) throws IOException {
     Lines.forEach(
         lines,
@@ -39,6 +45,7 @@ record LoggedChange(
   private static LoggedChange read(JsonParser in) {
     var place = new HashMap<String, String>();
     Change change = ChangeJson.read(in, field -> place.put(field, in.getString()));
+    String moved = place.get("bookmarks");
     return new LoggedChange(
         change,
         Long.parseLong(place.getOrDefault("position", "")),
@@ -47,6 +54,10 @@ record LoggedChange(
         place.containsKey("ends_write"),
         place.containsKey("repeated"),
         place.containsKey("rewound"),
-        place.get("chain"));
+        place.get("chain"),
+        moved == null
+            ? null
+            : Decoder.whole(
+                Base64.getDecoder().decode(moved), all -> all.list(Cursors.Bookmark::decode)));
   }
 }

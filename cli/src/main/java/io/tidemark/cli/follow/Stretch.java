@@ -11,7 +11,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Cuts the followed log into pieces that each fit one write here. A piece ends only where a write
- * ended there, or subscribers would show half of one.
+ * ended there, or subscribers would show half of one. If it can, it ends where a batch did, as only
+ * there is it known where the bookmarks stand.
  */
 final class Stretch {
   /** Small enough to hold up no tick, and large enough to catch up quickly. */
@@ -26,6 +27,9 @@ final class Stretch {
   /** How many of the pending changes are whole writes. */
   private int whole;
 
+  /** How many of them are whole batches, or whole writes of a release that marks no batch. */
+  private int settled;
+
   Stretch(LongPredicate wasHead, boolean splitWrites, Consumer<List<LoggedChange>> pieces) {
     this.wasHead = wasHead;
     this.splitWrites = splitWrites;
@@ -35,8 +39,13 @@ final class Stretch {
   void add(LoggedChange next) {
     if (!pending.isEmpty() && startsWrite(pending.getLast(), next)) {
       whole = pending.size();
+      LoggedChange last = pending.getLast();
+      settled = last.chain() == null || last.bookmarks() != null ? whole : settled;
     }
-    if (whole > 0 && (bytes >= PIECE_BYTES || !fits(next))) {
+    if (settled > 0 && (bytes >= PIECE_BYTES || !fits(next))) {
+      emit(settled);
+    }
+    if (whole > 0 && !fits(next)) {
       emit(whole);
     }
     if (!fits(next)) {
@@ -84,7 +93,8 @@ final class Stretch {
     List<LoggedChange> first = pending.subList(0, count);
     List<LoggedChange> piece = List.copyOf(first);
     first.clear();
-    whole = 0;
+    whole = Math.max(0, whole - count);
+    settled = 0;
     bytes -= piece.stream().mapToLong(each -> each.change().size()).sum();
     pieces.accept(piece);
   }

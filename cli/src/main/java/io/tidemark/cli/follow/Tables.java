@@ -61,7 +61,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
           SEED,
           first.log(),
           first.version(),
-          new Cursors(first.position(), sources, List.of()).withSourceless(first.sourceless()));
+          new Cursors(first.position(), sources, List.of(), first.bookmarks())
+              .withSourceless(first.sourceless()));
       seed = get("/v1/seed").path("seed");
     } else if (!seed.path("id").asString().equals(SEED)) {
       throw new Failure(

@@ -1,5 +1,6 @@
 package io.tidemark.cli.follow;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.client.RefusedException;
@@ -7,12 +8,16 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.SourcePast;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +36,11 @@ final class Upstream {
   /** Heads closer together than this are not worth remembering. */
   private static final long HEAD_SPACING = 1_000;
 
-  /** One of its sources, as of that source's latest write. */
+  /**
+   * One of its sources, as of that source's latest write.
+   *
+   * @param startedBy see {@link SourcePast}, as for the floor; null before release 0.3.0
+   */
   record Source(
       String name,
       String identity,
@@ -39,7 +48,10 @@ final class Upstream {
       long position,
       long silentMs,
       boolean retired,
-      String mark) {}
+      String mark,
+      long unresolved,
+      @Nullable Long startedBy,
+      long floor) {}
 
   /** One origin's view, which holds all that was saved before it was asked for. */
   record Look(URI origin, UUID log, long version, long head, List<Source> sources) {}
@@ -86,7 +98,10 @@ final class Upstream {
               source.path("position").asLong(),
               source.path("silent_ms").asLong(),
               source.path("retired").asBoolean(false),
-              source.path("mark").stringValue("")));
+              source.path("mark").stringValue(""),
+              source.path("unresolved").asLong(0),
+              startedBy(source.path("started_by")),
+              source.path("started_at").asLong(-1)));
     }
     JsonNode status = status(origin);
     long head = status.path("head").asLong();
@@ -95,6 +110,42 @@ final class Upstream {
       heads.add(head);
     }
     return new Look(origin, logOf(status), status.path("version").asLong(0), head, sources);
+  }
+
+  private static @Nullable Long startedBy(JsonNode version) {
+    if (!version.isNumber()) {
+      return null;
+    }
+    return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
+  }
+
+  /** Of its sources and those of its feeds, the ones of which there is anything to say. */
+  List<Copy.Standing> standings(Look look) {
+    var all = new TreeMap<String, Copy.Standing>();
+    var feeds = new HashMap<String, String>();
+    JsonNode answer = getIfKnown(look, "/v1/feeds");
+    for (JsonNode feed : answer == null ? List.<JsonNode>of() : answer.path("feeds")) {
+      feed.path("sources")
+          .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
+    }
+    feeds.forEach((name, feed) -> all.put(name, new Copy.Standing(name, feed, 0, 0, -1)));
+    for (Source each : look.sources()) {
+      long startedBy = Objects.requireNonNullElse(each.startedBy(), 0L);
+      if (each.unresolved() > 0 || startedBy > 0) {
+        String feed = feeds.getOrDefault(each.name(), "");
+        all.put(
+            each.name(),
+            new Copy.Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
+      }
+    }
+    all.remove(Copy.SOURCE); // It may itself follow a cluster.
+    return List.copyOf(all.values());
+  }
+
+  /** Whether the live table holds the records that a build may have started this source past. */
+  boolean servesStartOf(Source source, Look look) {
+    Long startedBy = source.startedBy();
+    return startedBy == null ? servesNewestBuild(look) : startedBy <= look.version();
   }
 
   private JsonNode status(URI origin) {
@@ -144,10 +195,16 @@ final class Upstream {
 
   /** What the look's origin says of its chain at a position; null before release 0.3.0. */
   @Nullable JsonNode chain(Look look, long position) {
-    try {
-      JsonNode answer = get(look.origin(), "/v1/chain?at=" + position);
+    JsonNode answer = getIfKnown(look, "/v1/chain?at=" + position);
+    if (answer != null) {
       requireLog(look.log(), logOf(answer));
-      return answer;
+    }
+    return answer;
+  }
+
+  private @Nullable JsonNode getIfKnown(Look look, String path) {
+    try {
+      return get(look.origin(), path);
     } catch (RefusedException e) {
       if (e.status() != 404) {
         throw e;
@@ -168,7 +225,7 @@ final class Upstream {
   }
 
   /** Whether its live version is its newest, and no rollback. */
-  boolean servesNewestBuild(Look look) {
+  private boolean servesNewestBuild(Look look) {
     JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
     JsonNode newest = versions.path(versions.size() - 1);
     return newest.path("version").asLong(0) == look.version() && !newest.hasNonNull("rollback_of");

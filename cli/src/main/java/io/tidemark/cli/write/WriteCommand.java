@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
@@ -103,7 +104,7 @@ public final class WriteCommand extends Action {
         byte[] id = real.toString().getBytes(UTF_8);
         new FileFollower(
                 real,
-                new Marker(Courier.loyal(origins), timeout, bookmark("follow/", id)),
+                new Marker(Courier.loyal(origins), timeout, bookmark(Bookmark.OF_FILE, id)),
                 this::progress)
             .run();
       }

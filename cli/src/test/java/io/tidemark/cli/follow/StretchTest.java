@@ -39,14 +39,37 @@ class StretchTest {
   }
 
   private static LoggedChange unmarked(long position) {
-    return new LoggedChange(CHANGE, position, "", 0, false, false, false, null);
+    return new LoggedChange(CHANGE, position, "", 0, false, false, false, null, null);
+  }
+
+  @Test
+  void isCutWhereABatchEndsUnlessThatIsTooLarge() {
+    assertThat(cut(at -> inBatches(at, 30_000), _ -> false, false))
+        .allMatch(end -> end % 30_000 == 0 || end == BACKLOG);
+    assertThat(cut(at -> inBatches(at, 120_000), _ -> false, false))
+        .allMatch(end -> end % 5 == 0)
+        .contains(120_000L, 240_000L);
+  }
+
+  private static LoggedChange inBatches(long at, int size) {
+    boolean ends = at % 5 == 0;
+    return new LoggedChange(
+        CHANGE,
+        at,
+        "",
+        0,
+        ends,
+        false,
+        false,
+        ends ? "c" : null,
+        at % size == 0 ? List.of() : null);
   }
 
   @Test
   void isCutOnlyWhereAWriteIsKnownToEnd() {
     assertThat(
             cut(
-                at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null),
+                at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null, null),
                 _ -> false,
                 false))
         .allMatch(end -> end % 7 == 0);
@@ -55,7 +78,8 @@ class StretchTest {
     assertThat(
             cut(
                 at ->
-                    new LoggedChange(CHANGE, at, "s" + (at - 1) / 7, at, false, false, false, null),
+                    new LoggedChange(
+                        CHANGE, at, "s" + (at - 1) / 7, at, false, false, false, null, null),
                 _ -> false,
                 false))
         .allMatch(end -> end % 7 == 0);
@@ -73,7 +97,9 @@ class StretchTest {
         .hasMessageContaining("--split-writes");
     assertThat(
             cut(
-                at -> new LoggedChange(CHANGE, at, "s", (at - 1) / 7, false, false, false, null),
+                at ->
+                    new LoggedChange(
+                        CHANGE, at, "s", (at - 1) / 7, false, false, false, null, null),
                 _ -> false,
                 true))
         .allMatch(end -> end % 7 == 0);

@@ -6,6 +6,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Rope;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -268,6 +269,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   synchronized List<Source> sources() {
     return ledger.sources();
+  }
+
+  synchronized Map<String, SourcePast> starts() {
+    return ledger.starts();
   }
 
   synchronized Cursors cursors(int fingerprints) {

@@ -5,6 +5,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -406,6 +407,11 @@ public final class Consensus {
 
   public List<Source> sources() {
     return applier.sources();
+  }
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#starts}. */
+  public Map<String, SourcePast> starts() {
+    return applier.starts();
   }
 
   /** See {@link io.tidemark.origin.ledger.Ledger#lastChanges}. */

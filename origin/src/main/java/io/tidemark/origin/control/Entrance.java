@@ -13,7 +13,7 @@ record Entrance(VersionHistory history, Gate gate) {
     if (premises != null) {
       gate.admit(judge(terms, premises));
     } else if (terms.rollbackOf() != 0) {
-      gate.restore(buildBehind(terms.rollbackOf()));
+      gate.restore(history.buildBehind(terms.rollbackOf()));
     }
   }
 
@@ -25,10 +25,5 @@ record Entrance(VersionHistory history, Gate gate) {
       throw new RefusedException(refusal.code(), refusal.message());
     }
     return build;
-  }
-
-  private long buildBehind(long version) {
-    long restored = history.get(version).map(known -> known.terms().rollbackOf()).orElse(0L);
-    return restored == 0 ? version : buildBehind(restored);
   }
 }

@@ -21,6 +21,12 @@ public record VersionHistory(List<Published> all) {
     return newest(version -> version.number() == number);
   }
 
+  /** The version itself, or if it is a rollback, the build whose table it restores. */
+  public long buildBehind(long version) {
+    long restored = get(version).map(known -> known.terms().rollbackOf()).orElse(0L);
+    return restored == 0 ? version : buildBehind(restored);
+  }
+
   public Optional<Published> withId(String id) {
     return newest(version -> !id.isEmpty() && version.terms().id().equals(id));
   }

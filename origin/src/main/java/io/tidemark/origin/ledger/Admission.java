@@ -143,8 +143,9 @@ record Admission(
   public void admit(Build build) {
     Map<String, Long> offsets = build.offsets();
     Long followed = build.premises().followed();
+    sources.build(build.number());
     if (followed != null) {
-      sources.followedVersion(followed);
+      sources.followedVersion(followed, build.number());
     }
     if (seed != null && build.number() == 1) {
       // A backup has the live table, which may be older than one that has started a source.
@@ -184,19 +185,22 @@ record Admission(
   /** A rollback must go on, so it leaves what the restored table lacks for {@code check}. */
   @Override
   public void restore(long build) {
+    sources.build(build);
     sources.restoreFormer(build);
     for (Source source : stampable()) {
       Coverage coverage = sources.coverage(source.name());
       unmark(source);
       moved.accept(source.name());
       if (coverage.restore(build)) {
-        String message =
-            "the source was started past these records by a build that held them, and a rollback or restore has brought back a table from before. The next build that is stamped past them brings them back";
-        long floor = coverage.floor();
-        sources.setAside(
-            source.name(), new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null));
+        sources.setAside(source.name(), rolledBack(coverage.floor()));
       }
     }
+  }
+
+  static Unusable rolledBack(long floor) {
+    String message =
+        "the source was started past these records by a build that held them, and a rollback, restore or takeover has left a table from before. The next build that is stamped past them brings them back";
+    return new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null);
   }
 
   private void unmark(Source source) {

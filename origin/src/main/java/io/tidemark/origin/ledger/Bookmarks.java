@@ -85,8 +85,13 @@ final class Bookmarks {
     return unfinished.keySet().stream().sorted().map(this::cursor).toList();
   }
 
-  void seed(Cursors.Bookmark cursor) {
-    move(
+  /** Takes another log's, unless this one has come further. Returns a name forgotten for it. */
+  Optional<String> copy(Cursors.Bookmark cursor) {
+    return cursor.seq() > cursor(cursor.name()).seq() ? seed(cursor) : Optional.empty();
+  }
+
+  Optional<String> seed(Cursors.Bookmark cursor) {
+    return move(
         new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), 0, null),
         new Receipt(0, 0, List.of()));
   }

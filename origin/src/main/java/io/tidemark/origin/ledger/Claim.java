@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
@@ -63,8 +64,18 @@ public sealed interface Claim {
    * A stretch of a followed cluster's log. That cluster has saved it, so no check may refuse it.
    *
    * @param own moves the source that counts that log's positions
+   * @param standings see {@link Copy#standings}
    */
-  record Copied(Offsets own, List<Copy.Reach> sources) implements Claim {}
+  record Copied(
+      Offsets own,
+      List<Copy.Reach> sources,
+      List<Cursors.Bookmark> bookmarks,
+      @Nullable List<Copy.Standing> standings)
+      implements Claim {
+    public Copied(Offsets own, List<Copy.Reach> sources) {
+      this(own, sources, List.of(), null);
+    }
+  }
 
   /** Whether the ledger will take this if it takes that one just before. False if unsure. */
   default boolean comesAfter(Claim before) {
@@ -96,7 +107,8 @@ public sealed interface Claim {
       }
       case Copied c -> {
         c.own.encode(out.u8(61));
-        out.list(c.sources, Copy.Reach::encode);
+        out.list(c.sources, Copy.Reach::encode).list(c.bookmarks, Cursors.Bookmark::encode);
+        out.optional(c.standings, (all, to) -> to.list(all, Copy.Standing::encode));
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
     }
@@ -127,7 +139,11 @@ public sealed interface Claim {
         if (!(decode(in) instanceof Offsets own)) {
           throw new MalformedException("a copy moves no source");
         }
-        yield new Copied(own, in.list(Copy.Reach::decode));
+        yield new Copied(
+            own,
+            in.list(Copy.Reach::decode),
+            in.list(Cursors.Bookmark::decode),
+            in.optional(each -> each.list(Copy.Standing::decode)));
       }
       default -> throw new MalformedException("unknown kind of claim");
     };

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Coverage {
   private static final int MOST_HOLES = 64;
-  private static final long LACKING = Long.MAX_VALUE;
+  private static final long LACKING = SourcePast.LACKING;
 
   /** The highest offset that the log passed unread, so that only a build can bring its record. */
   private long floor = -1;

@@ -74,6 +74,7 @@ final class Herald {
       case Claim.Copied copied -> {
         saved(copied.own(), changed, senders);
         copied.sources().forEach(reach -> sources.add(reach.source(), changed));
+        copied.bookmarks().forEach(bookmark -> bookmarks.add(bookmark.name(), changed));
       }
       case Claim.Resolve resolve -> sources.add(resolve.source(), changed);
       case Claim.Numbered numbered -> {

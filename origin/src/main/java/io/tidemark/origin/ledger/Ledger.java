@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
@@ -9,6 +10,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Rope;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -55,6 +57,7 @@ public final class Ledger {
   private Herald herald = new Herald();
   private @Nullable Seed seed;
   private Feeds feeds = new Feeds();
+  private Handover handover = Handover.NONE;
   private List<Long> marks = List.of();
   private @Nullable UUID logId;
   private long index = -1;
@@ -188,8 +191,12 @@ public final class Ledger {
       case Claim.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
       case Claim.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
       case Claim.Marked marked -> bookmarks.move(marked, receipt).ifPresent(herald::forgot);
-      case Claim.Copied copied ->
-          new Copies(sources).advance(copied, save.parts(), head, wallMillis);
+      case Claim.Copied copied -> {
+        new Copies(sources).advance(copied, save.parts(), head, wallMillis);
+        copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(herald::forgot));
+        List<Copy.Standing> standings = copied.standings();
+        handover = standings == null ? handover : new Handover(standings);
+      }
       case Claim.Resolve resolve -> new Replays(sources, control).resolve(resolve, parts, head);
     }
     return new Outcome.Saved(receipt);
@@ -210,6 +217,10 @@ public final class Ledger {
           "there is no source of that name: `tidemark sources` lists them");
     }
     names.add(name);
+    if (name.equals(Copy.SOURCE)) {
+      handover.takeOver(sources, feeds, herald::described);
+      handover = Handover.NONE;
+    }
     for (String source : names) {
       if (sources.retire(source)) {
         herald.described(source);
@@ -319,6 +330,11 @@ public final class Ledger {
     return sources.list();
   }
 
+  /** Of the sources that a build has started. */
+  public Map<String, SourcePast> starts() {
+    return sources.starts();
+  }
+
   /** Each source's latest change's offset. Under the empty name, the latest position with none. */
   public Map<String, Long> lastChanges() {
     return sources.lastChanges();
@@ -352,7 +368,7 @@ public final class Ledger {
     herald.encode(out.optional(seed, Seed::encode));
     feeds.encode(out);
     bookmarks.encode(out);
-    out.optional(lastErasureBatch, BatchId::encode);
+    handover.encode(out.optional(lastErasureBatch, BatchId::encode));
     byte[] rest = control.snapshot();
     out.varint(rest.length);
     return rope.share(rest, rest.length).build();
@@ -381,6 +397,7 @@ public final class Ledger {
         bookmarks = Bookmarks.decode(in);
       }
       lastErasureBatch = format > Entry.FORMAT_3 ? in.optional(BatchId::decode) : null;
+      handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;
       control.restore(in.bytes());
     }
   }

@@ -44,8 +44,11 @@ final class Sources {
   /** The version that was forced in without those changes; 0 if none was. */
   private long formerDroppedBy;
 
-  /** The highest version of a followed cluster that has been published here. */
-  private long followedVersion;
+  /** Each version of a followed cluster that has been published here, with its number here. */
+  private final TreeMap<Long, Long> followed = new TreeMap<>();
+
+  /** The build whose table the newest version has, which is an earlier one after a rollback. */
+  private long build;
 
   /** Whether the entry being applied is of an earlier release, and so must go by its rules. */
   private boolean earlier;
@@ -84,12 +87,27 @@ final class Sources {
     return hadSourceless() || lastChanges.containsKey("");
   }
 
+  /** The highest that has been published here. */
   long followedVersion() {
-    return followedVersion;
+    return followed.isEmpty() ? 0 : followed.lastKey();
   }
 
-  void followedVersion(long version) {
-    followedVersion = version;
+  void followedVersion(long there, long here) {
+    followed.put(there, here);
+  }
+
+  /** The first version here with a followed version or a later one. */
+  long firstSince(long there) {
+    Map.Entry<Long, Long> first = followed.ceilingEntry(there);
+    return first == null ? SourcePast.LACKING : first.getValue();
+  }
+
+  long build() {
+    return build;
+  }
+
+  void build(long version) {
+    build = version;
   }
 
   /** A refusal, or null if the source stands where the claim says. */
@@ -299,6 +317,24 @@ final class Sources {
         && !source.timeline().mark().startsWith(Copy.COPIED);
   }
 
+  boolean isRetired(String name) {
+    Source source = byName.get(name);
+    return source != null && source.retired();
+  }
+
+  /** Of the sources that a build has started. */
+  Map<String, SourcePast> starts() {
+    var starts = new TreeMap<String, SourcePast>();
+    for (Source source : byName.values()) {
+      SourcePast past =
+          coverages.getOrDefault(source.name(), new Coverage()).past(source.timeline());
+      if (past.startedBy() > 0) {
+        starts.put(source.name(), past);
+      }
+    }
+    return starts;
+  }
+
   boolean has(String name) {
     return byName.containsKey(name);
   }
@@ -378,7 +414,8 @@ final class Sources {
         lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
     setAside.encode(out);
     out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
-    out.bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(followedVersion);
+    out.bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(build);
+    out.list(followed.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
   }
 
   /**
@@ -402,7 +439,10 @@ final class Sources {
       sources.seeded = in.bool();
       sources.formerHadNone = in.bool();
       sources.formerDroppedBy = in.varint();
-      sources.followedVersion = in.varint();
+      sources.build = in.varint();
+      for (int left = in.count(); left > 0; left--) {
+        sources.followed.put(in.varint(), in.varint());
+      }
     }
     return sources;
   }

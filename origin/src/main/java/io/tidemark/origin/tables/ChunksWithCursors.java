@@ -8,13 +8,15 @@ import io.tidemark.core.Manifest;
 import io.tidemark.core.UnpackedChunk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Puts the ledger's cursors into the manifest of each table that an origin writes. They are those
- * of the head, which a subscriber that loads the table reaches before it is ready.
+ * Puts the ledger's cursors into the manifest of each table that an origin writes, unless it has
+ * its own. They are those of the head, which a subscriber that loads the table reaches before it is
+ * ready.
  */
 public record ChunksWithCursors(Chunks chunks, Supplier<Cursors> cursors) implements Chunks {
   @Override
@@ -48,7 +50,8 @@ public record ChunksWithCursors(Chunks chunks, Supplier<Cursors> cursors) implem
 
       @Override
       public ChunkId finish(Manifest manifest) throws IOException {
-        return plain.finish(new Manifest(manifest.table(), manifest.chunks(), cursors.get()));
+        Cursors own = Objects.requireNonNullElseGet(manifest.cursors(), cursors);
+        return plain.finish(new Manifest(manifest.table(), manifest.chunks(), own));
       }
 
       @Override

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
@@ -168,9 +169,11 @@ public final class Draft implements AutoCloseable {
   /** Makes the chunks durable on a majority, and then publishes the version. */
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
+    Cursors cursors =
+        Foresight.of(site.sources().cursors(), number, terms, site.versions().history());
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {
-      Manifest manifest = manifests.get(i);
+      var manifest = new Manifest(manifests.get(i).table(), manifests.get(i).chunks(), cursors);
       if (i == 0 || build.pays(i)) {
         long base = Objects.requireNonNull(manifest.table()).base();
         transfers.add(

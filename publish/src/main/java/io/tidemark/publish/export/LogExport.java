@@ -3,6 +3,7 @@ package io.tidemark.publish.export;
 import io.tidemark.core.Batch;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Write;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
@@ -14,6 +15,7 @@ import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,7 +28,8 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param places whether each gets its position, and any source and offset
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
- *     new, and one whose source had gone back
+ *     new, and one whose source had gone back; and the end of each batch with the bookmarks that it
+ *     moves
  */
 public record LogExport(long after, long through, boolean places, boolean writes) {
   /** Writes the changes as JSON Lines. */
@@ -79,6 +82,12 @@ public record LogExport(long after, long through, boolean places, boolean writes
           if (ends.contains(logged.position())) {
             json.writeBooleanProperty("ends_write", true);
             json.writeStringProperty("chain", chain);
+          }
+          if (writes && logged.position() == batch.through()) {
+            var moved =
+                new Encoder().list(batch.contents().stated().bookmarks(), Cursors.Bookmark::encode);
+            json.writeStringProperty(
+                "bookmarks", Base64.getEncoder().encodeToString(moved.toBytes()));
           }
           json.writeEndObject().writeRaw('\n');
         });

@@ -1,7 +1,9 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.WriteSize;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
 import io.tidemark.formats.FormatException;
 import io.tidemark.origin.ledger.Claim;
@@ -10,6 +12,7 @@ import io.tidemark.origin.ledger.FieldCounts;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 
 /** Turns the body of {@code POST /v1/copies} into a proposal, or says what is wrong with it. */
 final class CopyBody {
@@ -27,6 +30,21 @@ final class CopyBody {
       }
     }
     named.remove(Copy.SOURCE);
+    for (Copy.Standing there :
+        Objects.requireNonNullElse(copy.standings(), List.<Copy.Standing>of())) {
+      WriteBody.checkedName("source", there.source());
+      require(
+          there.feed().isEmpty()
+              || !WriteBody.checkedName("feed", there.feed()).equals(Copy.SOURCE),
+          "hands over the follower's own feed");
+      require(there.unresolved() >= 0, "has a negative count");
+    }
+    for (Cursors.Bookmark bookmark : copy.bookmarks()) {
+      WriteBody.checkedName("bookmark", bookmark.name());
+      require(
+          Copy.isCarried(bookmark) && bookmark.note().length() <= Bookmark.NOTE_BYTES,
+          "has a bookmark that is no followed file's");
+    }
     var size = new WriteSize();
     long count = 0;
     for (Write write : copy.writes()) {
@@ -43,7 +61,10 @@ final class CopyBody {
         new Claim.Offsets(
             Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString(), notes);
     return new Proposal.Save(
-        new Claim.Copied(own, copy.sources()), copy.writes(), false, List.of());
+        new Claim.Copied(own, copy.sources(), copy.bookmarks(), copy.standings()),
+        copy.writes(),
+        false,
+        List.of());
   }
 
   private static void require(boolean sound, String problem) {

@@ -9,6 +9,7 @@ import io.tidemark.api.write.Submission;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
+import io.tidemark.core.SourcePast;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -203,8 +204,11 @@ public final class WriteRoutes {
   private Response sources() {
     List<Source> sources = currentSources();
     long now = member.wallMillis();
-    return Response.json(
-        Json.object("sources", sources.stream().map(source -> json(source, now)).toList()));
+    Map<String, SourcePast> starts = member.starts();
+    var all =
+        sources.stream()
+            .map(source -> json(source, starts.getOrDefault(source.name(), SourcePast.NONE), now));
+    return Response.json(Json.object("sources", all.toList()));
   }
 
   private Response retire(String name) throws Exception {
@@ -215,7 +219,8 @@ public final class WriteRoutes {
     return Response.json(Json.object("retired", name));
   }
 
-  private static Map<String, @Nullable Object> json(Source source, long nowMillis) {
+  private static Map<String, @Nullable Object> json(
+      Source source, SourcePast start, long nowMillis) {
     return Json.object(
         "name",
         source.name(),
@@ -239,6 +244,10 @@ public final class WriteRoutes {
         source.passedOver().byName(),
         "generation",
         source.timeline().generation(),
+        "started_by",
+        start.startedBy() == SourcePast.LACKING ? -1 : start.startedBy(),
+        "started_at",
+        start.floor(),
         "mark",
         source.timeline().mark().isEmpty() ? null : source.timeline().mark());
   }

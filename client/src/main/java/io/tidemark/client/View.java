@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Utf8;
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;
@@ -46,7 +47,7 @@ public final class View implements AutoCloseable {
 
   /** As {@link #get(byte[])}, for the key's UTF-8 bytes. */
   public @Nullable Row get(String key) {
-    return view.get(key.getBytes(UTF_8));
+    return Utf8.isText(key) ? view.get(key.getBytes(UTF_8)) : null;
   }
 
   /** Points the caller's own row at the key's, and says whether there is one. */

@@ -1,7 +1,5 @@
 package io.tidemark.core;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +62,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change put(String key, Map<String, String> tags) {
-    return put(key.getBytes(UTF_8), Tags.of(tags));
+    return put(Utf8.bytes(key), Tags.of(tags));
   }
 
   /** Removes the row, if there is one. */
@@ -73,7 +71,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change delete(String key) {
-    return delete(key.getBytes(UTF_8));
+    return delete(Utf8.bytes(key));
   }
 
   /**
@@ -85,7 +83,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change erase(String key) {
-    return erase(key.getBytes(UTF_8));
+    return erase(Utf8.bytes(key));
   }
 
   /** Lets later builds bring a row for the key again. The row stays as it is. */
@@ -94,7 +92,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change unerase(String key) {
-    return unerase(key.getBytes(UTF_8));
+    return unerase(Utf8.bytes(key));
   }
 
   /** Sets these tags and keeps the others, creating the row if it is missing. */
@@ -103,7 +101,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change setTags(String key, Map<String, String> tags) {
-    return setTags(key.getBytes(UTF_8), Tags.of(tags));
+    return setTags(Utf8.bytes(key), Tags.of(tags));
   }
 
   /** Removes these tags. A row that loses its last tag still exists. */
@@ -112,8 +110,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change removeTags(String key, String... names) {
-    return removeTags(
-        key.getBytes(UTF_8), Arrays.stream(names).map(name -> name.getBytes(UTF_8)).toList());
+    return removeTags(Utf8.bytes(key), Arrays.stream(names).map(name -> Utf8.bytes(name)).toList());
   }
 
   /** Adds to a signed 64-bit decimal counter. A missing row or tag counts as 0. */
@@ -122,7 +119,7 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
   }
 
   public static Change increment(String key, String name, long by) {
-    return increment(key.getBytes(UTF_8), name.getBytes(UTF_8), by);
+    return increment(Utf8.bytes(key), Utf8.bytes(name), by);
   }
 
   private static Tags named(List<byte[]> names) {

@@ -24,7 +24,7 @@ public final class Tags {
   /** Tags whose names and values are the UTF-8 bytes of the map's. */
   public static Tags of(Map<String, String> tags) {
     var builder = new Builder();
-    tags.forEach((name, value) -> builder.put(name.getBytes(UTF_8), value.getBytes(UTF_8)));
+    tags.forEach((name, value) -> builder.put(Utf8.bytes(name), Utf8.bytes(value)));
     return builder.build();
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.core.RowEditor;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.Utf8;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,7 @@ public final class Row {
   }
 
   public @Nullable String tag(String name) {
-    byte[] value = tag(name.getBytes(UTF_8));
+    byte[] value = Utf8.isText(name) ? tag(name.getBytes(UTF_8)) : null;
     return value == null ? null : new String(value, UTF_8);
   }
 

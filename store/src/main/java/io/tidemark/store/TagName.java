@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
 import io.tidemark.core.NameTable;
+import io.tidemark.core.Utf8;
 
 /**
  * A tag's name, to be made once and kept. It remembers the id under which rows hold it, and is good
@@ -33,7 +34,7 @@ public final class TagName {
 
   /** As {@link #of(byte[])}, for the name's UTF-8 bytes. */
   public static TagName of(String name) {
-    return new TagName(name.getBytes(UTF_8));
+    return new TagName(Utf8.bytes(name));
   }
 
   /** The id that rows found before this call have for it, or 0. */

@@ -19,19 +19,16 @@ import java.util.regex.Pattern;
  * so a gap alone proves nothing; but among parts that are evenly filled, none is empty.
  */
 final class NumberedParts {
-  private static final String ENDS_IN_DATE = ".*(?<![0-9a-f])20\\d\\d+([-_T]\\d\\d?)+(\\..*)?$";
-
-  /** As DuckDB, BigQuery and scripts number them: any name that ends in a number, but no date. */
-  private static final Pattern ANY_NUMBER =
-      Pattern.compile("(?!" + ENDS_IN_DATE + ")(?<series>[^.]*?)(?<number>\\d{1,18})(\\..*)?");
+  /** A number, or else a date, whose parts count nothing. */
+  private static final Pattern NUMBER =
+      Pattern.compile("(?<![0-9a-f])20\\d\\d+([-_T]\\d\\d?(?!\\d))+|(?<number>\\d+)");
 
   /** As Spark, Hadoop, Dask, Arrow, Hive and Beam number them. */
   private static final List<Pattern> NAMES =
       List.of(
           Pattern.compile("(?<series>.*)-(?<number>\\d{1,9})-of-(?<count>\\d{1,9})(\\D.*)?"),
           Pattern.compile("(?<series>part[-_.]?([mr]-)?)(?<number>\\d{1,9})(\\D.*)?"),
-          Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"),
-          ANY_NUMBER);
+          Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"));
 
   /** With fewer rows to a part, chance may leave one empty. */
   private static final int LEAST_MEAN_ROWS = 20;
@@ -51,24 +48,39 @@ final class NumberedParts {
     var all = new HashMap<Series, TreeMap<Long, Long>>();
     for (int i = 0; i < files.size(); i++) {
       Path file = files.get(i).toAbsolutePath();
-      for (Pattern pattern : NAMES) {
-        Matcher name = pattern.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          long count =
-              name.namedGroups().containsKey("count") ? Long.parseLong(name.group("count")) : 0;
-          all.computeIfAbsent(
-                  new Series(
-                      file.resolveSibling(""),
-                      name.group("series"),
-                      count,
-                      !pattern.equals(ANY_NUMBER)),
-                  _ -> new TreeMap<>())
-              .merge(Long.valueOf(name.group("number")), rows.applyAsLong(i), Long::sum);
-          break;
-        }
-      }
+      long count = rows.applyAsLong(i);
+      numbers(file)
+          .forEach((series, number) ->
+              all.computeIfAbsent(series, _ -> new TreeMap<>()).merge(number, count, Long::sum));
     }
     all.forEach(NumberedParts::check);
+  }
+
+  /** The file's number in each series that it may belong to. */
+  private static Map<Series, Long> numbers(Path file) {
+    Path folder = file.resolveSibling("");
+    String name = file.getFileName().toString();
+    for (Pattern pattern : NAMES) {
+      Matcher known = pattern.matcher(name);
+      if (known.matches()) {
+        long count =
+            known.namedGroups().containsKey("count") ? Long.parseLong(known.group("count")) : 0;
+        return Map.of(
+            new Series(folder, known.group("series"), count, true),
+            Long.valueOf(known.group("number")));
+      }
+    }
+    // Any number may count: Redshift and Snowflake number their workers, and then each one's files.
+    var numbers = new HashMap<Series, Long>();
+    for (Matcher any = NUMBER.matcher(name); any.find(); ) {
+      String number = any.group("number");
+      if (number != null && number.length() <= 18) {
+        String rest = name.substring(any.end()).replaceAll("\\..*", "").replaceAll("\\d+", "#");
+        String series = name.substring(0, any.start()) + "/" + rest;
+        numbers.put(new Series(folder, series, 0, false), Long.valueOf(number));
+      }
+    }
+    return numbers;
   }
 
   private static void check(Series series, NavigableMap<Long, Long> rows) {

@@ -85,9 +85,14 @@ class NumberedPartsTest {
         "tags-%05d.jsonl.lz4",
         "9f3a77c1e0b24d5c8a6f01b2c3d4e5f6-%d.parquet",
         "export%012d",
+        "users.%d.jsonl",
+        "%04d_part_00",
+        "0000_part_%02d.gz",
+        "data_0_%d_0.snappy.parquet",
+        "data_0_1_%d.csv.gz",
         "2027-01-07-part%d.csv"
       })
-  void aMiddlePartIsMissedUnderAnyNameThatEndsInItsNumber(String name) {
+  void aMiddlePartIsMissedUnderAnyNameThatHasItsNumber(String name) {
     List<Path> parts =
         Stream.of(0, 1, 2, 3, 5, 6).map(n -> folder.resolve(name.formatted(n))).toList();
     for (long lastRows : List.of(1_000L, 0L)) {
@@ -104,6 +109,15 @@ class NumberedPartsTest {
               check("2027-01-01.csv", "2027-01-02.csv", "2027-01-04.csv");
               check("20270101.csv", "20270102.csv", "20270104.csv");
               check("t_2027_01.csv", "t_2027_02.csv", "t_2027_04.csv");
+              check(
+                  "0000_part_00",
+                  "0000_part_01",
+                  "0001_part_00",
+                  "0001_part_01",
+                  "0002_part_00",
+                  "0003_part_00",
+                  "0003_part_01");
+              check("t.2027-01-01.csv", "t.2027-01-02.csv", "t.2027-01-04.csv");
               check("zone-11.csv", "zone-12.csv", "zone-14.csv");
               check("a/part-0.csv", "a/part-1.csv", "b/part-3.csv", "b/part-4.csv");
             })

@@ -15,6 +15,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -217,7 +218,13 @@ final class ParquetColumn {
     if (decoder == null) {
       decoder = ParquetDecoder.of(schema, encoding, values, most);
     }
-    type.print(logical(decoder.next()), text);
+    Object value = logical(decoder.next());
+    if (type == ParquetValues.FLOATING && Double.isNaN(((Number) value).doubleValue())) {
+      throw new FormatException(
+          "the column %s holds NaN: if that means no value, write null (in Polars, fill_nan(None)), and otherwise cast the column to text"
+              .formatted(TableOptions.quote(schema.name())));
+    }
+    type.print(value, text);
     Limits.check("the text of a page", text.length(), Limits.CHUNK_BYTES);
     return text;
   }

@@ -87,6 +87,13 @@ class OtherToolsFilesTest {
         .hasMessageContaining("\"key\" holds 128-bit integers");
   }
 
+  @Test
+  void aNanIsTakenNeitherForTextNorForNull() {
+    assertThatThrownBy(() -> read(INPUTS.resolve("polars-nan.parquet"), TableOptions.DEFAULTS))
+        .hasMessageContaining("\"score\" holds NaN", "fill_nan")
+        .hasMessageNotContaining("damaged");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"t.csv.gz", "t.csv.zst"})
   void aFileThatWasUnpackedAndKeptItsNameIsRead(String name) throws IOException {

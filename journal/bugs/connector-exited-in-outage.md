@@ -10,4 +10,5 @@
 
 **Test:** `KafkaNightsTest.aConnectorThatIsStartedInAnOutageWaits`. It failed without the fix. The script that showed the bug holds now.
 
-**Cost:** A wrong address is waited for too, with a warning that names it.
+**Cost:** A wrong address is waited for too, with a warning that names it. That made `--until-end` wait for ever, so a one-off load now gives up
+after `--timeout` (`KafkaGapsTest.aLoadThatFindsNoBrokerEnds`).

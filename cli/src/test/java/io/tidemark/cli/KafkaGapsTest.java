@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Base64;
@@ -215,6 +217,29 @@ class KafkaGapsTest extends WithKafka {
     assertThat(ingestToEnd("compact", "--skip-expired").code()).isZero();
     assertThat(increments(origin.log(), "c")).containsExactly(1L, 5L);
     assertThat(origin.run("set-aside").out()).contains("compact-0  offsets 1 to 3  expired");
+  }
+
+  @Test
+  void aLoadThatFindsNoBrokerEnds() throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String broker = "127.0.0.1:" + silent.getLocalPort();
+      Outcome load =
+          CompletableFuture.supplyAsync(() ->
+                  origin.run(
+                      "ingest",
+                      "kafka",
+                      "--bootstrap-server",
+                      broker,
+                      "--topic",
+                      "t",
+                      "--until-end",
+                      "--timeout",
+                      "1s"))
+              .get(LIMIT.toSeconds(), TimeUnit.SECONDS);
+
+      assertThat(load.code()).isEqualTo(1);
+      assertThat(load.err()).contains("could not start", "--bootstrap-server");
+    }
   }
 
   @Test

@@ -20,6 +20,15 @@ public record Unusable(
   public static final String EXPIRED = "expired";
   public static final String NOT_KEPT = "not_kept";
 
+  /** The message of {@link #EXPIRED} offsets that lie scattered among saved ones. */
+  public static final String COMPACTED =
+      "compaction dropped records in this range before they were saved";
+
+  /** Whether the origins sum it with its source's others of the kind. */
+  public boolean isCompacted() {
+    return error.equals(EXPIRED) && message.equals(COMPACTED);
+  }
+
   /** Records in a range of which there is no copy here. */
   public static Unusable notKept(long offset, long last, long records) {
     String message =

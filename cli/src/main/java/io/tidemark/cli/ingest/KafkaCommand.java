@@ -78,6 +78,14 @@ public final class KafkaCommand extends Action {
   @Option(names = "--until-end", description = "Exit once the topic's present end is saved.")
   boolean untilEnd;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "1m",
+      description =
+          "For --until-end: how long to wait for Kafka and the origins at the start. Default: ${DEFAULT-VALUE}.")
+  Duration timeout;
+
   private volatile boolean stopped;
 
   @Override
@@ -96,7 +104,7 @@ public final class KafkaCommand extends Action {
         var feed =
             new TopicFeed(
                 Objects.requireNonNullElse(source, topic),
-                placing.given() ? find.get() : Outage.outlast(find),
+                placing.given() ? find.get() : Outage.outlast(startLimit(), find),
                 origins,
                 new Courier(origins),
                 tombstones,
@@ -111,6 +119,11 @@ public final class KafkaCommand extends Action {
     } finally {
       finished.complete(null);
     }
+  }
+
+  /** A connector is supervised by its feed's lag, but a job that never ends tells nobody. */
+  private @Nullable Duration startLimit() {
+    return untilEnd ? timeout : null;
   }
 
   private int place(TopicFeed feed, String groupId) throws IOException {
@@ -131,10 +144,12 @@ public final class KafkaCommand extends Action {
       throws IOException {
     var locator = new Locator(feed, groupId);
     Goal goal =
-        Outage.outlast(() -> {
-          locator.survey();
-          return untilEnd ? new Goal(feed) : null;
-        });
+        Outage.outlast(
+            startLimit(),
+            () -> {
+              locator.survey();
+              return untilEnd ? new Goal(feed) : null;
+            });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
       while (!consume(properties, feed, locator, goal)) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.cli.Failure;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.net.SocketFailures;
 import java.time.Duration;
@@ -17,14 +18,24 @@ final class Outage {
 
   private Outage() {}
 
-  /** Tries until it works. Certificates that are not trusted are no outage, and fail at once. */
-  static <T extends @Nullable Object> T outlast(Supplier<T> work) {
+  /**
+   * Tries until it works, or the limit has passed if there is one. Certificates that are not
+   * trusted are no outage, and fail at once.
+   */
+  static <T extends @Nullable Object> T outlast(@Nullable Duration limit, Supplier<T> work) {
+    long startNanos = System.nanoTime();
     for (boolean told = false; ; told = true) {
       try {
         return work.get();
       } catch (UnavailableException | RetriableException e) {
         if (e.getCause() != null && SocketFailures.isDistrust(e.getCause())) {
           throw e;
+        } else if (limit != null
+            && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) > 0) {
+          throw new Failure(
+              "the load could not start: %s. Check --bootstrap-server and --origin, or give a longer --timeout"
+                  .formatted(e.getMessage()),
+              e);
         } else if (!told) {
           LOG.warn("Starting -> waiting: {}", e.getMessage());
         }

@@ -156,7 +156,7 @@ final class Partition {
   private void skip(Deque<Gaps.Range> dropped, long through, Advance advance) {
     while (!dropped.isEmpty() && dropped.getFirst().last() <= through) {
       Gaps.Range range = dropped.removeFirst();
-      setAside(UnusableRecord.expired(range.first(), range.last()), advance);
+      setAside(UnusableRecord.compacted(range.first(), range.last()), advance);
     }
   }
 

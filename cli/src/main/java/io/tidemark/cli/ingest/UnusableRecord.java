@@ -2,6 +2,7 @@ package io.tidemark.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Unusable;
 import io.tidemark.formats.BytesJson;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ record UnusableRecord(
   static UnusableRecord expired(long first, long last) {
     String message = "Kafka dropped these records before they were saved";
     return new UnusableRecord(first, last, "expired", message, null, null);
+  }
+
+  static UnusableRecord compacted(long first, long last) {
+    return new UnusableRecord(first, last, Unusable.EXPIRED, Unusable.COMPACTED, null, null);
   }
 
   long records() {

@@ -151,7 +151,9 @@ record Copies(Sources sources) {
   private static boolean skips(Unusable record, long offset) {
     return switch (record.error()) {
       case DOUBTED, Unusable.TRUNCATED -> false;
-      case Unusable.EXPIRED -> new Span(record.offset(), record.last()).contains(offset);
+      case Unusable.EXPIRED ->
+          new Span(record.offset(), record.last()).contains(offset)
+              && (!record.isCompacted() || record.records() > record.last() - record.offset());
       default -> record.records() == 1 && record.offset() == offset;
     };
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps what feeds could not use until an operator replays or dismisses it. The records lie with
@@ -64,25 +65,44 @@ public final class SetAside {
     }
     var after = new ArrayList<>(before);
     var uncopied = new ArrayList<Unusable>();
+    var gaps = new ArrayList<Unusable>();
     for (Unusable record : added) {
       boolean fits = count < MOST_RECORDS && bytes + record.weight() <= MOST_BYTES;
-      if (fits && !record.error().equals(Unusable.NOT_KEPT)) {
+      if (record.isCompacted()) {
+        gaps.add(record);
+      } else if (fits && !record.error().equals(Unusable.NOT_KEPT)) {
         after.add(keep(record));
       } else {
         uncopied.add(record);
       }
     }
+    if (!gaps.isEmpty()) {
+      // A compacted topic has a gap between most records, which would leave no room for a copy.
+      gaps.addAll(takeOut(after, Unusable::isCompacted));
+      Unusable all = sum(gaps);
+      after.add(
+          keep(
+              new Unusable(
+                  all.offset(),
+                  all.last(),
+                  all.records(),
+                  Unusable.EXPIRED,
+                  Unusable.COMPACTED,
+                  null,
+                  null)));
+    }
     if (!uncopied.isEmpty()) {
-      for (Kept old : before) {
-        if (old.record.error().equals(Unusable.NOT_KEPT)) {
-          after.remove(old);
-          weigh(old, -1);
-          uncopied.add(old.record);
-        }
-      }
+      uncopied.addAll(takeOut(after, record -> record.error().equals(Unusable.NOT_KEPT)));
       after.add(keep(sum(uncopied)));
     }
     return List.copyOf(after);
+  }
+
+  private List<Unusable> takeOut(List<Kept> from, Predicate<Unusable> test) {
+    List<Kept> taken = from.stream().filter(kept -> test.test(kept.record)).toList();
+    from.removeAll(taken);
+    taken.forEach(kept -> weigh(kept, -1));
+    return taken.stream().map(Kept::record).toList();
   }
 
   /** A source's records for its cursor: whole, or as one entry that counts them. */

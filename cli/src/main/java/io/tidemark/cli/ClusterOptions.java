@@ -87,6 +87,13 @@ public final class ClusterOptions {
     return flag.apply(this);
   }
 
+  /** As {@link #ask}, for a call that changes something: see {@link Ticket}. */
+  public JsonNode order(Call call) throws IOException {
+    try (Origins origins = connect()) {
+      return Ticket.once(origins, call);
+    }
+  }
+
   /** Makes one call, and reads its answer as JSON. */
   public JsonNode ask(Call call) throws IOException {
     try (Origins origins = connect()) {

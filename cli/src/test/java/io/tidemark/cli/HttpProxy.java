@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.http.Call;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -27,6 +28,7 @@ final class HttpProxy implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<String, Queue<Runnable>> before = new ConcurrentHashMap<>();
   private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
+  private final Map<String, Call> seen = new ConcurrentHashMap<>();
   private volatile String target;
   private volatile boolean old;
 
@@ -56,6 +58,11 @@ final class HttpProxy implements AutoCloseable {
     before.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(action);
   }
 
+  /** The last request for the path, without its body. */
+  Call last(String path) {
+    return seen.get(path);
+  }
+
   /** Changes the next answer for the path. */
   void edit(String path, UnaryOperator<byte[]> edit) {
     edits.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(edit);
@@ -76,6 +83,7 @@ final class HttpProxy implements AutoCloseable {
       String path = exchange.getRequestURI().getPath();
       next(before, path, () -> {}).run();
       String asked = exchange.getRequestURI().toString();
+      seen.put(path, Call.of(exchange.getRequestMethod(), asked));
       if (old) {
         asked = asked.replace("count=true", "x=y").replace("/v1/chain", "/v1/unknown");
       }

@@ -38,7 +38,7 @@ public final class AdoptCommand extends Action {
           cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
     }
     words(cost).forEach(this::progress);
-    return result(cluster.ask(Call.post("/v1/adopt")), "Adoption is open, and closes by itself.");
+    return result(cluster.order(Call.post("/v1/adopt")), "Adoption is open, and closes by itself.");
   }
 
   private static List<String> words(AdoptionCost cost) {

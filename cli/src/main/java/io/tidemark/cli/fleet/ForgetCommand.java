@@ -45,10 +45,10 @@ public final class ForgetCommand extends Action {
     if (names.size() == 1) {
       String name = names.getFirst();
       return result(
-          cluster.ask(call.query("name", name)), Text.printable(name) + " no longer counts.");
+          cluster.order(call.query("name", name)), Text.printable(name) + " no longer counts.");
     }
     JsonNode answer =
-        cluster.ask(
+        cluster.order(
             silentFor == null
                 ? call.json(Json.mapper().writeValueAsBytes(Map.of("names", names)))
                 : call.query("silent_for_ms", silentFor.toMillis()));

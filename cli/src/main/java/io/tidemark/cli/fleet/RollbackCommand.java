@@ -2,7 +2,7 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Replies;
+import io.tidemark.cli.Ticket;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.io.IOException;
@@ -50,22 +50,29 @@ public final class RollbackCommand extends Action {
     if (to != null && to < 1) {
       throw usage("--to takes a version's number: see 'tidemark versions'");
     }
-    UUID id = UUID.randomUUID();
     try (Origins origins = cluster.connect()) {
-      JsonNode answer = Replies.tree(origins.call(call(id, to)));
-      if (!answer.has("version")) {
-        progress("rolling the earlier table forward");
-      }
-      while (!answer.has("version")) {
-        // Another origin may get the call, and must not work the default out anew.
-        answer = Replies.tree(origins.call(call(id, answer.path("rollback_of").asLong())));
-      }
+      JsonNode answer = rollBack(origins);
       long version = answer.path("version").asLong();
       if (await) {
         RolloutWait.await(origins, version, timeout, this::progress);
       }
       return result(
           answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));
+    }
+  }
+
+  private JsonNode rollBack(Origins origins) {
+    UUID id = UUID.randomUUID();
+    try (var ticket = new Ticket(origins, call(id, to))) {
+      JsonNode answer = ticket.call(call(id, to));
+      if (!answer.has("version")) {
+        progress("rolling the earlier table forward: leave this running until it has a version");
+      }
+      while (!answer.has("version")) {
+        // Another origin may get the call, and must not work the default out anew.
+        answer = ticket.call(call(id, answer.path("rollback_of").asLong()));
+      }
+      return answer;
     }
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.Ticket;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.io.IOException;
@@ -45,7 +46,8 @@ public final class RolloutCommand extends Action {
     try (Origins origins = cluster.connect()) {
       if (verb != Verb.STATUS) {
         long version = Replies.tree(origins.call(Call.get("/v1/rollout"))).path("version").asLong();
-        origins.call(
+        Ticket.once(
+            origins,
             Call.post("/v1/rollout/" + verb.name().toLowerCase(Locale.ROOT))
                 .query("version", version));
       }

@@ -7,6 +7,7 @@ import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.Ticket;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -136,11 +137,13 @@ public final class SetAsideCommand extends Action {
       try (Origins origins = cluster.connect()) {
         List<JsonNode> records = chosen(origins);
         int left = 0;
-        for (JsonNode record : records) {
-          String problem = replay(origins, record, corrected);
-          if (problem != null) {
-            left++;
-            progress("%d stays set aside: %s".formatted(record.path("id").asLong(), problem));
+        try (var ticket = new Ticket(origins, LIST)) {
+          for (JsonNode record : records) {
+            String problem = replay(ticket, record, corrected);
+            if (problem != null) {
+              left++;
+              progress("%d stays set aside: %s".formatted(record.path("id").asLong(), problem));
+            }
           }
         }
         result(
@@ -151,7 +154,7 @@ public final class SetAsideCommand extends Action {
     }
 
     /** Returns why the record is still unusable, or null once it is no longer set aside. */
-    private @Nullable String replay(Origins origins, JsonNode record, byte @Nullable [] corrected) {
+    private @Nullable String replay(Ticket ticket, JsonNode record, byte @Nullable [] corrected) {
       try {
         byte[] value = corrected != null ? corrected : bytes(record.get("value"));
         if (value == null && !record.path("error").asString().equals(UnusableRecord.TOMBSTONE)) {
@@ -166,7 +169,7 @@ public final class SetAsideCommand extends Action {
           out.writeEndArray().writeEndObject();
         }
         long id = record.path("id").asLong();
-        origins.call(Call.post("/v1/set-aside/replay").query("id", id).json(body.toByteArray()));
+        ticket.call(Call.post("/v1/set-aside/replay").query("id", id).json(body.toByteArray()));
         return null;
       } catch (IllegalArgumentException e) {
         return String.valueOf(e.getMessage());
@@ -198,7 +201,8 @@ public final class SetAsideCommand extends Action {
     public Integer call() throws IOException {
       try (Origins origins = cluster.connect()) {
         List<Long> gone = chosen(origins).stream().map(each -> each.path("id").asLong()).toList();
-        origins.call(Call.post("/v1/set-aside/dismiss").json(Json.bytes(Json.object("ids", gone))));
+        Ticket.once(
+            origins, Call.post("/v1/set-aside/dismiss").json(Json.bytes(Json.object("ids", gone))));
         return result(
             Json.object("dismissed", gone.size()), "Dismissed %,d records.".formatted(gone.size()));
       }

@@ -3,6 +3,7 @@ package io.tidemark.cli.ingest;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.Ticket;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
@@ -61,7 +62,8 @@ public final class SourcesCommand extends Action {
     @Override
     public Integer call() throws IOException {
       try (Origins origins = cluster.connect()) {
-        names.forEach(name -> origins.call(Call.post("/v1/sources/retire").query("name", name)));
+        names.forEach(
+            name -> Ticket.once(origins, Call.post("/v1/sources/retire").query("name", name)));
         return result(
             Json.object("retired", names),
             "Retired " + Text.printable(String.join(", ", names)) + ".");

@@ -117,7 +117,7 @@ public final class CutCommand extends Action {
         throw usage(
             "give a cut's position or name, as `tidemark cut list` shows them, or --stamp with what `tidemark cut --stamp` wrote");
       }
-      JsonNode answer = cluster.ask(Call.of("DELETE", "/v1/cuts/" + cut));
+      JsonNode answer = cluster.order(Call.of("DELETE", "/v1/cuts/" + cut));
       return result(answer, "Released " + answer.path("cuts").size() + " cut(s).");
     }
   }

@@ -80,6 +80,17 @@ public sealed interface Command {
   /** Puts a replicated list of erased keys in force, unless a newer one is. */
   record ListErasures(Transfer list, long keys) implements Command {}
 
+  /** See {@link Tickets}. It states its own time, so a late copy opens nothing. */
+  record OpenTicket(String name, long openedMillis, long lifetimeMillis) implements Command {}
+
+  /** The lifetime counts from the opening, so a late copy adds nothing that its caller did not. */
+  record RenewTicket(String name, long lifetimeMillis) implements Command {}
+
+  record EndTicket(String name) implements Command {}
+
+  /** A command that is refused unless the ticket is open. */
+  record Ticketed(String ticket, Command command) implements Command {}
+
   default byte[] toBytes() {
     var out = new Encoder().u8(FORMAT);
     BiConsumer<String, Encoder> text = (name, to) -> to.string(name);
@@ -110,6 +121,11 @@ public sealed interface Command {
       case Sweep c -> out.u8(10).varint(c.oldThrough).varint(c.retentionMillis);
       case Adopt c -> out.u8(11).varint(c.fromStep).varint(c.toStep);
       case ListErasures c -> c.list.encode(out.u8(40).varint(c.keys));
+      case OpenTicket c ->
+          out.u8(60).string(c.name).varint(c.openedMillis).varint(c.lifetimeMillis);
+      case RenewTicket c -> out.u8(61).string(c.name).varint(c.lifetimeMillis);
+      case EndTicket c -> out.u8(62).string(c.name);
+      case Ticketed c -> out.u8(63).string(c.ticket).bytes(c.command.toBytes());
       case Stage c -> out.u8(12).varint(c.version).varint(c.step).varint(c.percent);
     }
     return out.toBytes();
@@ -150,6 +166,10 @@ public sealed interface Command {
         long keys = in.varint();
         yield new ListErasures(Transfer.decode(in), keys);
       }
+      case 60 -> new OpenTicket(in.string(), in.varint(), in.varint());
+      case 61 -> new RenewTicket(in.string(), in.varint());
+      case 62 -> new EndTicket(in.string());
+      case 63 -> new Ticketed(in.string(), fromBytes(in.bytes()));
       default -> throw new MalformedException("unknown control command");
     };
   }

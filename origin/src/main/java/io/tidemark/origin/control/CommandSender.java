@@ -36,6 +36,15 @@ public final class CommandSender {
             executor);
   }
 
+  /** A sender whose commands are refused once the ticket has ended; this one if there is none. */
+  public CommandSender under(@Nullable String ticket) {
+    return ticket == null
+        ? this
+        : new CommandSender(
+            bytes -> raft.apply(new Command.Ticketed(ticket, Command.fromBytes(bytes)).toBytes()),
+            executor);
+  }
+
   /** See {@link Versions#sync}. Callers that come while a barrier is in flight share the next. */
   public synchronized CompletableFuture<Long> sync() {
     if (nextBarrier == null) {

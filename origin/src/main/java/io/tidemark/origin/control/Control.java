@@ -45,7 +45,9 @@ public record Control(
   Control apply(Command command, Context context) {
     long now = context.wallMillis();
     return switch (command) {
-      case Command.Barrier _ -> this;
+      case Command.Barrier _, Command.OpenTicket _, Command.RenewTicket _, Command.EndTicket _ ->
+          this;
+      case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c ->
           new Control(roster.apply(c), releases, holds, logAfter, adoptStep, erasures);
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link Control} state as Raft replicates it, and the catalog that follows from it. */
 public final class ControlState implements ReplicatedState {
   private static final Logger LOG = LoggerFactory.getLogger(ControlState.class);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /**
    * The state at one point of the Raft log.
@@ -22,7 +22,8 @@ public final class ControlState implements ReplicatedState {
    * @param commands how many have been applied, refused ones included
    * @param catalog null before the first command
    */
-  public record Applied(long commands, Control control, @Nullable Catalog catalog) {}
+  public record Applied(
+      long commands, Control control, Tickets tickets, @Nullable Catalog catalog) {}
 
   /**
    * What became of a command.
@@ -40,7 +41,7 @@ public final class ControlState implements ReplicatedState {
   }
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private volatile Applied applied = new Applied(0, Control.EMPTY, null);
+  private volatile Applied applied = new Applied(0, Control.EMPTY, Tickets.NONE, null);
 
   /** Safe on any thread. */
   public Applied applied() {
@@ -62,9 +63,13 @@ public final class ControlState implements ReplicatedState {
     Applied before = applied;
     long commands = before.commands() + 1;
     Control control = before.control();
+    Tickets tickets = before.tickets();
     var answer = new Answer(context.head(), "", "");
     try {
-      control = control.apply(Command.fromBytes(command), context);
+      Command read = Command.fromBytes(command);
+      Tickets next = tickets.apply(read, context.wallMillis());
+      control = control.apply(read, context);
+      tickets = next;
     } catch (RefusedException e) {
       answer = new Answer(context.head(), e.code(), String.valueOf(e.getMessage()));
     } catch (MalformedException e) {
@@ -78,7 +83,7 @@ public final class ControlState implements ReplicatedState {
       catalog = control.catalog(context.logId(), commands);
     }
     logChanges(before.control(), control, context.head());
-    publish(new Applied(commands, control, catalog));
+    publish(new Applied(commands, control, tickets, catalog));
     return answer.toBytes();
   }
 
@@ -87,13 +92,18 @@ public final class ControlState implements ReplicatedState {
   public void erased(long after, Context context) {
     Applied now = applied;
     Erasures next = now.control().erasures().logged(after, context.head(), context.wallMillis());
-    applied = new Applied(now.commands(), now.control().with(next), now.catalog());
+    applied = new Applied(now.commands(), now.control().with(next), now.tickets(), now.catalog());
   }
 
   @Override
   public @Nullable Long lastErasure() {
     Erasures erasures = control().erasures();
     return erasures.any() ? erasures.last() : null;
+  }
+
+  @Override
+  public boolean isTicketOpen(String ticket, long nowMillis) {
+    return applied.tickets().isOpen(ticket, nowMillis);
   }
 
   @Override
@@ -140,6 +150,7 @@ public final class ControlState implements ReplicatedState {
     Applied now = applied;
     var out = new Encoder().u8(FORMAT).varint(now.commands());
     now.control().encode(out);
+    now.tickets().encode(out);
     return out.optional(now.catalog(), (catalog, to) -> to.bytes(catalog.toBytes())).toBytes();
   }
 
@@ -149,17 +160,18 @@ public final class ControlState implements ReplicatedState {
         Decoder.whole(
             snapshot,
             in -> {
-              boolean old = in.format("control state", 1, FORMAT) < FORMAT;
+              int format = in.format("control state", 1, FORMAT);
               return new Applied(
                   in.varint(),
-                  Control.decode(in, old),
+                  Control.decode(in, format == 1),
+                  format < FORMAT ? Tickets.NONE : Tickets.decode(in),
                   in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
             });
     Catalog stored = read.catalog();
     Control control = read.control().restored(stored);
     // An earlier release's catalog lacks fields, which a member that replays its commands has.
     Catalog catalog = stored == null ? null : control.catalog(stored.logId(), stored.revision());
-    publish(new Applied(read.commands(), control, catalog));
+    publish(new Applied(read.commands(), control, read.tickets(), catalog));
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class Ledger {
     namedWriters = entry.namedWriters();
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
-    List<Proposal> proposals = entry.proposals();
+    List<Proposal> proposals = entry.proposals().stream().map(this::admitted).toList();
     var outcomes = new Outcome[proposals.size()];
     var saved = new ArrayList<Write>();
     long after = head;
@@ -126,6 +126,7 @@ public final class Ledger {
       outcomes[i] =
           switch (proposals.get(i)) {
             case Proposal.Save _, Proposal.Decline _ -> outcomes[i];
+            case Proposal.Ticketed _ -> Proposal.Ticketed.LATE;
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());
             case Proposal.Sow sow -> sow(sow);
@@ -144,6 +145,14 @@ public final class Ledger {
           };
     }
     return List.of(outcomes);
+  }
+
+  /** Unwraps a proposal whose ticket is open. */
+  private Proposal admitted(Proposal proposal) {
+    return proposal instanceof Proposal.Ticketed order
+            && control.isTicketOpen(order.ticket(), wallMillis)
+        ? order.proposal()
+        : proposal;
   }
 
   private Gate gate() {

@@ -34,7 +34,8 @@ public sealed interface Outcome {
     NOT_EMPTY(409),
     IDENTITY_TAKEN(409),
     NOT_SET_ASIDE(404),
-    ALREADY_BUILT(409);
+    ALREADY_BUILT(409),
+    TICKET_ENDED(409);
 
     private final int status;
 

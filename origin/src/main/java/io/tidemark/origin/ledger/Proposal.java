@@ -80,9 +80,17 @@ public sealed interface Proposal {
   /** A command for the replicated state. */
   record Command(byte[] bytes) implements Proposal {}
 
+  /** An operator's proposal, which is refused once its caller has ended this ticket. */
+  record Ticketed(String ticket, Proposal proposal) implements Proposal {
+    public static final Outcome.Refused LATE =
+        new Outcome.Refused(
+            Outcome.Reason.TICKET_ENDED,
+            "this command ran out of time, or a later one overtook it: see `tidemark status`, and run it again if it is still meant");
+  }
+
   /** About how many bytes it adds to an entry. */
   default int weight() {
-    int bytes = 64;
+    int bytes = this instanceof Ticketed ticketed ? 64 + ticketed.proposal.weight() : 64;
     if (this instanceof Proof proof) {
       bytes += 128 + proof.newSources.size() * Claim.NAME_BYTES;
     }
@@ -133,6 +141,7 @@ public sealed interface Proposal {
         out.varint(p.version);
       }
       case FinishSeed p -> out.u8(31).string(p.id);
+      case Ticketed p -> p.proposal.encode(out.u8(60).string(p.ticket));
       case Command p -> out.u8(4).bytes(p.bytes);
     }
   }
@@ -149,6 +158,7 @@ public sealed interface Proposal {
       case 3 ->
           new Beat(Node.decode(in), in.i64(), in.i64(), in.bool(), in.list(StateDigest::decode));
       case 4 -> new Command(in.bytes());
+      case 60 -> new Ticketed(in.string(), decode(in));
       case 5 -> new Retire(in.string());
       case 70 -> new Redact(in.list(Decoder::varint));
       case 30 -> new Sow(in.string(), in.uuid(), Cursors.decode(in));

@@ -32,6 +32,11 @@ public interface ReplicatedState {
     return null;
   }
 
+  /** See {@link Proposal.Ticketed}. */
+  default boolean isTicketOpen(String ticket, long nowMillis) {
+    return true;
+  }
+
   default boolean hasVersions() {
     return false;
   }

@@ -38,6 +38,7 @@ import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.SeedRoutes;
 import io.tidemark.server.routes.StatusRoutes;
+import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.server.status.Dashboard;
 import io.tidemark.server.status.FleetMetrics;
@@ -176,7 +177,8 @@ public final class OriginNode implements RunningNode {
     new WriteRoutes(consensus, seeds::awaited, withholder::filter).addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);
-    new CutRoutes(publisher.site()).register(http, seeds::awaited);
+    new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
+    new TicketRoutes(proposer, consensus::wallMillis).register(http);
     new ExportRoutes(publisher.site()).register(http);
     new ErasureRoutes(publisher.site(), consensus::seed).register(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);

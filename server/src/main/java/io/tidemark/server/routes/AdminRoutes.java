@@ -15,6 +15,7 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Rollbacks;
+import io.tidemark.origin.control.Tickets;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.ledger.Seed;
@@ -27,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The routes by which operators steer. Each is safe to repeat. */
+/** The routes by which operators steer. Each is safe to repeat, and takes a ticket. */
 public record AdminRoutes(
     ControlState state,
     CommandSender proposer,
@@ -45,8 +46,9 @@ public record AdminRoutes(
         http,
         "/v1/forget",
         request ->
-            new Forgetting(state.control().roster(), watch.survey(), proposer).answer(request));
-    post(http, "/v1/adopt", _ -> adopt());
+            new Forgetting(state.control().roster(), watch.survey(), sender(request))
+                .answer(request));
+    post(http, "/v1/adopt", this::adopt);
     http.get("/v1/adopt", Permission.OBSERVE, _ -> weighAdoption());
   }
 
@@ -55,7 +57,7 @@ public record AdminRoutes(
         path,
         Permission.ADMIN,
         request -> {
-          ControlAnswers.await(proposer.sync());
+          ControlAnswers.await(sender(request).sync());
           try {
             return handler.handle(request);
           } catch (RefusedException e) {
@@ -64,22 +66,30 @@ public record AdminRoutes(
         });
   }
 
+  private CommandSender sender(Request request) {
+    return proposer.under(TicketRoutes.of(request));
+  }
+
   /** A request that names its version cannot reach a later rollout, however late it is read. */
   private Response steer(Request request, boolean pause) {
     Wave wave = state.control().releases().wave();
     long version = request.queryLong("version", wave == null ? 0 : wave.version());
-    ControlAnswers.await(proposer.propose(new Command.Steer(version, pause)));
+    ControlAnswers.await(sender(request).propose(new Command.Steer(version, pause)));
     return Response.json(Map.of("version", version, "paused", pause));
   }
 
-  /** With an id, a long rebuild answers 202 for the caller to ask again. */
+  /** With an id or a ticket, a long rebuild answers 202 for the caller to ask again. */
   private Response rollback(Request request) {
     String id = request.query("id");
     if (id != null) {
       Limits.checkId(id);
     }
-    boolean polls = id != null && !id.isEmpty();
-    String name = "rollback-" + (polls ? id : UUID.randomUUID());
+    String ticket = TicketRoutes.of(request);
+    boolean polls = ticket != null || (id != null && !id.isEmpty());
+    String name =
+        ticket != null
+            ? Tickets.rollbackId(ticket)
+            : "rollback-" + (polls ? id : UUID.randomUUID());
     CompletableFuture<Optional<Published>> built =
         rollbacks
             .start(name, request.queryLong("to", 0), request.queryFlag("one_wave"))
@@ -96,14 +106,14 @@ public record AdminRoutes(
                 .withStatus(202));
   }
 
-  private Response adopt() {
+  private Response adopt(Request request) {
     Control control = state.control();
     if (control.history().live().isEmpty()) {
       throw new RefusedException(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     AdoptionCost cost = adoptionCost();
-    ControlAnswers.await(proposer.propose(new Command.Adopt(0, 1)));
+    ControlAnswers.await(sender(request).propose(new Command.Adopt(0, 1)));
     return Response.json(cost);
   }
 

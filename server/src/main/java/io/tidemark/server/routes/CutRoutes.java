@@ -6,6 +6,8 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.publish.build.BuildSite;
 import java.time.Duration;
@@ -29,10 +31,14 @@ public record CutRoutes(BuildSite site) {
   private static final String PREFIX = "cut-";
 
   /** {@code awaited} names the restore that the cluster waits for, or gives null. */
-  public void register(HttpServer http, Supplier<@Nullable String> awaited) {
+  public void register(
+      HttpServer http, Supplier<@Nullable String> awaited, CommandSender proposer) {
     http.post("/v1/cuts", Permission.PUBLISH, request -> take(request, awaited));
     http.get("/v1/cuts", Permission.OBSERVE, _ -> list(cuts()));
-    http.delete("/v1/cuts/{cut}", Permission.PUBLISH, this::release);
+    http.delete(
+        "/v1/cuts/{cut}",
+        Permission.PUBLISH,
+        request -> release(request, proposer.under(TicketRoutes.of(request))));
   }
 
   private Response take(Request request, Supplier<@Nullable String> awaited) {
@@ -72,7 +78,7 @@ public record CutRoutes(BuildSite site) {
     }
   }
 
-  private Response release(Request request) {
+  private Response release(Request request, CommandSender proposer) {
     String wanted = request.pathParameter("cut");
     List<Hold> matching =
         cuts().stream()
@@ -83,7 +89,8 @@ public record CutRoutes(BuildSite site) {
       throw new ApiException(
           404, "no_such_cut", "no cut has that name or position: see `tidemark cut list`");
     }
-    matching.forEach(cut -> ControlAnswers.await(site.versions().release(cut.name())));
+    matching.forEach(
+        cut -> ControlAnswers.await(proposer.propose(new Command.Release(cut.name()))));
     return list(matching);
   }
 

@@ -81,6 +81,7 @@ final class SetAsideRoutes {
     long id = request.queryLong("id");
     List<Change> changes = WriteBody.onlyChanges(request.bytes(WriteRoutes.JSON_BYTES));
     List<Source> sources = writes.currentSources();
+    writes.requireOpenTicket(request);
     if (sources.stream()
         .anyMatch(source -> source.name().equals(Copy.SOURCE) && !source.retired())) {
       throw new ApiException(
@@ -110,7 +111,8 @@ final class SetAsideRoutes {
     for (Source source : writes.currentSources()) {
       List<Long> own = source.kept().stream().map(SetAside.Kept::id).filter(ids::contains).toList();
       if (!own.isEmpty()
-          && writes.submit(resolve(source, own, List.of())).get() instanceof Outcome.Refused refused
+          && writes.submit(TicketRoutes.under(request, resolve(source, own, List.of()))).get()
+              instanceof Outcome.Refused refused
           && !refused.equals(SetAside.GONE)) {
         throw WriteRoutes.error(refused);
       }

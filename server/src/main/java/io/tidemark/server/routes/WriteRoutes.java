@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.origin.control.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.BookmarkedWrite;
@@ -98,7 +99,7 @@ public final class WriteRoutes {
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
     server.post(
-        "/v1/sources/retire", Permission.ADMIN, request -> retire(request.requiredQuery("name")));
+        "/v1/sources/retire", Permission.ADMIN, this::retire);
     new SetAsideRoutes(this).addTo(server);
   }
 
@@ -201,6 +202,14 @@ public final class WriteRoutes {
     return member.sources();
   }
 
+  /** For a write, which cannot go under its ticket, as the leader must check its changes. */
+  void requireOpenTicket(Request request) throws Exception {
+    Proposal probe = TicketRoutes.under(request, new Proposal.Command(new Command.Barrier().toBytes()));
+    if (submit(probe).get() instanceof Outcome.Refused refused) {
+      throw error(refused);
+    }
+  }
+
   private Response sources() {
     List<Source> sources = currentSources();
     long now = member.wallMillis();
@@ -211,8 +220,9 @@ public final class WriteRoutes {
     return Response.json(Json.object("sources", all.toList()));
   }
 
-  private Response retire(String name) throws Exception {
-    if (submit(new Proposal.Retire(WriteBody.checkedName("source", name))).get()
+  private Response retire(Request request) throws Exception {
+    String name = WriteBody.checkedName("source", request.requiredQuery("name"));
+    if (submit(TicketRoutes.under(request, new Proposal.Retire(name))).get()
         instanceof Outcome.Refused refused) {
       throw error(refused);
     }
@@ -318,6 +328,7 @@ public final class WriteRoutes {
           IDENTITY_TAKEN,
           NOT_SET_ASIDE,
           ALREADY_BUILT,
+          TICKET_ENDED,
           WRITER_EXPIRED,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,

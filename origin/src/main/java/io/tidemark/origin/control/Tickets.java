@@ -1,0 +1,113 @@
+package io.tidemark.origin.control;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.origin.ledger.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The operators' commands whose callers still wait. A request can lie in a frozen origin for any
+ * time, so it acts only while its ticket is open, and the caller ends that before it returns.
+ *
+ * @param all one that was ended stays until it would have lapsed, so that nothing opens it again
+ * @param steeredMillis when the ticket of the last pause or resume was opened
+ */
+public record Tickets(List<Ticket> all, long steeredMillis) {
+  static final Tickets NONE = new Tickets(List.of(), 0);
+
+  private static final String ROLLBACK = "rollback@";
+
+  record Ticket(String name, long openedMillis, long untilMillis, boolean ended) {}
+
+  /** The id of a rollback that commits only while this ticket is open. */
+  public static String rollbackId(String ticket) {
+    return ROLLBACK + ticket;
+  }
+
+  boolean isOpen(String name, long nowMillis) {
+    return open(name, nowMillis).isPresent();
+  }
+
+  private Optional<Ticket> open(String name, long nowMillis) {
+    return all.stream()
+        .filter(each -> each.name.equals(name) && !each.ended && nowMillis < each.untilMillis)
+        .findAny();
+  }
+
+  private Ticket require(String name, long nowMillis) {
+    return open(name, nowMillis).orElseThrow(Tickets::late);
+  }
+
+  private static RefusedException late() {
+    return new RefusedException(
+        Proposal.Ticketed.LATE.reason().code(), Proposal.Ticketed.LATE.message());
+  }
+
+  /** Throws {@link RefusedException} if the command comes too late. */
+  Tickets apply(Command command, long nowMillis) {
+    return switch (command) {
+      case Command.OpenTicket c -> opening(c, nowMillis);
+      case Command.RenewTicket c -> {
+        Ticket old = require(c.name(), nowMillis);
+        long until = Math.max(old.untilMillis, old.openedMillis + c.lifetimeMillis());
+        yield edited(c.name(), _ -> new Ticket(old.name, old.openedMillis, until, false));
+      }
+      case Command.EndTicket c ->
+          edited(c.name(), old -> new Ticket(old.name, old.openedMillis, old.untilMillis, true));
+      case Command.Ticketed c -> {
+        long opened = require(c.ticket(), nowMillis).openedMillis;
+        if (!(c.command() instanceof Command.Steer)) {
+          yield this;
+        } else if (opened < steeredMillis) {
+          // Its caller was killed, and left the ticket open.
+          throw late();
+        }
+        yield new Tickets(all, opened);
+      }
+      case Command.Commit c -> {
+        Terms terms = c.version().terms();
+        if (terms.rollbackOf() != 0 && terms.id().startsWith(ROLLBACK)) {
+          require(terms.id().substring(ROLLBACK.length()), nowMillis);
+        }
+        yield this;
+      }
+      default -> this;
+    };
+  }
+
+  private Tickets opening(Command.OpenTicket command, long nowMillis) {
+    var next = new ArrayList<>(all);
+    if (next.stream().noneMatch(each -> each.name.equals(command.name()))) {
+      long opened = command.openedMillis();
+      next.add(new Ticket(command.name(), opened, opened + command.lifetimeMillis(), false));
+    }
+    next.removeIf(each -> each.untilMillis <= nowMillis);
+    return new Tickets(List.copyOf(next), steeredMillis);
+  }
+
+  private Tickets edited(String name, UnaryOperator<Ticket> edit) {
+    return new Tickets(
+        all.stream().map(each -> each.name.equals(name) ? edit.apply(each) : each).toList(),
+        steeredMillis);
+  }
+
+  void encode(Encoder out) {
+    out.list(
+        all,
+        (each, to) ->
+            to.string(each.name)
+                .varint(each.openedMillis)
+                .varint(each.untilMillis)
+                .bool(each.ended));
+    out.varint(steeredMillis);
+  }
+
+  static Tickets decode(Decoder in) {
+    return new Tickets(
+        in.list(each -> new Ticket(each.string(), each.varint(), each.varint(), each.bool())),
+        in.varint());
+  }
+}

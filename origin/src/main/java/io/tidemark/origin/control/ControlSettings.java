@@ -10,7 +10,7 @@ import java.util.List;
  * @param waveInterval how long the canaries, and then each wave, run before the next wave starts
  * @param patience how long a wave waits for subscribers that are heard from but do not switch
  * @param relaySilence after which a relay is no longer offered as a parent
- * @param rosterExpiry after which a silent node no longer counts
+ * @param rosterExpiry after which a silent node makes room in a roster that is full
  * @param snapshotFloorBytes less log than this never calls for a fresh snapshot
  */
 public record ControlSettings(

@@ -8,8 +8,10 @@ import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /** Picks canaries, starts each wave when the last has gone well, and halts on a rejection. */
@@ -22,6 +24,11 @@ final class RolloutPilot implements Decider {
   private final ControlSettings settings;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
+
+  /** Those that have answered reads since the rollout of {@code version} began. */
+  private final Set<String> answered = new HashSet<>();
+
+  private long version;
 
   RolloutPilot(ControlSettings settings) {
     this.settings = settings;
@@ -45,6 +52,11 @@ final class RolloutPilot implements Decider {
       return Optional.empty();
     }
     Audience audience = Audience.of(survey, logId);
+    if (version != wave.version()) {
+      version = wave.version();
+      answered.clear();
+    }
+    audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
     boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
     if (counted.isEmpty() && audience.size() == 0) {
@@ -56,7 +68,9 @@ final class RolloutPilot implements Decider {
       }
       done = canariesPassed(wave, audience, impatient, survey.nowNanos());
     } else {
-      done = impatient || wavePassed(wave, audience, elapsed);
+      done =
+          (impatient || wavePassed(wave, audience, elapsed))
+              && Losses.of(wave, control.roster(), survey, answered).isEmpty();
     }
     return done && !wave.held()
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
@@ -84,13 +98,20 @@ final class RolloutPilot implements Decider {
     Audience canaries = audience.reachedBy(wave.rollout());
     long wanted = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY);
     long drafted = wave.canaries().stream().filter(roster.nodes()::containsKey).count();
+    // One that says why it cannot switch, and goes on serving, was not harmed.
+    long unable =
+        canaries
+            .lacking(wave.version())
+            .where(Audience::answers)
+            .where(report -> report.health().leftBehind() || !report.health().problems().isEmpty())
+            .size();
     long missing = wanted - canaries.size();
     Audience candidates = audience;
     if (missing <= 0 && impatient && canaries.serving(wave.version()).size() == 0) {
       missing = 1;
       candidates = candidates.where(report -> report.health().downloaded() >= wave.version());
     }
-    missing = Math.min(missing, MAX_ROUNDS * wanted - drafted);
+    missing = Math.min(missing, MAX_ROUNDS * wanted - (drafted - unable));
     if (missing <= 0) {
       return List.of();
     }

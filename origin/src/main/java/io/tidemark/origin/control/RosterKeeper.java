@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Enrols the nodes that report, and lets go of those that leave or stay silent. */
+/** Enrols the nodes that report, and lets go of those that leave. */
 final class RosterKeeper implements Decider {
 
   private final ControlSettings settings;
@@ -34,7 +34,7 @@ final class RosterKeeper implements Decider {
             .toList();
     List<String> left =
         roster.nodes().values().stream()
-            .filter(node -> node.role() != Role.ORIGIN && gone(node.name(), survey))
+            .filter(node -> node.role() != Role.ORIGIN && gone(node.name(), roster, survey))
             .map(Node::name)
             .limit(Roster.MOST_PER_ENTRY)
             .toList();
@@ -54,9 +54,11 @@ final class RosterKeeper implements Decider {
         : Optional.of(new Command.Enrol(joined, left, benched));
   }
 
-  private boolean gone(String name, Survey survey) {
+  /** A silent node may still serve, so it gives up its place only when no other is left. */
+  private boolean gone(String name, Roster roster, Survey survey) {
     Sighting sighting = survey.sightings().get(name);
     return (sighting != null && sighting.report().leaving())
-        || survey.silentFor(name).compareTo(settings.rosterExpiry()) > 0;
+        || (roster.nodes().size() >= Roster.MAX_NODES
+            && survey.silentFor(name).compareTo(settings.rosterExpiry()) > 0);
   }
 }

@@ -7,17 +7,22 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Losses;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.Survey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Works out how far a version has reached the fleet. */
 public final class Rollouts {
   private static final int LAGGARDS = 5;
+  private static final String LOST =
+      "silent since its wave began: roll back if the build did that, or else restart or forget it";
 
   private Rollouts() {}
 
@@ -46,9 +51,11 @@ public final class Rollouts {
     var rollout = new Catalog.Rollout(number, List.of(), out ? 1 : 0);
     String state = version.status().word();
     boolean held = false;
+    List<String> lost = List.of();
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
       rollout = wave.rollout();
+      lost = survey.settled(counted) ? Losses.of(wave, control.roster(), survey, Set.of()) : lost;
       Audience canaries = audience.reachedBy(rollout);
       held =
           wave.held()
@@ -73,9 +80,11 @@ public final class Rollouts {
             ? audience.where(report -> report.health().version() == number).size()
             : audience.serving(number).size(),
         away,
-        lacking.members().stream()
-            .map(report -> new Laggard(report.node().name(), report.health().reason()))
-            .sorted(Comparator.comparing(Laggard::name))
+        Stream.concat(
+                lost.stream().map(name -> new Laggard(name, LOST)),
+                lacking.members().stream()
+                    .map(report -> new Laggard(report.node().name(), report.health().reason()))
+                    .sorted(Comparator.comparing(Laggard::name)))
             .limit(LAGGARDS)
             .toList(),
         control.releases().queued().stream().map(Published::number).toList(),

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
+import io.tidemark.core.Problem;
 import io.tidemark.origin.control.Published.Status;
+import io.tidemark.server.status.Rollouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest {
   private static final Duration LONG = Duration.ofMinutes(10);
@@ -118,8 +119,6 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "silent hosts leave the count, so a wave that dies passes and the next one starts")
   void aBuildThatSparesTheCanariesAndKillsAWaveGoesNoFurther() {
     Story story = serving(200);
     story.publish();
@@ -131,6 +130,55 @@ class RolloutTest {
           .forEach(name -> story.actors.get(name).silent = true);
     }
     assertThat(story.everServed(2).size()).as("hosts that were given it").isLessThan(100);
+    assertThat(
+            Rollouts.status(story.version(2), story.control(), Story.LOG, story.watch.survey())
+                .waitingFor())
+        .isNotEmpty()
+        .allMatch(host -> host.reason().contains("silent"));
+
+    story.actors.values().forEach(actor -> actor.silent = false);
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @Test
+  void norDoesOneWhoseHostsRestartAndLoadForEver() {
+    Story story = serving(200);
+    story.publish();
+    List<String> canaries = canaries(story);
+    for (int second = 0; second < 600; second++) {
+      story.run(Duration.ofSeconds(1));
+      story.everServed(2).stream()
+          .filter(name -> !canaries.contains(name))
+          .forEach(name -> story.actors.get(name).state = Health.State.LOADING);
+    }
+    assertThat(story.catalog().rollout().share()).isEqualTo(Wave.share(1));
+  }
+
+  @Test
+  void aZoneThatIsLostInMidRolloutHoldsNothingUp() {
+    Story story = serving(900);
+    story.publish();
+    story.runUntil(() -> story.catalog().rollout().share() > 0);
+    for (int i = 0; i < 900; i += 3) {
+      story.actors.get("sub-" + i).silent = true;
+    }
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @Test
+  void canariesThatHaveNoRoomAreReplacedUntilOneHas() {
+    Story story = serving(20);
+    story.publish();
+    for (int round = 1; round <= 5; round++) {
+      int drafted = round;
+      story.runUntil(() -> story.catalog().rollout().canaries().size() == drafted);
+      for (String name : story.catalog().rollout().canaries()) {
+        story.actors.get(name).stuck = true;
+        story.actors.get(name).problems = Problem.Kind.TABLE.of("version 2 does not fit");
+      }
+    }
+    story.runUntil(() -> story.catalog().live() == 2);
+    assertThat(story.everServed(2)).hasSize(15);
   }
 
   @Test
@@ -398,15 +446,40 @@ class RolloutTest {
     }
   }
 
+  private static String ticket(Story story, String name) {
+    story.run(Duration.ofSeconds(1));
+    story.apply(new Command.OpenTicket(name, story.wallMillis(), 15_000));
+    return name;
+  }
+
   @Test
-  @ExpectedToFail("a resume that a frozen origin reads late ends a later pause of the same rollout")
   void aLateCopyOfAResumeLeavesALaterPauseAlone() {
     Story story = serving(5);
     story.publish(new Terms("", 0, true, false));
-    var resume = new Command.Steer(2, false);
+    var resume = new Command.Ticketed(ticket(story, "first"), new Command.Steer(2, false));
     story.apply(resume);
-    story.apply(new Command.Steer(2, true));
-    story.apply(resume);
+    story.apply(new Command.Ticketed(ticket(story, "second"), new Command.Steer(2, true)));
+    assertThatThrownBy(() -> story.apply(resume)).isInstanceOf(RefusedException.class);
     assertThat(story.control().releases().wave().paused()).isTrue();
+  }
+
+  @Test
+  void aRollbackCommitsOnlyWhileItsCallerWaits() {
+    Story story = serving(3);
+    story.refresh();
+    var open = new Command.OpenTicket("ended", story.wallMillis(), 600_000);
+    List.of(open, new Command.EndTicket("ended"), open).forEach(story::apply);
+    ticket(story, "lapsed");
+    story.apply(new Command.RenewTicket(ticket(story, "renewed"), 30_000));
+    story.run(Duration.ofSeconds(20));
+
+    for (String late : List.of("ended", "lapsed")) {
+      assertThatThrownBy(() -> story.apply(new Command.RenewTicket(late, 600_000)))
+          .hasMessageContaining("ran out of time");
+      assertThatThrownBy(() -> story.publish(new Terms(Tickets.rollbackId(late), 1, false, false)))
+          .hasMessageContaining("ran out of time");
+    }
+    assertThat(story.publish(new Terms(Tickets.rollbackId("renewed"), 1, false, false)))
+        .isEqualTo(3);
   }
 }

@@ -6,8 +6,8 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterTest {
   private static List<String> relays(Story story) {
@@ -15,7 +15,7 @@ class RosterTest {
   }
 
   @Test
-  void aSilentSubscriberCountsAcrossLeadersUntilItExpires() {
+  void aSilentSubscriberCountsAcrossLeadersUntilAFullRosterNeedsItsPlace() {
     var story = new Story(3);
     story.run(Duration.ofSeconds(1));
     story.actors.get("sub-1").silent = true;
@@ -31,14 +31,22 @@ class RosterTest {
             Story.INTERVAL,
             Duration.ofMinutes(9),
             0);
-    new RosterKeeper(hasty)
-        .decide(story.control(), Story.LOG, story.watch.survey())
-        .ifPresent(story::apply);
-    assertThat(story.control().roster().nodes()).containsOnlyKeys("sub-0", "sub-2");
+    var keeper = new RosterKeeper(hasty);
+    assertThat(keeper.decide(story.control(), Story.LOG, story.watch.survey())).isEmpty();
+
+    List<Node> flood =
+        IntStream.range(3, Roster.MAX_NODES)
+            .mapToObj(i -> new Node("x" + i, Role.SUBSCRIBER, "z1", "x:1", ""))
+            .toList();
+    story.apply(new Command.Enrol(flood, List.of(), List.of()));
+    keeper.decide(story.control(), Story.LOG, story.watch.survey()).ifPresent(story::apply);
+    assertThat(
+            story.control().roster().nodes().keySet().stream()
+                .filter(name -> name.startsWith("sub")))
+        .containsExactly("sub-0", "sub-2");
   }
 
   @Test
-  @ExpectedToFail("after seven days a silent node leaves the count, though it may still serve")
   void aSilentSubscriberCountsUntilItIsForgotten() {
     var story = new Story(2);
     story.changesPerStep = 0;

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetStatusTest {
   private final Story story = new Story(4);
@@ -54,6 +55,18 @@ class FleetStatusTest {
         "",
         0,
         false);
+  }
+
+  @Test
+  @ExpectedToFail("until it reports or counts as silent, a restart looks like a late report")
+  void aSubscriberThatHasJustRestartedIsNotShownAsTheProcessBefore() {
+    story.refresh();
+    Story.Actor restarted = story.actors.get("sub-1");
+    restarted.incarnation++;
+    restarted.version = 0;
+    restarted.silent = true;
+    story.run(Duration.ofSeconds(2));
+    assertThat(member("sub-1").state()).isNotEqualTo("live");
   }
 
   @Test

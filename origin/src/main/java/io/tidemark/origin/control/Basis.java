@@ -2,7 +2,7 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import java.util.List;
+import io.tidemark.core.Shards;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -12,22 +12,52 @@ import org.jspecify.annotations.Nullable;
  * What a version was published from.
  *
  * @param at its stamp, together with {@code offsets}
+ * @param offsets incomplete once it is {@link #folded}
  * @param first the build reflected every change up to this position
  * @param files the digest of the rows as they were given
  */
 public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
+  /** No source has this name. Folded offsets keep under it the hash of all that they were. */
+  private static final String HASH = "";
+
   public boolean hasStamp(long otherAt, @Nullable Map<String, Long> otherOffsets) {
+    Long hash = offsets == null ? null : offsets.get(HASH);
+    if (hash != null && otherOffsets != null) {
+      return at == otherAt && hash == hash(otherOffsets);
+    }
     return at == otherAt && Objects.equals(offsets, otherOffsets);
+  }
+
+  /**
+   * Without the offsets that later versions have reached. It still tells its stamp from others.
+   *
+   * @param later each source's highest offset in those
+   */
+  Basis folded(Map<String, Long> later) {
+    if (offsets == null) {
+      return this;
+    }
+    var rest = new TreeMap<>(offsets);
+    rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
+    rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
+    return new Basis(at, rest, first, files);
+  }
+
+  private static long hash(Map<String, Long> offsets) {
+    var out = new Encoder();
+    encode(offsets, out);
+    return Shards.hash(out.array(), 0, out.length());
   }
 
   void encode(Encoder out) {
     out.varint(at).varint(first).string(files);
-    out.optional(
-        offsets,
-        (all, to) ->
-            to.list(
-                List.copyOf(new TreeMap<>(all).entrySet()),
-                (source, entry) -> entry.string(source.getKey()).i64(source.getValue())));
+    out.optional(offsets, Basis::encode);
+  }
+
+  private static void encode(Map<String, Long> offsets, Encoder out) {
+    out.list(
+        new TreeMap<>(offsets).entrySet(),
+        (source, to) -> to.string(source.getKey()).i64(source.getValue()));
   }
 
   static Basis decode(Decoder in) {

@@ -80,6 +80,20 @@ public record Published(
         note);
   }
 
+  Published with(Basis basis) {
+    return new Published(
+        number,
+        terms.with(basis),
+        publishedMillis,
+        rows,
+        rowBytes,
+        snapshot,
+        deltas,
+        status,
+        statusMillis,
+        note);
+  }
+
   void encode(Encoder out) {
     terms.encode(out.varint(number));
     out.varint(publishedMillis).varint(rows).varint(rowBytes).optional(snapshot, Transfer::encode);

@@ -22,6 +22,10 @@ public record Terms(
     this(id, rollbackOf, hold, oneWave, null);
   }
 
+  Terms with(Basis other) {
+    return new Terms(id, rollbackOf, hold, oneWave, other);
+  }
+
   void encode(Encoder out) {
     out.string(id).varint(rollbackOf).bool(hold);
     out.varint((oneWave ? ONE_WAVE : 0) | (basis == null ? 0 : HAS_BASIS));

@@ -2,6 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -76,7 +78,31 @@ public record VersionHistory(List<Published> all) {
           .findFirst()
           .ifPresent(versions::remove);
     }
+    foldStamps(versions);
     return new VersionHistory(List.copyOf(versions));
+  }
+
+  /**
+   * A thousand stamps of ten thousand sources would fill the heap. One stays whole only while its
+   * build can be served, itself or through rollbacks.
+   */
+  private static void foldStamps(List<Published> versions) {
+    var restored = new HashSet<Long>();
+    var later = new HashMap<String, Long>();
+    for (int i = versions.size() - 1; i >= 0; i--) {
+      Published version = versions.get(i);
+      Basis basis = version.terms().basis();
+      if (version.status().inService()
+          || version.snapshot() != null
+          || restored.contains(version.number())) {
+        restored.add(version.terms().rollbackOf());
+      } else if (basis != null) {
+        versions.set(i, version.with(basis.folded(later)));
+      }
+      if (basis != null && basis.offsets() != null) {
+        basis.offsets().forEach((source, offset) -> later.merge(source, offset, Math::max));
+      }
+    }
   }
 
   VersionHistory map(UnaryOperator<Published> change) {

@@ -1,11 +1,14 @@
 package io.tidemark.origin.control;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BasisTest {
@@ -17,6 +20,42 @@ class BasisTest {
   void aVersionFromBeforeBasesHasNone() {
     var commit = (Command.Commit) Command.fromBytes(HexFormat.of().parseHex(RELEASED));
     assertThat(commit.version().terms()).isEqualTo(new Terms("night", 0, false, true, null));
+  }
+
+  private static Map<String, Long> stamp(long version) {
+    return IntStream.range(0, 100)
+        .boxed()
+        .collect(toMap(i -> "s" + i, i -> i == 0 ? 100 - version : version));
+  }
+
+  private static Published version(long number, Terms terms, Published.Status status) {
+    return new Published(number, terms, 0, 0, 0, null, List.of(), status, 0, "");
+  }
+
+  @Test
+  void buildsThatCannotReturnKeepOnlyWhatTellsTheirStampAndTheHighestOffsets() {
+    VersionHistory history = VersionHistory.EMPTY;
+    for (long number = 1; number <= 50; number++) {
+      var terms = new Terms("", 0, false, false, new Basis(0, stamp(number), 0, ""));
+      history = history.add(version(number, terms, Published.Status.RETIRED));
+      if (number == 10) {
+        history = history.replace(version(number, terms, Published.Status.LIVE));
+      }
+    }
+    history = history.replace(history.get(10).orElseThrow().with(Published.Status.RETIRED, 0, ""));
+    history = history.add(version(51, new Terms("", 10, false, false), Published.Status.LIVE));
+
+    for (Published version : history.all().subList(0, 49)) {
+      Basis basis = version.terms().basis();
+      assertThat(basis.hasStamp(0, stamp(version.number()))).isTrue();
+      assertThat(basis.hasStamp(0, stamp(version.number() + 1))).isFalse();
+      assertThat(basis.hasStamp(0, null)).isFalse();
+      assertThat(basis.offsets())
+          .containsEntry("s0", 100 - version.number())
+          .hasSize(version.number() == 10 ? 100 : 2);
+    }
+    assertThat(history.get(50).orElseThrow().terms().basis().offsets())
+        .containsAllEntriesOf(stamp(50));
   }
 
   @Test

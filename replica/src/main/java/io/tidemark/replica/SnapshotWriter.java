@@ -28,10 +28,14 @@ public final class SnapshotWriter {
   private final Cut cut;
   private final Chunks.Writer writer;
   private final Env paced;
+  private final long mostBytes;
+  private long bytes;
   private final List<Manifest.Chunk> chunks = new ArrayList<>();
   private final CompletableFuture<Catalog.Transfer> result = new CompletableFuture<>();
 
-  private SnapshotWriter(ExactState state, Cut cut, Chunks.Writer writer, Env paced) {
+  private SnapshotWriter(
+      ExactState state, Cut cut, Chunks.Writer writer, Env paced, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.state = state;
     this.cut = cut;
     this.writer = writer;
@@ -47,14 +51,22 @@ public final class SnapshotWriter {
    */
   public static CompletableFuture<Catalog.Transfer> write(
       Env env, ExactState state, Chunks.Writer writer, double cores) {
-    return new SnapshotWriter(state, Scan::next, writer, new Pacer(env, cores).paced(env)).start();
+    return write(env, state, writer, cores, Long.MAX_VALUE);
+  }
+
+  /** The same, but it fails as soon as it has written more than {@code mostBytes}. */
+  public static CompletableFuture<Catalog.Transfer> write(
+      Env env, ExactState state, Chunks.Writer writer, double cores, long mostBytes) {
+    Env paced = new Pacer(env, cores).paced(env);
+    return new SnapshotWriter(state, Scan::next, writer, paced, mostBytes).start();
   }
 
   /** As {@link #write}, for a snapshot that stays on its machine. Rows keep the bytes they have. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
       Env env, ExactState state, Chunks.Writer writer, double cores) {
     Cut cut = scan -> scan.holdNext(CHECKPOINT_CHUNK_BYTES);
-    return new SnapshotWriter(state, cut, writer, new Pacer(env, cores).paced(env)).start();
+    return new SnapshotWriter(state, cut, writer, new Pacer(env, cores).paced(env), Long.MAX_VALUE)
+        .start();
   }
 
   private CompletableFuture<Catalog.Transfer> start() {
@@ -79,6 +91,10 @@ public final class SnapshotWriter {
     UnpackedChunk rows = cut.next(scan);
     if (rows != null) {
       chunks.add(writer.add(rows));
+      bytes += chunks.getLast().bytes();
+      if (bytes > mostBytes) {
+        throw new IOException("the origins' disks have too little room for it");
+      }
       return Optional.empty();
     }
     var table =

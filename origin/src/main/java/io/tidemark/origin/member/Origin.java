@@ -21,6 +21,7 @@ import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunksWithCursors;
+import io.tidemark.origin.tables.CutRoom;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.SnapshotCutter;
@@ -114,7 +115,10 @@ public final class Origin {
     peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
     versions = new OriginVersions(state, proposer, tables, peers, loops.control);
-    cutter = new SnapshotCutter(versions, feed, tableChunks(), loops.control, settings.control);
+    var room =
+        new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::spareBytes);
+    cutter =
+        new SnapshotCutter(versions, feed, tableChunks(), room, loops.control, settings.control);
   }
 
   /** The folder of Raft's journal. */

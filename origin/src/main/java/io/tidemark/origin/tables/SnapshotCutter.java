@@ -38,15 +38,22 @@ public final class SnapshotCutter {
   private final OriginVersions versions;
   private final OriginFeed feed;
   private final Chunks chunks;
+  private final CutRoom room;
   private final Env env;
   private final ControlSettings settings;
   private volatile long restUntilNanos;
 
   public SnapshotCutter(
-      OriginVersions versions, OriginFeed feed, Chunks chunks, Env env, ControlSettings settings) {
+      OriginVersions versions,
+      OriginFeed feed,
+      Chunks chunks,
+      CutRoom room,
+      Env env,
+      ControlSettings settings) {
     this.versions = versions;
     this.feed = feed;
     this.chunks = chunks;
+    this.room = room;
     this.env = env;
     this.settings = settings;
   }
@@ -106,11 +113,13 @@ public final class SnapshotCutter {
   private CompletableFuture<?> cut(long version, ExactState state) {
     long started = env.clock().nanos();
     var shipment = Shipment.draw(env.random());
-    return env.offload(chunks::write)
-        .thenCompose(writer ->
-            SnapshotWriter.write(env, state, writer, 1)
-                .thenCompose(snapshot -> add(version, shipment, snapshot))
-                .whenCompleteAsync((_, _) -> writer.close(), env.workers()))
+    return env.offload(room::bytes)
+        .thenCompose(mostBytes -> {
+          Chunks.Writer writer = chunks.write();
+          return SnapshotWriter.write(env, state, writer, 1, mostBytes)
+              .thenCompose(snapshot -> add(version, shipment, snapshot))
+              .whenCompleteAsync((_, _) -> writer.close(), env.workers());
+        })
         .whenComplete((_, _) -> {
           state.scan().close();
           long now = env.clock().nanos();

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -166,7 +167,8 @@ class WriteResumeTest extends WriteStory {
     }
 
     @Override
-    public CompletableFuture<Response> answer(LineMessage.Head head, byte[] body) {
+    public CompletableFuture<Response> answer(
+        LineMessage.Head head, byte[] body, LongConsumer hold) {
       return CompletableFuture.supplyAsync(
           () -> {
             byte[] answer =

@@ -15,6 +15,7 @@ public final class Decoder {
   private final byte[] array;
   private final int end;
   private int offset;
+  private long itemsLeft = Long.MAX_VALUE;
 
   public Decoder(byte[] array) {
     this(array, 0, array.length);
@@ -32,6 +33,12 @@ public final class Decoder {
     T value = reader.apply(in);
     require(!in.hasMore(), "bytes left over");
     return value;
+  }
+
+  /** From here on, refuses lists with more items than this between them, before it makes any. */
+  public Decoder allowing(int items) {
+    itemsLeft = items;
+    return this;
   }
 
   /** Throws {@link MalformedException} unless the condition holds. */
@@ -137,7 +144,10 @@ public final class Decoder {
 
   public <T> List<T> list(Function<Decoder, T> reader) {
     var items = new ArrayList<T>();
-    for (int left = count(); left > 0; left--) {
+    int count = count();
+    itemsLeft -= count;
+    require(itemsLeft >= 0, "too many items");
+    for (int left = count; left > 0; left--) {
       items.add(reader.apply(this));
     }
     return Collections.unmodifiableList(items);

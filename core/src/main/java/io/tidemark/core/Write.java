@@ -43,6 +43,15 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
     return true;
   }
 
+  /** How many changes they have between them. */
+  public static int count(List<Write> writes) {
+    int count = 0;
+    for (Write write : writes) {
+      count += write.changes.size();
+    }
+    return count;
+  }
+
   /** Whether any of their changes is an erase or an unerase. */
   public static boolean anyErasure(List<Write> writes) {
     for (Write write : writes) {

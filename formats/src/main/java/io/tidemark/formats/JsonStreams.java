@@ -3,10 +3,15 @@ package io.tidemark.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.Reader;
+import java.io.Writer;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -34,15 +39,27 @@ public final class JsonStreams {
                   .build())
           .build();
 
+  /** Longer text is decoded as it is parsed, since its characters take twice its bytes. */
+  private static final int DECODED_BYTES = 1 << 20;
+
   private JsonStreams() {}
 
   private static JsonParser parser(byte[] bytes, int offset, int length) {
     int start = Lines.afterMark(bytes, offset, offset + length);
     try {
       // Jackson's own decoding would replace what is not UTF-8.
+      if (length > DECODED_BYTES) {
+        Supplier<Reader> text =
+            () ->
+                new InputStreamReader(
+                    new ByteArrayInputStream(bytes, start, offset + length - start),
+                    UTF_8.newDecoder());
+        text.get().transferTo(Writer.nullWriter());
+        return FACTORY.createParser(ObjectReadContext.empty(), text.get());
+      }
       var text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, offset + length - start));
       return FACTORY.createParser(ObjectReadContext.empty(), text.array(), 0, text.limit());
-    } catch (CharacterCodingException e) {
+    } catch (IOException e) {
       throw new FormatException("not UTF-8, as JSON must be", e);
     }
   }

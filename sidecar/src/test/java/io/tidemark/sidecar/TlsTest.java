@@ -51,6 +51,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -315,7 +316,8 @@ class TlsTest {
           }
 
           @Override
-          public CompletableFuture<Response> answer(LineMessage.Head head, byte[] body) {
+          public CompletableFuture<Response> answer(
+              LineMessage.Head head, byte[] body, LongConsumer hold) {
             return CompletableFuture.completedFuture(Response.json(Map.of()));
           }
         });

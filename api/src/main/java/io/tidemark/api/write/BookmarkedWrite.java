@@ -50,7 +50,8 @@ public record BookmarkedWrite(
     return Decoder.whole(
         bytes,
         in -> {
-          int format = in.format("bookmarked write", OLD_FORMAT, FORMAT);
+          int format =
+              in.allowing(WriteSize.MOST_ITEMS).format("bookmarked write", OLD_FORMAT, FORMAT);
           return new BookmarkedWrite(
               in.string(),
               in.varint(),

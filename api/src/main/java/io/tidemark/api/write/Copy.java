@@ -107,7 +107,7 @@ public record Copy(
         bytes,
         in ->
             new Copy(
-                in.format("copy", FORMAT).uuid(),
+                in.allowing(WriteSize.MOST_ITEMS).format("copy", FORMAT).uuid(),
                 in.varint(),
                 in.varint(),
                 in.string(),

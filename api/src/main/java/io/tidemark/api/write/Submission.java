@@ -34,7 +34,7 @@ public record Submission(String writer, long seq, List<List<Change>> parts) {
     return Decoder.whole(
         bytes,
         in -> {
-          String writer = in.format("write", FORMAT).string();
+          String writer = in.allowing(WriteSize.MOST_ITEMS).format("write", FORMAT).string();
           long seq = in.varint();
           in.bool(); // A hint that writers of release 0.1 set.
           return new Submission(writer, seq, in.list(part -> part.list(Change::decode)));

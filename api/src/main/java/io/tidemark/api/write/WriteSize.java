@@ -9,6 +9,11 @@ public final class WriteSize {
       "a write may hold at most %d changes and %d bytes; split this one"
           .formatted(Limits.WRITE_CHANGES, Limits.WRITE_BYTES);
 
+  /**
+   * More than the lists of any binary write hold: its changes, a part for each, and its sources.
+   */
+  public static final int MOST_ITEMS = 5 * Limits.WRITE_CHANGES / 2;
+
   private long changes;
   private long bytes;
 

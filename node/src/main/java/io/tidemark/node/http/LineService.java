@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.core.Limits;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** What a node does for the callers on its lines. No method may block. */
 public interface LineService {
@@ -16,6 +17,10 @@ public interface LineService {
     return Limits.BATCH_BYTES;
   }
 
-  /** One line's calls come one at a time, in the order in which they were sent. */
-  CompletableFuture<Response> answer(LineMessage.Head head, byte[] body);
+  /**
+   * One line's calls come one at a time, in the order in which they were sent.
+   *
+   * @param hold does what {@link Request#hold} does
+   */
+  CompletableFuture<Response> answer(LineMessage.Head head, byte[] body, LongConsumer hold);
 }

@@ -134,7 +134,8 @@ public final class Request {
 
   /**
    * Counts memory that the handler keeps against the server's, until the answer is sent. Throws a
-   * 429 if there is no room, so it must come before anything is changed.
+   * 429 if there is no room, so it must come before anything is changed. A negative count gives
+   * memory back.
    */
   public void hold(long bytes) {
     body.memory().hold(bytes);

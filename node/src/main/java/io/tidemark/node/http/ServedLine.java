@@ -166,7 +166,7 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
     call.body = null;
     CompletableFuture<Response> response;
     try {
-      response = service.answer(call.head, body);
+      response = service.answer(call.head, body, call.memory::hold);
     } catch (RuntimeException | StackOverflowError e) {
       response = CompletableFuture.failedFuture(e);
     }

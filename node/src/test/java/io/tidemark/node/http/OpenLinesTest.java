@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -234,7 +235,8 @@ class OpenLinesTest {
     }
 
     @Override
-    public CompletableFuture<Response> answer(LineMessage.Head head, byte[] body) {
+    public CompletableFuture<Response> answer(
+        LineMessage.Head head, byte[] body, LongConsumer hold) {
       asked.add(new String(body, UTF_8));
       return status
           .get()

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader makes way: when it is not caught up, and so steers nothing, or is low on
- * disk, or holds up increments for want of a table. Being caught up counts for most, and a table
- * for more than room, and the lead only ever goes to a member that is better off, so it cannot go
- * back and forth.
+ * disk, or holds up writes for want of a table. Being caught up counts for most, and a table for
+ * more than room, and the lead only ever goes to a member that is better off, so it cannot go back
+ * and forth.
  */
 final class Succession {
   /** How long the trouble must last, and the pause between tries. */

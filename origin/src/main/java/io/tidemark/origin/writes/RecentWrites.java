@@ -22,7 +22,8 @@ final class RecentWrites {
   /** Of the heap, roughly. */
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  private static final int HEAP_BYTES_PER_CHANGE = 400;
+  /** A parsed change and its place in the checks, besides its bytes. */
+  static final int HEAP_BYTES_PER_CHANGE = 400;
 
   /** One write. Until it is saved, it is expected to follow the one before. */
   static final class Entry {

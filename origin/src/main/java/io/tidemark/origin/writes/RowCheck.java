@@ -117,6 +117,11 @@ final class RowCheck implements AutoCloseable {
     return checkBytes;
   }
 
+  /** Every row that the write names. */
+  List<RowWrite> rows() {
+    return grouped.rows();
+  }
+
   /** What {@link #run} returned, by row. */
   List<RowWrite> rowsOf(Proposal.Save kept) {
     return (kept.faults().isEmpty() ? grouped : RowWrite.group(kept)).rows();

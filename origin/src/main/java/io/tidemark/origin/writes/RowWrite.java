@@ -37,13 +37,13 @@ final class RowWrite implements Comparable<RowWrite> {
   private boolean sets;
   private boolean replaces;
 
-  private RowWrite(byte[] key) {
+  RowWrite(byte[] key) {
     this.key = key;
     this.hash = (int) Shards.hash(key, 0, key.length);
   }
 
   static Grouped group(Proposal.Save save) {
-    int count = save.parts().stream().mapToInt(part -> part.changes().size()).sum();
+    int count = Write.count(save.parts());
     var byKey = HashMap.<RowWrite, RowWrite>newHashMap(count);
     var grouped = new Grouped(new ArrayList<>(), new ArrayList<>(count));
     for (Write part : save.parts()) {

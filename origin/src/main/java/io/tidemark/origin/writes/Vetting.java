@@ -30,7 +30,7 @@ final class Vetting {
   private static final Outcome.Refused TABLE_BEHIND =
       new Outcome.Refused(
           Reason.TABLE_BEHIND,
-          "the leader's table is loading or behind, so increments cannot be checked yet; send the same write again");
+          "the leader's table is loading or behind, so changes to tags cannot be checked yet; send the same write again");
 
   /**
    * A check that is ready to run, on any one thread.
@@ -40,7 +40,7 @@ final class Vetting {
   record Check(Proposal.Save save, RowCheck rows, boolean blind) {
     /** Whether it can only turn the write down, for want of the table. */
     boolean isFutile() {
-      return blind && !(save.claim() instanceof Claim.Copied) && increments(save);
+      return blind && !(save.claim() instanceof Claim.Copied) && needsRows(save);
     }
   }
 
@@ -131,22 +131,20 @@ final class Vetting {
     }
   }
 
-  /**
-   * Without the table only a row's size can go unnoticed, and that loses nothing. An increment of a
-   * non-number would overwrite it.
-   */
   private Proposal unchecked(Proposal.Save save) {
-    if (!increments(save)) {
+    if (!needsRows(save)) {
       return save;
     }
     tablelessAtNanos = clock.nanos();
     return new Proposal.Decline(save.claim(), TABLE_BEHIND);
   }
 
-  private static boolean increments(Proposal.Save save) {
+  /** An increment could overwrite a non-number, and new tags could overfill their row. */
+  private static boolean needsRows(Proposal.Save save) {
     return save.parts().stream()
         .flatMap(part -> part.changes().stream())
-        .anyMatch(change -> change.op() == Change.Op.INCREMENT);
+        .anyMatch(
+            change -> change.op() == Change.Op.INCREMENT || change.op() == Change.Op.SET_TAGS);
   }
 
   /** Changes are parsed before they get here, so malformed tags are a row that has rotted. */

@@ -1,8 +1,10 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.Limits;
+import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
+import io.tidemark.net.MemoryBudget;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Where the leader's writes wait to be checked and proposed, each writer's in a queue of its own. A
  * writer waits for its own checks, and for the table to apply its own changes, and for nothing of
- * another's. Ticks and commands do not come this way.
+ * another's but a check of the same row. Ticks and commands do not come this way.
  *
  * <p>A write that is turned down is still proposed, without its changes, as only the ledger can say
  * that it was not saved before.
@@ -53,11 +56,15 @@ public final class WriterQueues {
   /** The most that a caller's own thread checks: some dozens of changes. */
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
-  /** Each holds one row at a time. They do not see each other, so together they can overfill it. */
+  /** Each holds one row at a time. */
   private static final int SLOW_CHECKS = 4;
 
   private static final long WRITER_QUEUE_BYTES = Limits.WRITE_BYTES;
-  private static final long QUEUE_BYTES = 64L << 20;
+
+  /** The heap that all writes may take between their arrival and their outcome. */
+  private static final long HEAP_BYTES = 192L << 20;
+
+  private static final int HEAP_BYTES_PER_WRITE = 1 << 10;
 
   /** Under the callers' deadline, so that they hear "busy" and not "unknown". */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -120,6 +127,9 @@ public final class WriterQueues {
     long bytes;
     boolean checking;
 
+    /** Whether its wait for a worker has just ended. */
+    boolean called;
+
     Queue(String writer) {
       this.writer = writer;
     }
@@ -135,6 +145,10 @@ public final class WriterQueues {
   private final Map<String, Queue> queues = new HashMap<>();
   private final Set<Queue> awaitingLook = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> awaitingWorker = new LinkedHashSet<>();
+
+  /** A slow check sees no write that is proposed while it runs, so none to its rows may be. */
+  private final Set<RowWrite> rowsInCheck = new HashSet<>();
+
   private final ReentrantLock lock = new ReentrantLock();
 
   /** How many writes are on their way to the loop, and must not be overtaken. */
@@ -143,7 +157,7 @@ public final class WriterQueues {
   /** What is to be noted of outcomes. That can wait for whoever next takes the lock. */
   private final ConcurrentLinkedQueue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
 
-  private long queuedBytes;
+  private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
   private int slowChecks;
   private boolean lookScheduled;
   private boolean trimScheduled;
@@ -170,6 +184,11 @@ public final class WriterQueues {
   /** Safe on any thread. A failure leaves the outcome unknown. */
   public CompletableFuture<Outcome> submit(Proposal.Save save) {
     var next = new Waiting(save, clock.nanos());
+    MemoryBudget.Share share = memory.share();
+    long objects = (long) RecentWrites.HEAP_BYTES_PER_CHANGE * Write.count(save.parts());
+    if (!share.add(HEAP_BYTES_PER_WRITE + next.weight + objects)) {
+      return proposer.apply(new Proposal.Decline(save.claim(), Router.BUSY));
+    }
     if (next.weight > SMALL_WRITE_BYTES || !admitAtOnce(next)) {
       handedOver.incrementAndGet();
       onLoop(() -> {
@@ -177,7 +196,7 @@ public final class WriterQueues {
         admit(next);
       });
     }
-    return next.result;
+    return next.result.whenComplete((_, _) -> share.release());
   }
 
   private boolean admitAtOnce(Waiting next) {
@@ -232,12 +251,9 @@ public final class WriterQueues {
       decline(next, Router.BUSY);
     } else if (queue.bytes > WRITER_QUEUE_BYTES) {
       decline(next, OWN_BACKLOG);
-    } else if (queuedBytes + next.weight > QUEUE_BYTES) {
-      decline(next, Router.BUSY);
     } else {
       queue.waiting.add(next);
       queue.bytes += next.weight;
-      queuedBytes += next.weight;
     }
     advance(queue);
   }
@@ -299,12 +315,24 @@ public final class WriterQueues {
       askLedger(queue, first);
       return false;
     }
+    if (meetsSlowCheck(first)) {
+      awaitingWorker.add(queue);
+      return false;
+    }
     Vetting.Check check = vetting.prepare(first.save, first.survey);
     if (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos()) {
       lookAgain(queue);
       return false;
     }
     return check(queue, check);
+  }
+
+  private boolean meetsSlowCheck(@Nullable Waiting write) {
+    return write != null
+        && !rowsInCheck.isEmpty()
+        && write.save.parts().stream()
+            .flatMap(part -> part.changes().stream())
+            .anyMatch(change -> rowsInCheck.contains(new RowWrite(change.key())));
   }
 
   private boolean isInTurn(Queue queue, Claim claim) {
@@ -375,12 +403,13 @@ public final class WriterQueues {
       propose(queue, take(queue), check, verdict);
       return true;
     }
-    if (slowChecks == SLOW_CHECKS) {
+    if (slowChecks == SLOW_CHECKS || !(queue.called || awaitingWorker.isEmpty())) {
       check.rows().close();
       awaitingWorker.add(queue);
       return false;
     }
     slowChecks++;
+    rowsInCheck.addAll(check.rows().rows());
     queue.checking = true;
     CompletableFuture.supplyAsync(() -> vetting.run(check), workers)
         .whenCompleteAsync(
@@ -404,22 +433,32 @@ public final class WriterQueues {
   private void checked(
       Queue queue, Vetting.Check check, Proposal verdict, @Nullable Throwable failure) {
     slowChecks--;
+    check.rows().rows().forEach(rowsInCheck::remove);
     queue.checking = false;
     if (failure == null) {
       propose(queue, take(queue), check, verdict);
     } else {
       fail(take(queue), failure);
     }
-    while (slowChecks < SLOW_CHECKS && !awaitingWorker.isEmpty()) {
-      advance(awaitingWorker.removeFirst());
-    }
+    callWaiting();
     advance(queue);
+  }
+
+  /** Strictly in order, or a write to several busy rows might never find them all free. */
+  private void callWaiting() {
+    while (slowChecks < SLOW_CHECKS
+        && !awaitingWorker.isEmpty()
+        && !meetsSlowCheck(awaitingWorker.getFirst().waiting.peek())) {
+      Queue next = awaitingWorker.removeFirst();
+      next.called = true;
+      advance(next);
+      next.called = false;
+    }
   }
 
   private Waiting take(Queue queue) {
     Waiting first = queue.waiting.remove();
     queue.bytes -= first.weight;
-    queuedBytes -= first.weight;
     return first;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The leader's queues over a real table, which moves only when a test moves it. */
 class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private static final Change COUNT = Change.increment("ann", "n", 1);
+  private static final Change REPLACE = Change.put("ann", Map.of("n", "1"));
   private static final Change WIDEN = set("wide", "v".repeat(3 << 20));
 
   private record Proposed(Proposal proposal, CompletableFuture<Outcome> outcome) {}
@@ -337,8 +340,10 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
 
   @Test
   void aRowThatGrowsAfterAWriteWasSurveyedIsStillHeldToItsLimit() {
-    load(set("wide", "v".repeat(Limits.ROW_BYTES - 3500)));
-    queues.submit(write(COUNT));
+    load(
+        set("wide", "v".repeat(Limits.ROW_BYTES - 3500)),
+        Change.put("bob".getBytes(UTF_8), WIDEN.tags()));
+    queues.submit(write(Change.increment("bob", "n", 1)));
     queues.submit(write(set("late", "v".repeat(2000))));
     runLoop();
     queues.submit(write("other", set("early", "v".repeat(2000))));
@@ -355,6 +360,37 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
+  void noWriteSlipsInBetweenASlowCheckAndItsIncrement() {
+    load(WIDEN);
+    Proposal.Save count = write(COUNT);
+    Proposal.Save word = write("other", set("n", "many"));
+
+    verdicts(count, word);
+
+    assertThat(proposed).extracting(Proposed::proposal).containsExactly(count, word);
+  }
+
+  @Test
+  void slowChecksOfOneRowSeeEachOther() {
+    load(WIDEN, set("n", "" + (Long.MAX_VALUE - 1)));
+
+    assertThat(verdicts(write(COUNT), write("other", COUNT)))
+        .containsExactly(null, Reason.OVERFLOW);
+  }
+
+  @Test
+  void aWriteToTwoBusyRowsGetsItsTurn() {
+    load(WIDEN, Change.put("bob".getBytes(UTF_8), WIDEN.tags()));
+    Change bob = Change.increment("bob", "n", 1);
+    Proposal.Save both = write("both", COUNT, bob);
+
+    verdicts(write(COUNT), write(COUNT), write("b", bob), write("b", bob), both);
+
+    assertThat(proposed).hasSize(5);
+    assertThat(proposed.get(2).proposal).isEqualTo(both);
+  }
+
+  @Test
   void aRetryIsNotCheckedAgainEvenIfTheFirstTryIsUnderWay() {
     load(WIDEN);
     Proposal.Save write = write(COUNT);
@@ -367,6 +403,21 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     assertThat(proposed.subList(1, proposed.size()))
         .hasSize(2)
         .allMatch(each -> each.proposal instanceof Proposal.Decline);
+  }
+
+  @Test
+  void largeWritesThatWouldFillTheHeapAreRefusedBeforeTheyWaitAndSmallOnesAreNot() {
+    load();
+    Change[] most = new Change[Limits.WRITE_CHANGES];
+    Arrays.fill(most, Change.delete("k"));
+    IntStream.range(0, 10).forEach(i -> queues.submit(write("w" + i, most)));
+    assertThat(verdictsAfter(0)).hasSize(6).containsOnly(Reason.BUSY);
+    runAll();
+
+    assertThat(verdicts(write("small", COUNT), write("large", most)))
+        .containsExactly(null, Reason.BUSY);
+    commit();
+    assertThat(verdicts(write("later", most))).hasSize(1).containsOnlyNulls();
   }
 
   @Test
@@ -419,7 +470,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
 
   @Test
   void whileTheTableLoadsAWritersPlainWriteWaitsBehindItsIncrement() {
-    assertThat(verdicts(write(COUNT), write(set("n", "1")))).isEmpty();
+    assertThat(verdicts(write(COUNT), write(REPLACE))).isEmpty();
     pass(Duration.ofMillis(50));
     assertThat(verdictsAfter(0)).containsExactly(Reason.TABLE_BEHIND, null);
   }
@@ -437,16 +488,22 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
-  @ExpectedToFail("with no table a write without increments is not checked against the row limit")
   void whileTheTableLoadsNoRowPassesItsLimit() {
     log.add(WIDEN);
+    verdicts(write(set("wider", "v".repeat(3 << 20))));
+    pass(Duration.ofMillis(50));
+    load();
+    verdicts(write(set("wider", "v".repeat(3 << 20))));
 
-    assertThat(verdicts(write(set("wider", "v".repeat(3 << 20))))).doesNotContainNull();
+    assertThat(verdictsAfter(0)).containsExactly(Reason.TABLE_BEHIND, Reason.ROW_TOO_LARGE);
   }
 
   @Test
-  void whileTheTableLoadsOnlyIncrementsAreHeldBack() {
-    assertThat(verdicts(write(COUNT), write("other", set("n", "1"))))
+  void whileTheTableLoadsOnlyWritesThatNeedItAreHeldBack() {
+    assertThat(
+            verdicts(
+                write(COUNT),
+                write("other", REPLACE, Change.removeTags("bob", "n"), Change.delete("cy"))))
         .containsOnlyNulls()
         .hasSize(1);
     pass(Duration.ofMillis(50));

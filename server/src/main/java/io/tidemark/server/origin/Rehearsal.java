@@ -6,6 +6,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.writes.Understudy;
+import io.tidemark.server.routes.WriteIntake;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.stream.OriginFeed;
 import java.util.Iterator;
@@ -58,7 +59,7 @@ final class Rehearsal implements Chores.Chore {
         List<List<Change>> parts =
             batch.changes().stream().limit(CHANGES_A_WRITE).map(List::of).toList();
         byte[] body = new Submission("rehearsal", writes, parts).toBytes();
-        WriteRoutes.submission(body, understudy::rehearse).get();
+        WriteRoutes.submission(body, _ -> {}, new WriteIntake(understudy::rehearse)).get();
       }
     }
   }

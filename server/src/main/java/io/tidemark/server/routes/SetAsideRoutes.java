@@ -79,7 +79,9 @@ final class SetAsideRoutes {
    */
   private Response replay(Request request) throws Exception {
     long id = request.queryLong("id");
-    List<Change> changes = WriteBody.onlyChanges(request.bytes(WriteRoutes.JSON_BYTES));
+    byte[] body = request.bytes(WriteRoutes.JSON_BYTES);
+    request.hold(WriteIntake.mostBytes(body, true));
+    List<Change> changes = WriteBody.onlyChanges(body);
     List<Source> sources = writes.currentSources();
     writes.requireOpenTicket(request);
     if (sources.stream()

@@ -33,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class WriteRoutes {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private final WriteIntake intake = new WriteIntake(this::submit);
   private final Consensus member;
   private final Function<Proposal, @Nullable Proposal> screen;
   private final Supplier<@Nullable String> awaited;
@@ -56,17 +58,24 @@ public final class WriteRoutes {
           "/v1/changes",
           this::changes,
           BookmarkedWrite.PATH,
-          (_, body) -> submit(WriteBody.fromBookmarked(body)).thenApply(WriteRoutes::bookmarked),
+          (_, body, hold) ->
+              intake
+                  .submit(body, false, hold, WriteBody::fromBookmarked)
+                  .thenApply(WriteRoutes::bookmarked),
           "/v1/copies",
-          (_, body) -> submit(CopyBody.fromBytes(body)).thenApply(WriteRoutes::positions),
+          (_, body, hold) ->
+              intake
+                  .submit(body, false, hold, CopyBody::fromBytes)
+                  .thenApply(WriteRoutes::positions),
           "/v1/writers",
-          (_, _) ->
+          (_, _, _) ->
               submit(new Proposal.OpenWriter(RANDOM.nextLong() | 1))
                   .thenApply(WriteRoutes::writerId));
 
   /** Parses and submits one kind of write, without waiting. */
   private interface Kind {
-    CompletableFuture<Response> answer(@Nullable String contentType, byte[] body);
+    CompletableFuture<Response> answer(
+        @Nullable String contentType, byte[] body, LongConsumer hold);
   }
 
   public WriteRoutes(Consensus member) {
@@ -94,7 +103,8 @@ public final class WriteRoutes {
             Permission.WRITE,
             request -> {
               String type = request.header("Content-Type");
-              return withLeader(kind.answer(type, request.bytes(bodyBytes(path, type))).get());
+              return withLeader(
+                  kind.answer(type, request.bytes(bodyBytes(path, type)), request::hold).get());
             }));
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
@@ -142,8 +152,9 @@ public final class WriteRoutes {
     }
 
     @Override
-    public CompletableFuture<Response> answer(LineMessage.Head head, byte[] body) {
-      return Objects.requireNonNull(kinds.get(head.path())).answer(head.contentType(), body);
+    public CompletableFuture<Response> answer(
+        LineMessage.Head head, byte[] body, LongConsumer hold) {
+      return Objects.requireNonNull(kinds.get(head.path())).answer(head.contentType(), body, hold);
     }
   }
 
@@ -152,17 +163,18 @@ public final class WriteRoutes {
     return json ? JSON_BYTES : Limits.BATCH_BYTES;
   }
 
-  private CompletableFuture<Response> changes(@Nullable String contentType, byte[] body) {
+  private CompletableFuture<Response> changes(
+      @Nullable String contentType, byte[] body, LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
-        ? submission(body, this::submit)
-        : submit(WriteBody.fromJson(body)).thenApply(WriteRoutes::positions);
+        ? submission(body, hold, intake)
+        : intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::positions);
   }
 
   /** Answers the body of a {@code Writer}'s request. */
   public static CompletableFuture<Response> submission(
-      byte[] body, Function<Proposal.Save, CompletableFuture<Outcome>> saver) {
-    return saver
-        .apply(WriteBody.fromSubmission(Submission.fromBytes(body)))
+      byte[] body, LongConsumer hold, WriteIntake intake) {
+    return intake
+        .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
         .thenApply(outcome -> binary(receipt(outcome)::encode));
   }
 

@@ -35,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,7 +144,8 @@ class WriterTest {
           }
 
           @Override
-          public CompletableFuture<Response> answer(LineMessage.Head head, byte[] body) {
+          public CompletableFuture<Response> answer(
+              LineMessage.Head head, byte[] body, LongConsumer hold) {
             return CompletableFuture.supplyAsync(
                 () -> pass(head, body), Thread::startVirtualThread);
           }

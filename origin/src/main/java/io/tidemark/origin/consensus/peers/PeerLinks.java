@@ -60,6 +60,12 @@ public final class PeerLinks {
         .thenApply(reader);
   }
 
+  /** How much of the calls to this peer has yet to leave. */
+  public long queuedBytes(String peer) {
+    Outgoing out = outgoing.get(peer);
+    return out == null ? 0 : out.link.queuedBytes();
+  }
+
   /** To be called several times a second. */
   public void dropSilent() {
     long before = env.clock().nanos() - SILENCE.toNanos();

@@ -150,12 +150,17 @@ public final class Router {
     each.sentTo = target;
     int attempt = ++each.attempts;
     CompletableFuture<Outcome> answer =
-        target.equals(self)
-            ? proposer.apply(each.proposal)
-            : links.call(target, new PeerRequest.Forward(each.proposal), Outcome::decode);
+        target.equals(self) ? proposer.apply(each.proposal) : forward(target, each.proposal);
     answer.whenCompleteAsync(
         (outcome, failure) -> onAnswer(each, attempt, failure == null ? outcome : UNKNOWN),
         env.loop());
+  }
+
+  /** A write that was given up still lies in its link's queue. */
+  private CompletableFuture<Outcome> forward(String target, Proposal proposal) {
+    return proposal instanceof Proposal.Save && links.queuedBytes(target) > WAITING_BYTES
+        ? CompletableFuture.completedFuture(BUSY)
+        : links.call(target, new PeerRequest.Forward(proposal), Outcome::decode);
   }
 
   private void onAnswer(Pending each, int attempt, Outcome outcome) {

@@ -1,0 +1,109 @@
+package io.tidemark.server.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.tidemark.api.write.Submission;
+import io.tidemark.core.Change;
+import io.tidemark.core.Limits;
+import io.tidemark.core.MalformedException;
+import io.tidemark.formats.FormatException;
+import io.tidemark.net.MemoryBudget;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.ledger.Outcome;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class WriteIntakeTest {
+  private static final Outcome TAKEN = new Outcome.Answered(0, new byte[0]);
+  private static final byte[] LARGE = deletes(Limits.WRITE_CHANGES);
+
+  private Outcome answer = TAKEN;
+  private final WriteIntake intake =
+      new WriteIntake(_ -> CompletableFuture.completedFuture(answer));
+
+  private static byte[] deletes(int count) {
+    String changes =
+        String.join(",", Collections.nCopies(count, "{\"op\":\"delete\",\"key\":\"k\"}"));
+    return "{\"writer\":\"w\",\"seq\":1,\"changes\":[%s]}".formatted(changes).getBytes(UTF_8);
+  }
+
+  private Outcome submit(byte[] body) {
+    return intake.submit(body, true, _ -> {}, WriteBody::fromJson).join();
+  }
+
+  @Test
+  void aWriteCountsAsItIsOnceParsedAndIsNotParsedWithoutRoom() {
+    var held = new AtomicLong();
+    intake.submit(LARGE, true, held::addAndGet, WriteBody::fromJson).join();
+    assertThat(held.get()).isGreaterThan(5L * LARGE.length);
+
+    assertThatThrownBy(() ->
+            intake.submit(
+                LARGE,
+                true,
+                _ -> {
+                  throw ApiException.busy("no room");
+                },
+                _ -> fail("it was parsed")))
+        .isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void theLargestBodiesFitThePortOfAnOriginWithTheLeastHeap() {
+    var port = new MemoryBudget(1 << 28).share();
+    var json = new byte[WriteRoutes.JSON_BYTES];
+    var binary = new byte[Limits.BATCH_BYTES];
+
+    assertThat(port.couldEverAdd(json.length + WriteIntake.mostBytes(json, true))).isTrue();
+    assertThat(port.couldEverAdd(binary.length + WriteIntake.mostBytes(binary, false))).isTrue();
+  }
+
+  @Test
+  void afterALargeWriteWasRefusedOthersAreNotParsedForAWhileAndSmallOnesAre() {
+    answer = Router.BUSY;
+    var save = WriteBody.fromJson(LARGE);
+    intake
+        .submit(
+            LARGE,
+            true,
+            _ -> {},
+            _ -> {
+              LockSupport.parkNanos(200_000_000);
+              return save;
+            })
+        .join();
+    answer = TAKEN;
+
+    assertThat(submit(LARGE)).isEqualTo(Router.BUSY);
+    assertThat(submit(deletes(1))).isEqualTo(TAKEN);
+    while (!TAKEN.equals(submit(LARGE))) {
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  @Test
+  void aBinaryBodyOfMillionsOfChangesIsRefusedBeforeTheyAreMade() {
+    var part = Collections.nCopies(2_000_000, Change.delete(""));
+    byte[] body = new Submission("w", 1, List.of(part)).toBytes();
+
+    assertThatThrownBy(() -> Submission.fromBytes(body)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void aLargeBodyMustBeUtf8Too() {
+    byte[] body = LARGE.clone();
+    body[body.length - 5] = (byte) 0xFF;
+
+    assertThatThrownBy(() -> submit(body))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("UTF-8");
+  }
+}

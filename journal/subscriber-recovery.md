@@ -24,7 +24,7 @@ What the first attempts got wrong, all found in the simulator:
   It did so in the moment between the connection and the first catalog, on the old version. Now it needs a fresh tick.
 - A first load was served before its note was durable.
 
-Still open: a disk that has become read-only, or hangs for longer than the 2 s and then loses power, keeps its old note. A folder of an earlier release
+The rule has since been [narrowed](bugs/restart-stayed-unready-with-a-sound-version.md). [Still open](bugs/restart-served-a-version-that-the-disk-could-not-disown.md): a disk that takes no write at the switch, and works again after the restart, keeps its old note. A folder of an earlier release
 has no note, so it is served only if its own catalog names no later version.
 
 ## A restart beside re-created origins threw away the last copy

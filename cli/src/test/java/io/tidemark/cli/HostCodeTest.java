@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -99,6 +101,25 @@ class HostCodeTest {
         },
         Duration.ofSeconds(90));
     assertThat(interrupted.getCount()).isZero();
+  }
+
+  @Test
+  void aReviewThatRunsOutOfHeapIsAskedAgain() throws Exception {
+    var starved = new AtomicBoolean();
+    Review review =
+        _ -> {
+          if (starved.getAndSet(false)) {
+            throw new CompletionException(new OutOfMemoryError("injected"));
+          }
+          return Optional.empty();
+        };
+    try (Subscriber subscriber = ready(builder().review(review))) {
+      starved.set(true);
+      long version = publish();
+      await().atMost(LIMIT).until(() -> subscriber.status().health().version() >= version);
+      assertThat(starved).isFalse();
+      assertThat(subscriber.status().health().rejected()).isNegative();
+    }
   }
 
   @Test

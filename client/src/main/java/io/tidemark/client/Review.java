@@ -10,7 +10,8 @@ import java.util.Optional;
  * that {@code adopt} brings. So it must not count on the subscriber being ready.
  *
  * <p>It runs on a thread of its own while any old version is served. Throwing or returning null is
- * a veto. So is taking longer than a minute, after which the thread is interrupted.
+ * a veto. So is taking longer than a minute, after which the thread is interrupted. One that runs
+ * out of memory has said nothing, and is asked again.
  */
 @FunctionalInterface
 public interface Review {

@@ -4,11 +4,13 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a host's {@link Review}, and makes a verdict of whatever it does. Safe on any thread. */
@@ -17,6 +19,8 @@ final class ReviewThreads implements AutoCloseable {
 
   /** A reason travels in every status report, and those have a bound. */
   private static final int REASON_CHARS = 500;
+
+  private static final int MOST_CAUSES = 20;
 
   private final Review review;
   private final Clock clock;
@@ -28,8 +32,9 @@ final class ReviewThreads implements AutoCloseable {
   }
 
   /**
-   * Completes within the limit, and a review that overruns is interrupted. Fails only if the view
-   * was taken from a review that then objected, which says nothing about the version.
+   * Completes within the limit, and a review that overruns is interrupted. Fails only if the heap
+   * ran out, or the view was taken from a review that then objected. Neither says anything about
+   * the version.
    */
   CompletableFuture<Optional<String>> verdict(TableView staged) {
     var verdict = new CompletableFuture<Optional<String>>();
@@ -56,7 +61,7 @@ final class ReviewThreads implements AutoCloseable {
         throw new ViewExpiredException("memory ran short during the host's review");
       }
       verdict.complete(veto.map(ReviewThreads::shorten));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       verdict.completeExceptionally(e);
     }
   }
@@ -65,7 +70,21 @@ final class ReviewThreads implements AutoCloseable {
     try {
       return checked(review.veto(view));
     } catch (Throwable e) {
+      if (lackedMemory(e)) {
+        throw new IllegalStateException("the host ran out of memory during its review");
+      }
       return Optional.of("the review failed: " + describe(e));
+    }
+  }
+
+  /** Also when wrapped. The causes are the host's code too: they may throw, or form a ring. */
+  private static boolean lackedMemory(Throwable thrown) {
+    try {
+      return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+          .limit(MOST_CAUSES)
+          .anyMatch(OutOfMemoryError.class::isInstance);
+    } catch (Throwable e) {
+      return e instanceof OutOfMemoryError;
     }
   }
 

@@ -148,6 +148,16 @@ final class Integrity {
       }
       nextShard = (nextShard + 1) % Shards.COUNT;
     }
+    noteDamage();
+  }
+
+  /** Re-hashes a shard out of its turn. */
+  void scrubNow(int shard) {
+    table.scrub(shard);
+    noteDamage();
+  }
+
+  private void noteDamage() {
     damaged.or(table.damagedShards());
     distrust();
   }

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica remembers, across restarts, of the versions that its host was shown. Any version
- * before the last may be one that a rollback undid, so none is served unless a source names it.
+ * What a replica remembers, across restarts, of the versions that its host was shown. A version
+ * before the last is served only if a source names it, or the last is lost and nothing undid it.
  */
 interface LastServed {
   /** An origin's, which is told what to hold and remembers nothing. */
@@ -24,6 +24,11 @@ interface LastServed {
   /** Whether the loaded table may be served without a source's word. */
   default boolean allows(long wanted) {
     return true;
+  }
+
+  /** Whether the loaded table is of an earlier version, which is known not to have been undone. */
+  default boolean allowsEarlier() {
+    return false;
   }
 
   /** The next step from the table towards the last version, if the disk should have one. */

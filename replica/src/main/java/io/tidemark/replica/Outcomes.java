@@ -20,6 +20,7 @@ final class Outcomes {
   private final Table table;
   private final Set<ChunkId> shunned = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
+  private final Set<Long> crowdedOut = new HashSet<>();
   private long rejected = Health.NONE;
   private long snapshotLoads;
   private long repairs;
@@ -44,12 +45,16 @@ final class Outcomes {
               step,
               step.whole() ? RETRY : RETRY_MISMATCH,
               "its digest does not match the origins'");
+      case Staging.Rotten _ -> log.warn("dropped {}: the table has rotted", step.describe());
       case Staging.Unsound _ -> {
         rejected = step.version() > table.version() ? step.version() : rejected;
         shun(step, RETRY_MISMATCH, "its rows do not match its digest");
       }
       case Staging.Cramped cramped -> {
         tooLarge.add(step.version());
+        if (step.kind() == Step.Kind.SNAPSHOT && cramped.tried()) {
+          crowdedOut.add(step.version());
+        }
         shun(step, RETRY, cramped.reason());
       }
       case Staging.Failed failed -> shun(step, RETRY, failed.reason());
@@ -64,6 +69,7 @@ final class Outcomes {
         table.position());
     problem = "";
     tooLarge.clear();
+    crowdedOut.clear();
     if (!switched.sameHistory()) {
       rejected = Health.NONE;
     }
@@ -92,6 +98,11 @@ final class Outcomes {
 
   boolean failedToFit(long version) {
     return tooLarge.contains(version);
+  }
+
+  /** Whether a snapshot of the version has been staged beside the table, and did not fit. */
+  boolean failedBeside(long version) {
+    return crowdedOut.contains(version);
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

@@ -132,7 +132,7 @@ final class Planner {
   /** A level stage that waits for its turn follows the table by itself. */
   private void prompt(Staging current) {
     boolean level = current.level() != null;
-    if (!level || current.released()) {
+    if (!level || current.released() || current.unswept()) {
       current.wake();
     }
     if (level && !levelLogged) {
@@ -207,7 +207,7 @@ final class Planner {
             step,
             admission,
             keeper.lastServed(),
-            outcomes.failedToFit(step.version()),
+            outcomes.failedBeside(step.version()),
             end -> ended(step, end));
     staging = started;
     levelLogged = false;

@@ -13,12 +13,14 @@ final class Readiness {
 
   private final ReplicaParts parts;
   private final LastServed lastServed;
+  private final Rebuilding rebuilding;
   private long sourceSeenAtNanos;
   private boolean ready;
   private long replayedThrough = -1;
   private long replayedAtNanos;
 
-  Readiness(ReplicaParts parts, LastServed lastServed) {
+  Readiness(ReplicaParts parts, LastServed lastServed, Rebuilding rebuilding) {
+    this.rebuilding = rebuilding;
     this.lastServed = lastServed;
     this.parts = parts;
     this.sourceSeenAtNanos = parts.env().clock().nanos();
@@ -57,8 +59,9 @@ final class Readiness {
     waitedOut &= !replaysOwnLog(now);
     boolean current = caughtUp && !refreshing;
     boolean named = current && parts.table().version() >= wanted;
+    boolean lastResort = waitedOut && !rebuilding.underWay() && lastServed.allowsEarlier();
     return parts.table().loaded()
-        && (named || ((current || waitedOut) && lastServed.allows(wanted)));
+        && (named || lastResort || ((current || waitedOut) && lastServed.allows(wanted)));
   }
 
   /** Whether the table is still gaining on its disk's log, which may have a gap. */

@@ -76,10 +76,10 @@ public final class Replica {
     this.target = target;
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, this.keeper, this::onSwitch);
-    this.readiness = new Readiness(parts, this.keeper.lastServed());
+    this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter());
+    this.readiness = new Readiness(parts, this.keeper.lastServed(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
-    this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter());
     budget.lift(true);
     env.loop().execute(() -> this.keeper.find().thenAccept(this::start));
   }
@@ -175,13 +175,12 @@ public final class Replica {
     if (catalog != null) {
       planner.plan(catalog, target, readiness.ready());
     }
-    readiness.update(planner.switching(), catalog == null ? 0 : target.wanted(catalog));
     Staging staging = planner.staging();
+    rebuilding.note(
+        (table.loaded() ? table.position() : 0) + (staging == null ? 0 : staging.slices()));
+    readiness.update(planner.switching(), catalog == null ? 0 : target.wanted(catalog));
     if (readiness.ready()) {
       rebuilding.end();
-    } else {
-      rebuilding.note(
-          (table.loaded() ? table.position() : 0) + (staging == null ? 0 : staging.slices()));
     }
     // There are reads to protect only from then on, and none while they are refused. An adoption
     // applies the log for a table that stands still, and applying the log is never held back.
@@ -370,16 +369,16 @@ public final class Replica {
 
   /** Pins the served state. Fails unless the table is loaded and believed right. */
   public CompletableFuture<Scan> scan() {
-    return ifSound(table::scan);
+    return ifSound(table::scan, scan -> scan);
   }
 
   /** As {@link #scan}, with the state's place in history. */
   public CompletableFuture<ExactState> capture() {
-    return ifSound(parts.served()::capture);
+    return ifSound(parts.served()::capture, ExactState::scan);
   }
 
-  private <T> CompletableFuture<T> ifSound(Supplier<T> pin) {
-    return CompletableFuture.supplyAsync(
+  private <T> CompletableFuture<T> ifSound(Supplier<T> pin, Function<T, Scan> scanOf) {
+    return Handover.of(
         () -> {
           if (!sound()) {
             String reason = "the table cannot be read: " + health().reason();
@@ -389,6 +388,7 @@ public final class Replica {
           }
           return pin.get();
         },
+        scanOf,
         parts.env().loop());
   }
 

@@ -43,15 +43,16 @@ final class Room {
   private final ReplicaParts parts;
   private final Table table;
   private final Download download;
-  private final boolean failedToFit;
+  private final boolean failedBeside;
   private @Nullable CompletableFuture<Void> turn;
   private long stuckAt;
 
-  Room(ReplicaParts parts, Download download, boolean failedToFit) {
+  /** {@code failedBeside} says that a snapshot of this version was staged, and did not fit. */
+  Room(ReplicaParts parts, Download download, boolean failedBeside) {
     this.parts = parts;
     this.table = parts.table();
     this.download = download;
-    this.failedToFit = failedToFit;
+    this.failedBeside = failedBeside;
   }
 
   /**
@@ -65,7 +66,7 @@ final class Room {
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
     // A review can refuse the version, and the host would then have given up a sound table.
     boolean shrunk =
-        failedToFit
+        failedBeside
             && !parts.observer().reviews()
             && snapshot.rowBytes() * SHRUNK <= table.rowBytes();
     if (!(full || shrunk) || table.hasRoomBeside(manifest)) {
@@ -73,6 +74,10 @@ final class Room {
     }
     if (!table.hasRoomInstead(manifest)) {
       return Verdict.TOO_LARGE;
+    }
+    // The estimate does not know which rows the two tables share. Only a try shows that.
+    if (!failedBeside) {
+      return Verdict.GO;
     }
     if (!due) {
       return Verdict.WAIT;

@@ -61,12 +61,25 @@ final class ServedFile implements LastServed {
 
   /** Never fails. */
   CompletableFuture<Void> load() {
-    return env.offload(() -> Optional.ofNullable(disk.load(FILE)).map(ServedNote::fromBytes))
+    return env.offload(this::read)
         .handle((found, error) -> {
           spoilt = error != null;
           note = error == null ? found.orElse(null) : null;
           return null;
         });
+  }
+
+  /** A note that cannot be written now may have missed a switch for the same reason. */
+  private Optional<ServedNote> read() throws IOException {
+    byte[] bytes = disk.load(FILE);
+    if (bytes == null) {
+      return Optional.empty();
+    }
+    try (Disk.File file = disk.open(FILE)) {
+      file.rewrite(0, file.size());
+      file.sync();
+    }
+    return Optional.of(ServedNote.fromBytes(bytes));
   }
 
   @Override
@@ -76,7 +89,7 @@ final class ServedFile implements LastServed {
     }
     if (step.kind() == Step.Kind.CHECKPOINT
         || spoilt
-        || !change(noteOf(to.logId()).after(step, to))) {
+        || !change(noteOf(to.logId()).after(step, to, parts.feed().catalog()))) {
       return CompletableFuture.completedFuture(null);
     }
     // A first load serves as soon as it can: its chunks are all that a crash would cost.
@@ -86,7 +99,7 @@ final class ServedFile implements LastServed {
 
   /** Leaves nothing of the former history, which may have the same log id and version numbers. */
   private CompletableFuture<Void> adopting(Step step, Manifest.Table to, Download download) {
-    change(ServedNote.blank(to.logId()).after(step, to));
+    change(ServedNote.blank(to.logId()).after(step, to, null));
     CompletableFuture<Void> catalog = parts.feed().giveUpFormerLog();
     return dropCheckpointAfter.apply(
         CompletableFuture.allOf(saves, download.stored(), catalog, syncLog.get()));
@@ -115,6 +128,15 @@ final class ServedFile implements LastServed {
     }
     // Earlier releases kept no note, so there the catalog on the disk is the best evidence.
     return !spoilt && table.version() >= wanted;
+  }
+
+  @Override
+  public boolean allowsEarlier() {
+    Catalog catalog = parts.feed().catalog();
+    return note != null
+        && note.logId().equals(parts.served().logId())
+        && table.version() >= note.oldestSound()
+        && (catalog == null || parts.served().foreign() || table.version() > catalog.undone());
   }
 
   @Override
@@ -152,10 +174,14 @@ final class ServedFile implements LastServed {
     if (served || !table.loaded() || allows(table.version())) {
       return "";
     }
+    if (note != null && allowsEarlier()) {
+      return "it has not been able to rebuild version %d, which it last served"
+          .formatted(note.version());
+    }
     return "it %s, so it serves no other unless the origins name it"
         .formatted(
             note == null
-                ? "cannot read which version it last served"
+                ? "cannot read which version it last served, or cannot write there"
                 : "last served version " + note.version());
   }
 

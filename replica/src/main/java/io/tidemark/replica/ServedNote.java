@@ -1,32 +1,37 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a subscriber's file {@code served}.
  *
  * @param version the last that was served, or was about to be
+ * @param oldestSound as far as was known at the last switch, no version from this one on had been
+ *     stopped or rolled back
  * @param steps the snapshot and deltas that were taken since the checkpoint, in order
  */
-record ServedNote(UUID logId, long version, List<Step> steps) {
+record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps) {
   private static final int FORMAT = 2;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
   private static final int MOST_STEPS = 32;
 
   static ServedNote blank(UUID logId) {
-    return new ServedNote(logId, 0, List.of());
+    return new ServedNote(logId, 0, 0, List.of());
   }
 
   /** A step on the way back to the last version does not make an earlier one the last. */
-  ServedNote after(Step step, Manifest.Table to) {
+  ServedNote after(Step step, Manifest.Table to, @Nullable Catalog catalog) {
     if (to.version() <= version) {
       return this;
     }
@@ -34,19 +39,28 @@ record ServedNote(UUID logId, long version, List<Step> steps) {
     if (taken.size() < MOST_STEPS) {
       taken.add(step);
     }
-    return new ServedNote(logId, to.version(), List.copyOf(taken));
+    // A catalog says what was undone only up to its live version.
+    boolean judged =
+        version > 0
+            && catalog != null
+            && catalog.logId().equals(logId)
+            && version <= catalog.live();
+    long sound =
+        judged ? Math.max(oldestSound, Objects.requireNonNull(catalog).undone() + 1) : to.version();
+    return new ServedNote(logId, to.version(), Math.min(sound, to.version()), List.copyOf(taken));
   }
 
   ServedNote serving(long served) {
-    return new ServedNote(logId, served, steps).keeping(step -> step.version() <= served);
+    long sound = served > version ? served : Math.min(oldestSound, served);
+    return new ServedNote(logId, served, sound, steps).keeping(step -> step.version() <= served);
   }
 
   ServedNote keeping(Predicate<Step> needed) {
-    return new ServedNote(logId, version, steps.stream().filter(needed).toList());
+    return new ServedNote(logId, version, oldestSound, steps.stream().filter(needed).toList());
   }
 
   byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(logId).varint(version);
+    var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(oldestSound);
     out.list(steps, (step, to) -> step.transfer().encode(to.varint(step.version())));
     return out.toBytes();
   }
@@ -58,10 +72,10 @@ record ServedNote(UUID logId, long version, List<Step> steps) {
           int format = in.format("served", 1, FORMAT);
           UUID logId = in.uuid();
           long version = in.varint();
-          if (format == 1) {
-            in.varint(); // The last veto, which no longer matters: every load is reviewed.
-          }
-          return new ServedNote(logId, version, in.list(ServedNote::step));
+          // Format 1 has the last veto here, which no longer matters: every load is reviewed.
+          long third = in.varint();
+          long oldestSound = format == 1 ? version : third;
+          return new ServedNote(logId, version, oldestSound, in.list(ServedNote::step));
         });
   }
 

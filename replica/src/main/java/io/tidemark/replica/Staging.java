@@ -47,10 +47,13 @@ final class Staging {
   /** The staged state is not the agreed one. Rot in rows that it shares may be the cause. */
   record Mismatched() implements End {}
 
+  /** The served rows that it builds on have rotted, and must be repaired first. */
+  record Rotten() implements End {}
+
   record Vetoed(String reason) implements End {}
 
-  /** The rows do not fit under the memory cap. */
-  record Cramped(String reason) implements End {}
+  /** The rows do not fit under the memory cap: by a try, or by the manifest's estimate. */
+  record Cramped(String reason, boolean tried) implements End {}
 
   /** Something that may pass got in the way. */
   record Failed(String reason) implements End {}
@@ -76,6 +79,7 @@ final class Staging {
   private final Admission admission;
   private final LastServed lastServed;
   private final Room room;
+  private final Sweep sweep;
   private final Consumer<End> onEnd;
   private final LogReader reader;
   private final Trail trail = new Trail();
@@ -107,7 +111,7 @@ final class Staging {
       Step step,
       Admission admission,
       LastServed lastServed,
-      boolean failedToFit,
+      boolean failedBeside,
       Consumer<End> onEnd) {
     this.parts = parts;
     this.table = parts.table();
@@ -117,6 +121,7 @@ final class Staging {
     this.startNanos = parts.env().clock().nanos();
     this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
+    this.sweep = new Sweep(parts);
     this.sameHistory = continuesServed();
     this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
     if (table.loaded() && !sameHistory) {
@@ -124,7 +129,7 @@ final class Staging {
     }
     var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
-    room = new Room(parts, download, failedToFit);
+    room = new Room(parts, download, failedBeside);
     download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
   }
 
@@ -194,7 +199,7 @@ final class Staging {
         wake();
       }
     } catch (TableFullException e) {
-      end(new Cramped(Failures.describe(e)));
+      end(new Cramped(Failures.describe(e), true));
     } catch (MalformedException | DivergedException e) {
       fail(e);
     }
@@ -229,6 +234,7 @@ final class Staging {
         if (table.work(FILL_PIECE)) {
           return true; // The dropped rows are still being freed.
         }
+        table.expireScans();
       } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
         return false;
       }
@@ -249,7 +255,16 @@ final class Staging {
       onApplied();
       return true;
     }
-    if (verified(to, staged) && released && admitted(staged) && noted(to)) {
+    if (!verified(to, staged)) {
+      return false;
+    }
+    if (unswept()) {
+      if (!sweep.advance(staged)) {
+        end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
+      }
+      return true;
+    }
+    if (released && admitted(staged) && noted(to)) {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
@@ -263,10 +278,15 @@ final class Staging {
     return false;
   }
 
+  /** The rows of a host that does not serve yet have just been hashed, as they were loaded. */
+  boolean unswept() {
+    return step.kind() == Step.Kind.DELTA && admission.serving() && sweep.due();
+  }
+
   private boolean hasRoom() {
     Room.Verdict verdict = sameHistory ? room.makeFor(released) : Room.Verdict.GO;
     if (verdict == Room.Verdict.TOO_LARGE) {
-      end(new Cramped("it would not fit under the memory cap either"));
+      end(new Cramped("it would not fit under the memory cap either", false));
     }
     return verdict == Room.Verdict.GO;
   }

@@ -94,14 +94,14 @@ class StagingTest {
   void aStageReplaysOnlyAFewLargeChangesAtOnceAndCountsTheirLog() throws Exception {
     WholeLog.loadEmpty(table, parts.served());
     var to = new Manifest.Table(WholeLog.ID, 2, 0, 0, Batch.FIRST_CHAIN, table.digest(), 0, 0);
-    for (int i = 0; i < 60; i++) {
+    for (int i = 0; i < 160; i++) {
       save(Change.put("k", Map.of("tag", "x".repeat(1 << 20))));
     }
     while (!parts.served().follow(() -> {}).isEmpty()) {}
     Staging staging =
-        stage(Step.snapshot(2, store(to, new RowChunk(0, Shards.COUNT, new byte[0]))), 61);
+        stage(Step.snapshot(2, store(to, new RowChunk(0, Shards.COUNT, new byte[0]))), 161);
     sim.runUntil(() -> staging.level() != null, ofSeconds(5));
-    assertThat(staging.slices()).as("slices, of at most 16 MiB each").isGreaterThan(3);
+    assertThat(staging.slices()).as("slices, of at most 16 MiB each").isGreaterThanOrEqualTo(10);
 
     save(Change.put("k", Map.of("tag", "new")));
     parts.served().follow(staging::onApplied);

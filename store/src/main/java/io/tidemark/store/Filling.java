@@ -72,6 +72,10 @@ final class Filling {
     if (delta) {
       staged[number] = engine.shards.equalTwin(served[number]);
     } else {
+      // Rows that equal the served ones ask for no room, but their index takes some.
+      if (!part.entries.isEmpty()) {
+        engine.requireRoomToStage(2L * Long.BYTES * part.entries.size());
+      }
       staged[number] = engine.shards.emptyTwin(served[number]);
       replaced.set(number);
       engine.shards.rebuild(staged[number], part.entries.size());

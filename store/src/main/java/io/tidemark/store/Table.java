@@ -372,6 +372,11 @@ public final class Table implements AutoCloseable {
     return engine.pins.oldest(Long.MAX_VALUE) != Long.MAX_VALUE;
   }
 
+  /** Ends the scans that keep replaced rows from being freed. */
+  public void expireScans() {
+    engine.reclaimer.expireScans();
+  }
+
   /** Whether any scan has yet to finish. */
   public boolean isScanned() {
     return engine.reclaimer.isScanned();

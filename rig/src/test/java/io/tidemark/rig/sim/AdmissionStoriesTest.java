@@ -6,12 +6,15 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Scan;
 import io.tidemark.store.TableView;
+import io.tidemark.store.ViewExpiredException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -210,8 +213,42 @@ class AdmissionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("it drops its rows, and refuses reads until the table that fits is loaded")
+  @ExpectedToFail("the two tables do not fit together, so it refuses reads while it loads")
   void aHostAtItsCapAnswersReadsWhileItRecovers() {
+    fillTheCap();
+    var refused = new AtomicBoolean();
+    sim.afterEachEvent(() -> refused.compareAndSet(false, !ready()));
+    publish(blobs("other", 300));
+    until(() -> ready() && host().health().version() == 3);
+    assertThat(refused).as("it refused reads").isFalse();
+  }
+
+  @Test
+  void aHostAtItsCapKeepsAnsweringIfTheNextTableFitsBySharingItsRows() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 400));
+    restartWithRoomFor(6 << 20);
+    fleet.write(
+        blobs("more", 150).entrySet().stream()
+            .map(row -> Change.put(row.getKey(), row.getValue()))
+            .toList());
+    until(() -> host().health().reason().contains("memory cap"));
+    sim.afterEachEvent(() -> assertThat(ready()).isTrue());
+    publish(blobs("large", 350));
+    until(() -> host().health().version() == 3 && host().health().state() == LIVE);
+  }
+
+  @Test
+  void aForgottenScanDoesNotKeepAHostThatDroppedItsRowsFromLoadingOthers() {
+    fillTheCap();
+    fleet.publish(blobs("other", 300));
+    Scan forgotten = host().subscription().replica().table().scan();
+    until(() -> ready() && host().health().version() == 3);
+    assertThatThrownBy(forgotten::next).isInstanceOf(ViewExpiredException.class);
+  }
+
+  private void fillTheCap() {
     start();
     fleet.writing(false);
     publish(blobs("large", 400));
@@ -222,11 +259,6 @@ class AdmissionStoriesTest {
           until(fleet::isIdle);
         });
     until(() -> host().health().reason().contains("memory cap"));
-    var refused = new AtomicBoolean();
-    sim.afterEachEvent(() -> refused.compareAndSet(false, !ready()));
-    publish(blobs("other", 300));
-    until(() -> ready() && host().health().version() == 3);
-    assertThat(refused).as("it refused reads").isFalse();
   }
 
   private void publish(Map<String, Map<String, String>> rows) {

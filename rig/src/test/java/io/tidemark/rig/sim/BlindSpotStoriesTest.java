@@ -34,7 +34,6 @@ class BlindSpotStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("rot in a tag that a delta leaves alone is served in the new version too")
   void aNewVersionInheritsNoRot() {
     fleet.writing(false);
     sim.runFor(ofSeconds(2));
@@ -50,6 +49,23 @@ class BlindSpotStoriesTest {
 
     try (TableView view = open()) {
       assertThat(view.get(key.getBytes(UTF_8)).tags().toMap()).isEqualTo(edited);
+    } catch (DivergedException _) {
+      // A refusal is no wrong answer.
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a rotted row is served until the scrub comes to it")
+  void aRottedRowIsNeverServed() {
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    var rows = fleet.truth().rows(1);
+    String key =
+        rows.keySet().stream().filter(it -> rows.get(it).size() > 1).findFirst().orElseThrow();
+    canary.reader().rot(key);
+
+    try (TableView view = open()) {
+      assertThat(view.get(key.getBytes(UTF_8)).tags().toMap()).isEqualTo(rows.get(key));
     } catch (DivergedException _) {
       // A refusal is no wrong answer.
     }

@@ -155,13 +155,61 @@ class RestartStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("it stays unready, though it holds an earlier version that nothing has undone")
   void withItsLastVersionBeyondRebuildingItServesTheSoundOneBefore() {
     takeVersion(2);
     canary.host.kill();
     canary.host.disk().corrupt(path -> path.endsWith(".log"));
     restartCutOff();
     assertThat(ready()).as("%s", canary.health()).isTrue();
+    assertThat(canary.health().version()).isOne();
+    assertThat(canary.health().stalenessMillis()).isEqualTo(Health.NONE);
+    canary.reader().requireExact();
+
+    fleet.healNetwork();
+    sim.runUntil(
+        () -> canary.health().version() == 2 && canary.health().state() == LIVE, ofSeconds(60));
+  }
+
+  @ParameterizedTest(name = "it had gone live: {0}")
+  @ValueSource(booleans = {true, false})
+  void withItsRollbackBeyondRebuildingItDoesNotServeTheUndoneBuild(boolean wentLive) {
+    fleet.writing(false);
+    takeVersion(2);
+    if (wentLive) {
+      sim.runUntil(fleet::isSettled, ofSeconds(30));
+    } else {
+      fleet.command(new Command.Steer(2, true));
+    }
+    sim.runFor(ofSeconds(30));
+    assertThat(fleet.catalog().live()).isEqualTo(wentLive ? 2 : 1);
+    var chunks = new HashSet<>(canary.host.disk().paths());
+    fleet.rollBack(true);
+    sim.runUntil(() -> canary.health().version() == 3, ofSeconds(60));
+    canary.host.kill();
+    canary.host.disk().corrupt(path -> path.startsWith("chunks/") && !chunks.contains(path));
+    restartCutOff();
+    sim.runFor(ofSeconds(30));
+    assertThat(canary.health().version()).isEqualTo(2);
+    assertThat(ready()).isFalse();
+  }
+
+  @Test
+  void aDiskThatStillTakesNoWriteDoesNotVouchForTheBuildThatWasRolledBack() {
+    takeVersion(2);
+    sim.runUntil(fleet::isSettled, ofSeconds(30));
+    sim.runFor(ofSeconds(2));
+    canary.host.disk().broken(true);
+    fleet.rollBack(true);
+    sim.runUntil(() -> canary.health().version() == 3, ofSeconds(60));
+    canary.host.powerLoss();
+    canary.host.disk().broken(false);
+    canary.host.disk().failSyncs(true);
+    restartCutOff();
+    assertThat(ready()).as("%s", canary.health()).isFalse();
+
+    fleet.healNetwork();
+    sim.runUntil(this::ready, ofSeconds(60));
+    assertThat(canary.health().version()).isEqualTo(3);
   }
 
   @Test

@@ -348,10 +348,10 @@ class SubscriberStoriesTest {
   }
 
   @Test
-  void rotInATagThatADeltaLeavesAloneIsRepairedInTheNewVersion() {
+  void rotInATagThatADeltaLeavesAloneIsRepairedBeforeTheNewVersion() {
     refreshOverRot(row -> row.put("added", "1"));
-    sim.runUntil(() -> canary.health().state() == DIVERGED, ofSeconds(5));
-    assertThat(canary.health().version()).isEqualTo(2);
+    assertThat(replica().counts().repairs()).isEqualTo(1);
+    canary.reader().requireExact();
     sim.runUntil(() -> canary.health().state() == LIVE, ofSeconds(5));
     sim.runUntil(fleet::isSettled, ofSeconds(30));
     settle();

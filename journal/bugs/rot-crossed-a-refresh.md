@@ -1,0 +1,17 @@
+# Rotted memory crossed a refresh
+
+**Found by.** The manual's own caveats.
+
+**How it showed.** A byte rotted in a row, and a delta was staged over it. The new version passed its digest, and served the wrong tag until the scrub came by.
+
+**Cause.** A delta keeps the served rows, and a digest follows changes, not memory.
+
+**Fix.** A host that is serving re-hashes a delta's whole stage once before it switches (`Sweep`). On rot it repairs the table and stages the delta again.
+
+**Still open.** Rot is served from when it happens until a pass finds it. Rows carry no checksum, so to close that, every read would have to hash its whole shard.
+A host whose version is being undone skips the sweep, since it would go on serving a build that is known to be wrong meanwhile.
+
+**Test.** `BlindSpotStoriesTest.aNewVersionInheritsNoRot` failed, and passes. `.aRottedRowIsNeverServed` shows the rest, and is expected to fail.
+`SubscriberStoriesTest` had a story that required the rot to be repaired after the switch. It now requires that before it.
+
+**Cost.** Each refresh by delta hashes the table once, within the staging budget.

@@ -142,6 +142,26 @@ class KafkaNightsTest {
   }
 
   @Test
+  void aLossBelowAPublishedStampStopsTheConnectorUntilAnOperatorAnswers() throws Exception {
+    create("stamped", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(ingest("--until-end").code()).isZero();
+    loseFifty();
+    produce(0, 101, 180);
+    assertThat(publish(70, sum(1, 50) + sum(101, 121), "--force", "--wait").code()).isZero();
+
+    assertThat(ingest("--until-end").err()).contains("a published build", "--start-after");
+    assertThat(ingest("--until-end").code()).isEqualTo(1);
+    assertThat(increments()).isEqualTo(upTo(100));
+
+    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"stamped-0\": 70}");
+    assertThat(ingest("--start-after", offsets.toString()).code()).isZero();
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments().subList(100, 159)).isEqualTo(upTo(180).subList(121, 180));
+    assertThat(increments()).hasSize(159);
+  }
+
+  @Test
   void anOlderLeadersLogThatEndsJustAtTheSavedOffsetIsNoticed() throws Exception {
     create("returned", Map.of(0, List.of(1, 2)));
     produceAHundredOfWhichOneBrokerHasFifty();

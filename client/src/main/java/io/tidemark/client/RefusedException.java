@@ -68,6 +68,11 @@ public final class RefusedException extends RuntimeException {
     return code;
   }
 
+  /** A further field of the error, as text. */
+  public String field(String name, String otherwise) {
+    return field(body, name, otherwise);
+  }
+
   /** The error's JSON, which may have further fields. */
   public byte[] body() {
     return body.clone();

@@ -16,6 +16,7 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Seam;
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Application {
   private final PublishRequest request;
   private final Set<String> unheard;
   private final boolean inThisLog;
+  private final long read;
 
   /** {@code standing} has the offsets against which the stamp was checked. */
   Application(BuildSite site, PublishRequest request, Map<String, Long> standing) {
@@ -45,9 +47,13 @@ final class Application {
                 .formatted(Claim.NAME_BYTES, Seam.quote(source)));
       }
     }
-    boolean isCut =
+    OptionalLong atCut =
         site.versions().holds().stream()
-            .anyMatch(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at());
+            .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at())
+            .mapToLong(Hold::version)
+            .min();
+    boolean isCut = atCut.isPresent();
+    read = atCut.orElse(site.versions().history().live().map(Published::number).orElse(0L));
     // A position of 0 is what a stamp has by default, so it takes both signs.
     boolean named = request.logId() != null;
     inThisLog = request.at() > 0 ? named || isCut : named && isCut;
@@ -81,6 +87,7 @@ final class Application {
   private Premises premises(long position) {
     return new Premises(
         position,
+        read,
         unheard,
         inThisLog,
         request.force(),

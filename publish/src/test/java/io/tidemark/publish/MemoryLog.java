@@ -41,7 +41,7 @@ final class MemoryLog implements Log {
       placed.add(withGap(write));
       for (int i = 0; i < write.changes().size(); i++) {
         long offset = write.source().isEmpty() ? head() + 1 : write.offsets().get(i);
-        changes.add(new Logged(head() + 1, write.source(), offset, write.changes().get(i)));
+        changes.add(new Logged(head() + 1, write.source(), offset, false, write.changes().get(i)));
         if (!write.source().isEmpty() || !write.onlyErasures()) {
           lastChanges.put(write.source(), offset);
         }

@@ -30,7 +30,7 @@ final class Locator {
   /** How far a right clock may be from this machine's. */
   private static final Duration CLOCK_SLACK = Duration.ofSeconds(2);
 
-  private static final String ASK =
+  static final String ASK =
       "Say where to start: run this command once with --start-after FILE (for each source, the last offset that the table holds) or --start-at earliest|latest|group, then again without";
 
   /** A partition whose source exists, and where to read it from. */
@@ -108,7 +108,7 @@ final class Locator {
 
   private Failure adrift(TopicPartition id, Partition partition) {
     return new Failure(
-        "%s stands at offset %d, which Kafka has lost or never had, and it is unknown from where the partition's records are new. %s"
+        "%s stands at offset %d, and since Kafka has lost records or never had them, it is unknown from where the partition's records are new to the table. %s"
             .formatted(feed.source(id), partition.offset(), ASK));
   }
 

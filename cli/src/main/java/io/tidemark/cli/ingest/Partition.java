@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -218,6 +219,12 @@ final class Partition {
     }
     epochs = epochs.through(common);
     write(new Advance(), common, epochs.mark());
+    SourceStanding now = feed.standings().get(feed.source(id));
+    if (now != null && now.adrift()) {
+      throw new Failure(
+          "Kafka has lost the records of %s after offset %d, and a published build was stamped among them. If its job read the records that took their place, the table holds the source up to that stamp; otherwise up to %d. %s"
+              .formatted(feed.source(id), common, common, Locator.ASK));
+    }
   }
 
   /** Moves past offsets that Kafka has dropped, which stay on record as set aside. */

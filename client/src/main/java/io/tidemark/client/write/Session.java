@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
@@ -32,12 +30,8 @@ final class Session {
     private static final long serialVersionUID = 1L;
   }
 
-  /** The origins forget an id after 24 idle hours, or once this many newer ones are in use. */
-  private static final long IDS_KEPT = 20_000;
-
-  private static final Duration SURELY_KEPT = Duration.ofHours(23);
-
-  private static final Pattern ID = Pattern.compile("(.*/)(\\d{1,18})(-.*)?");
+  /** Allows for the clocks of this process and the origins. */
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   private final Carrier carrier;
   private final Runnable onWentBack;
@@ -45,8 +39,11 @@ final class Session {
   private final ArrayDeque<Request> latest = new ArrayDeque<>();
   private long seq;
   private volatile boolean ended;
+
+  /** When the latest request that was saved was made, so no later than the origins last used the id. */
   private volatile long savedMillis;
-  private volatile boolean expired;
+
+  private volatile boolean unknownTooSoon;
   private volatile boolean disordered;
 
   /**
@@ -74,18 +71,13 @@ final class Session {
     return ended;
   }
 
-  /**
-   * Whether the same log has given the next id, and cannot have forgotten this one by its rules.
-   */
+  /** Whether the same log has given the next id, and cannot have forgotten this one by its rules. */
   boolean wasLostBefore(Session next) {
-    Matcher own = ID.matcher(writer);
-    Matcher later = ID.matcher(next.writer);
-    return expired
-        && System.currentTimeMillis() - savedMillis < SURELY_KEPT.toMillis()
-        && own.matches()
-        && later.matches()
-        && own.group(1).equals(later.group(1))
-        && Long.parseLong(later.group(2)) - Long.parseLong(own.group(2)) < IDS_KEPT;
+    return unknownTooSoon && log().equals(next.log());
+  }
+
+  private String log() {
+    return writer.substring(0, writer.lastIndexOf('/') + 1);
   }
 
   /** Sends the writes under the next number. For one calling thread. */
@@ -114,6 +106,7 @@ final class Session {
     /** Completes when this is next sent, or has ended: either gives the one behind it a chance. */
     private CompletableFuture<@Nullable Void> nextMove = new CompletableFuture<>();
 
+    private final long madeMillis = System.currentTimeMillis();
     private volatile boolean doubtful;
 
     void attempt(Call call, long deadlineNanos, @Nullable Request before) {
@@ -125,7 +118,7 @@ final class Session {
           .thenApply(bytes -> Decoder.whole(bytes, Receipt::decode))
           .whenComplete((given, failure) -> {
             if (failure == null) {
-              savedMillis = System.currentTimeMillis();
+              savedMillis = madeMillis;
               receipt.complete(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;
@@ -133,7 +126,8 @@ final class Session {
               return;
             } else {
               if (Failures.cause(failure) instanceof RefusedException refusal) {
-                expired |= refusal.code().equals("writer_expired");
+                long idleMillis = System.currentTimeMillis() - savedMillis;
+                unknownTooSoon |= idleMillis + CLOCK_SLACK.toMillis() < keptIdleMillis(refusal);
                 // Only origins that went back have the number before unused, or give an id twice.
                 if ((due && isSkip(refusal)) || refusal.code().equals("reused_number")) {
                   onWentBack.run();
@@ -182,6 +176,11 @@ final class Session {
         // Its own callers hear of that.
       }
     }
+  }
+
+  /** From the refusal of an expired id: the origins forget none that has been idle for less. */
+  private static long keptIdleMillis(RefusedException refusal) {
+    return Long.parseLong(refusal.field("kept_idle_ms", "0"));
   }
 
   private static boolean isSkip(Throwable failure) {

@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import java.util.List;
@@ -25,8 +26,10 @@ record Admission(
   public @Nullable Refusal judge(Build build) {
     Refusal refusal = judgeTurn(build);
     Map<String, Long> offsets = build.offsets();
-    if (refusal != null || offsets == null) {
+    if (refusal != null) {
       return refusal;
+    } else if (offsets == null) {
+      return judgeTableRead(build);
     }
     long added = offsets.keySet().stream().filter(name -> !sources.has(name)).count();
     if (sources.list().size() + added > Sources.CAP) {
@@ -54,6 +57,26 @@ record Admission(
           "not_newer",
           "version %d of the followed cluster is not published here, as version %d has been"
               .formatted(followed, sources.followedVersion()));
+    }
+    return null;
+  }
+
+  /** A job that stamps by position has the records before a source's start only from the table. */
+  private @Nullable Refusal judgeTableRead(Build build) {
+    Premises premises = build.premises();
+    if (isCopy(build) || premises.forces(Guess.GAP)) {
+      return null;
+    }
+    for (Map.Entry<String, SourcePast> start : sources.starts().entrySet()) {
+      long version = start.getValue().startedBy();
+      if (version > premises.read()
+          && version != SourcePast.LACKING
+          && start.getValue().floor() >= 0) {
+        return new Refusal(
+            "stamp_before_start",
+            "version %d brought the records of the source \"%s\" up to offset %d, which the log lacks, and was not live at the cut of position %d. Release that, and build again from a cut that is taken once it is, or to go without them add %s"
+                .formatted(version, start.getKey(), start.getValue().floor(), build.at(), Guess.GAP.flag()));
+      }
     }
     return null;
   }

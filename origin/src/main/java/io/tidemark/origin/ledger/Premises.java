@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * nothing can change between the check and the commit.
  *
  * @param position to which the build was rolled forward
+ * @param read the version that was live at the oldest cut of its position, or failing such a cut, now
  * @param unheard the sources in its stamp that did not exist when the publish began
  * @param inThisLog whether its stamp's position is known to be a cut of this log
  * @param awaitsSeed whether the proposer was started to wait for a restore
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Premises(
     long position,
+    long read,
     Set<String> unheard,
     boolean inThisLog,
     Set<Guess> forced,
@@ -29,13 +31,14 @@ public record Premises(
   }
 
   public void encode(Encoder out) {
-    out.varint(position).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
+    out.varint(position).varint(read).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
     out.bool(inThisLog).list(new TreeSet<>(forced), (guess, to) -> to.constant(guess));
     out.bool(awaitsSeed).optional(followed, (version, to) -> to.varint(version));
   }
 
   public static Premises decode(Decoder in) {
     return new Premises(
+        in.varint(),
         in.varint(),
         Set.copyOf(in.list(Decoder::string)),
         in.bool(),

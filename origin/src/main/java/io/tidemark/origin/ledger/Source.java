@@ -37,14 +37,18 @@ public record Source(
   }
 
   Source retire() {
-    return with(true, kept);
+    return with(true, timeline, kept);
   }
 
   Source keeping(List<SetAside.Kept> records) {
-    return with(retired, records);
+    return with(retired, timeline, records);
   }
 
-  private Source with(boolean isRetired, List<SetAside.Kept> records) {
+  Source marked(String mark) {
+    return with(retired, timeline.marked(mark), kept);
+  }
+
+  private Source with(boolean isRetired, Timeline next, List<SetAside.Kept> records) {
     return new Source(
         name,
         offset,
@@ -53,7 +57,7 @@ public record Source(
         setAside,
         identity,
         isRetired,
-        timeline,
+        next,
         passedOver,
         records);
   }

@@ -194,9 +194,8 @@ final class Sources {
   /** Moves a source as its own feed asks. */
   void feed(Claim.Offsets claim, boolean changed, long head, long nowMillis) {
     if (!earlier && claim.through() > claim.after()) {
-      Source old = byName.get(claim.source());
       Coverage coverage = coverage(claim.source());
-      boolean placing = old == null || old.timeline().mark().equals(ADRIFT);
+      boolean placing = !has(claim.source()) || isAdrift(claim.source());
       if (placing && !changed && claim.setAside() == 0 && claim.notes().unusable().isEmpty()) {
         coverage.passedUnread(claim.through());
       } else if (has(Copy.SOURCE)) {
@@ -206,7 +205,14 @@ final class Sources {
           .filter(record -> record.error().equals(Unusable.EXPIRED))
           .forEach(record -> coverage.passedUnread(record.last()));
     }
+    boolean marked = isMarked(claim.source()) && !isAdrift(claim.source());
     advance(claim, head, nowMillis);
+    if (!earlier
+        && marked
+        && claim.through() < Math.min(claim.after(), coverage(claim.source()).built())) {
+      // The job may have read the lost records or those in their place, and only a person knows.
+      byName.computeIfPresent(claim.source(), (_, source) -> source.marked(ADRIFT));
+    }
   }
 
   void advance(Claim.Offsets claim, long head, long nowMillis) {
@@ -315,6 +321,11 @@ final class Sources {
     return source != null
         && !source.timeline().mark().isEmpty()
         && !source.timeline().mark().startsWith(Copy.COPIED);
+  }
+
+  private boolean isAdrift(String name) {
+    Source source = byName.get(name);
+    return source != null && source.timeline().mark().equals(ADRIFT);
   }
 
   boolean isRetired(String name) {

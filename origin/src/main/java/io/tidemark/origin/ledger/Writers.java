@@ -32,6 +32,9 @@ final class Writers {
 
   private long opened;
 
+  /** Of the entry that is being applied. */
+  private long nowMillis;
+
   String open(UUID logId, long drawn, long nowMillis) {
     if (generated.size() >= GENERATED_CAP) {
       generated.pollFirstEntry();
@@ -47,6 +50,7 @@ final class Writers {
   }
 
   void expire(long nowMillis) {
+    this.nowMillis = nowMillis;
     long before = nowMillis - GENERATED_LIFE.toMillis();
     while (!generated.isEmpty() && generated.firstEntry().getValue().usedAtMillis() < before) {
       generated.pollFirstEntry();
@@ -67,7 +71,7 @@ final class Writers {
     }
     if (isGenerated) {
       return new Outcome.Refused(
-          Reason.WRITER_EXPIRED, "this generated writer id has expired; take a new one");
+          Reason.WRITER_EXPIRED, "this generated writer id has expired; take a new one", keptIdleMillis());
     }
     if (named.size() >= namedCap) {
       return new Outcome.Refused(
@@ -77,6 +81,13 @@ final class Writers {
               + " named writers is reached; reuse a name or raise --max-writers");
     }
     return new WriterHistory(KEPT, 0).settle(claim);
+  }
+
+  /** No id has been forgotten that has been idle for less than this. */
+  private long keptIdleMillis() {
+    return generated.size() < GENERATED_CAP
+        ? GENERATED_LIFE.toMillis()
+        : Math.max(0, nowMillis - generated.firstEntry().getValue().usedAtMillis());
   }
 
   /** Records a write that {@link #settle} let through. */

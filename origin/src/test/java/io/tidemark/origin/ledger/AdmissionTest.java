@@ -19,6 +19,7 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.List;
@@ -88,8 +89,12 @@ class AdmissionTest {
     return new Terms(id, 0, false, true, new Basis(0, offsets, 0, ""));
   }
 
+  private long live() {
+    return control.control().history().live().map(Published::number).orElse(0L);
+  }
+
   private Premises premises(Guess... forced) {
-    return new Premises(ledger.head(), Set.of(), false, Set.of(forced), false, null);
+    return new Premises(ledger.head(), live(), Set.of(), false, Set.of(forced), false, null);
   }
 
   /** A trial must say what the commit then says. */
@@ -166,7 +171,7 @@ class AdmissionTest {
   @Test
   void aSourceThatStartsOrGoesBackJustBeforeTheCommitRefusesIt() {
     feed(9);
-    var unheard = new Premises(0, Set.of("t"), false, Set.of(), false, null);
+    var unheard = new Premises(0, live(), Set.of("t"), false, Set.of(), false, null);
     assertThat(publish(terms("", Map.of("t", 9L)), unheard)).isEqualTo("source_started");
 
     apply(move(9, 4, List.of()));
@@ -282,7 +287,7 @@ class AdmissionTest {
     assertThat(refusal(replay())).isNull();
     assertThat(publish(0)).isEqualTo(TAKEN);
     assertThat(publish(2)).isEqualTo("replayed_records");
-    var overtaken = new Premises(1, Set.of(), false, Set.of(Guess.REPLAYED), false, null);
+    var overtaken = new Premises(1, live(), Set.of(), false, Set.of(Guess.REPLAYED), false, null);
     assertThat(publish(terms("", Map.of("t", 2L)), overtaken)).isEqualTo("replayed_records");
     assertThat(publish(2, Guess.REPLAYED)).isEqualTo(TAKEN);
     assertThat(publish(2)).isEqualTo(TAKEN);
@@ -301,7 +306,7 @@ class AdmissionTest {
 
   @Test
   void nothingButItsOwnTableIsPublishedBeforeARestoreHasFinished() {
-    var awaiting = new Premises(0, Set.of(), false, Set.of(Guess.values()), true, null);
+    var awaiting = new Premises(0, live(), Set.of(), false, Set.of(Guess.values()), true, null);
     assertThat(publish(terms("night", null), awaiting)).isEqualTo("seeding");
     sow("restore", Cursors.none(5));
     assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
@@ -331,7 +336,8 @@ class AdmissionTest {
   }
 
   private String follow(String id, long version) {
-    return publish(terms(id, null), new Premises(0, Set.of(), false, Set.of(), false, version));
+    return publish(
+        terms(id, null), new Premises(0, live(), Set.of(), false, Set.of(), false, version));
   }
 
   @Test
@@ -340,7 +346,7 @@ class AdmissionTest {
     direct(Change.delete("k"));
     restore(ledger.cursors(1));
     assertThat(publish(0)).isEqualTo("former_changes");
-    var fromACut = new Premises(0, Set.of(), true, Set.of(), false, null);
+    var fromACut = new Premises(0, live(), Set.of(), true, Set.of(), false, null);
     assertThat(publish(terms("", Map.of("t", 0L)), fromACut)).isEqualTo(TAKEN);
 
     restore(ledger.cursors(1));
@@ -471,7 +477,7 @@ class AdmissionTest {
     copyReplay(1);
     for (long at : List.of(1L, 2L)) {
       var terms = new Terms("", 0, false, true, new Basis(at, Map.of("t", 2L), 0, ""));
-      var premises = new Premises(2, Set.of(), false, Set.of(Guess.values()), false, 7L);
+      var premises = new Premises(2, live(), Set.of(), false, Set.of(Guess.values()), false, 7L);
       assertThat(publish(terms, premises)).isEqualTo(at == 1 ? "replayed_records" : TAKEN);
     }
   }

@@ -43,11 +43,16 @@ final class Crossing {
     this.firstPosition = firstPosition;
   }
 
-  /** Is shown each of the row's changes from that one on, in order. It keeps no values. */
-  void survey(Logged logged, boolean lacking) {
+  /**
+   * Is shown each of the row's changes from that one on, in order. It keeps no values.
+   *
+   * @param pastStamp whether the build certainly lacks it
+   * @param lacking whether to go as if it did
+   */
+  void survey(Logged logged, boolean pastStamp, boolean lacking) {
     var mark = new Mark(logged.position(), lacking);
     Op op = logged.change().op().effect();
-    crossed |= !lacking;
+    crossed |= !pastStamp;
     if (op != Op.REMOVE_TAGS) {
       lastMaker = mark;
       endsDeleted = op == Op.DELETE;

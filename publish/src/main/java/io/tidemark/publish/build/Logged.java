@@ -10,8 +10,9 @@ import java.util.function.Consumer;
  *
  * @param source empty if it has none
  * @param offset its offset in its source, or else its position
+ * @param late whether its source had passed that offset before, as it has for a replay
  */
-public record Logged(long position, String source, long offset, Change change) {
+public record Logged(long position, String source, long offset, boolean late, Change change) {
   /** Visits a batch's changes that lie in a range. */
   public static void forEach(Batch batch, long after, long through, Consumer<Logged> visitor) {
     long position = batch.after();
@@ -19,7 +20,9 @@ public record Logged(long position, String source, long offset, Change change) {
       for (int i = 0; i < write.changes().size(); i++) {
         if (++position > after && position <= through) {
           long offset = write.source().isEmpty() ? position : write.offsets().get(i);
-          visitor.accept(new Logged(position, write.source(), offset, write.changes().get(i)));
+          boolean late = !write.source().isEmpty() && write.gap() < 0;
+          visitor.accept(
+              new Logged(position, write.source(), offset, late, write.changes().get(i)));
         }
       }
     }

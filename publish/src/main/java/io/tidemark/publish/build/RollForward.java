@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 public final class RollForward implements Closeable {
   private final BuildSite site;
   private final Spill spill;
+  private final Doubts doubts;
   private final long after;
   private long through;
   private boolean torn;
@@ -31,6 +32,7 @@ public final class RollForward implements Closeable {
     this.site = site;
     this.after = after;
     through = after;
+    doubts = new Doubts(site.sources());
     spill = new Spill(site.scratch());
   }
 
@@ -61,9 +63,10 @@ public final class RollForward implements Closeable {
           Encoder records = block.records(Partitions.of(logged.change().key()));
           int before = records.length();
           records.varint(logged.position()).string(logged.source());
-          logged
-              .change()
-              .encode(logged.source().isEmpty() ? records : records.varint(logged.offset()));
+          if (!logged.source().isEmpty()) {
+            records.varint(logged.offset()).bool(logged.late());
+          }
+          logged.change().encode(records);
           bytes[0] += records.length() - before;
           if (bytes[0] >= Block.FULL_BYTES) {
             packed.addAll(block.pack());
@@ -97,7 +100,7 @@ public final class RollForward implements Closeable {
         reader -> spill.read(partition, records -> reader.accept(decode(records)));
     List<Shortfall> shortfalls =
         IntStream.range(0, tables.size())
-            .mapToObj(i -> new Shortfall(stretch, stamps.get(i), tables.get(i)))
+            .mapToObj(i -> new Shortfall(stretch, stamps.get(i), doubts, tables.get(i)))
             .toList();
     stretch.forEachPiece(piece -> {
       for (int i = 0; i < tables.size(); i++) {
@@ -113,7 +116,8 @@ public final class RollForward implements Closeable {
       long position = in.varint();
       String source = in.string();
       long offset = source.isEmpty() ? position : in.varint();
-      changes.add(new Logged(position, source, offset, Change.decode(in)));
+      boolean late = !source.isEmpty() && in.bool();
+      changes.add(new Logged(position, source, offset, late, Change.decode(in)));
     }
     return changes;
   }

@@ -19,10 +19,12 @@ final class Shortfall {
   }
 
   private final Stamp stamp;
+  private final Doubts doubts;
   private final Rows table;
   private final Map<EncodedRow, Crossing> crossings = new HashMap<>();
 
-  Shortfall(Stretch stretch, Stamp stamp, Rows table) {
+  Shortfall(Stretch stretch, Stamp stamp, Doubts doubts, Rows table) {
+    this.doubts = doubts;
     this.stamp = stamp;
     this.table = table;
     // A stamp by position holds nothing after a change that it lacks.
@@ -40,8 +42,17 @@ final class Shortfall {
             ? crossings.computeIfAbsent(key, _ -> new Crossing(logged.position()))
             : crossings.get(key);
     if (row != null) {
-      row.survey(logged, lacking);
+      row.survey(logged, lacking, goesByLog(logged));
     }
+  }
+
+  /**
+   * Whether a crossed row takes this change from the log. An overwrite that the job may not have
+   * read would otherwise end the lacking changes before it, and put nothing in their place.
+   */
+  private boolean goesByLog(Logged logged) {
+    return stamp.lacks(logged)
+        || (logged.change().op() != Change.Op.INCREMENT && doubts.cover(logged));
   }
 
   /** What brings the table past the next piece, in order for each row. */
@@ -51,7 +62,7 @@ final class Shortfall {
       Crossing row =
           crossings.isEmpty() ? null : crossings.get(EncodedRow.ofKey(logged.change().key()));
       if (row != null) {
-        row.replace(logged, stamp.lacks(logged), table, needed);
+        row.replace(logged, goesByLog(logged), table, needed);
       } else if (stamp.lacks(logged)) {
         needed.add(logged.change());
       }

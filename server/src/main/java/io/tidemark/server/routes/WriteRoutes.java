@@ -1,6 +1,5 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.origin.control.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.BookmarkedWrite;
@@ -19,6 +18,7 @@ import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.Command;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
@@ -108,8 +108,7 @@ public final class WriteRoutes {
             }));
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
-    server.post(
-        "/v1/sources/retire", Permission.ADMIN, this::retire);
+    server.post("/v1/sources/retire", Permission.ADMIN, this::retire);
     new SetAsideRoutes(this).addTo(server);
   }
 
@@ -216,7 +215,8 @@ public final class WriteRoutes {
 
   /** For a write, which cannot go under its ticket, as the leader must check its changes. */
   void requireOpenTicket(Request request) throws Exception {
-    Proposal probe = TicketRoutes.under(request, new Proposal.Command(new Command.Barrier().toBytes()));
+    Proposal probe =
+        TicketRoutes.under(request, new Proposal.Command(new Command.Barrier().toBytes()));
     if (submit(probe).get() instanceof Outcome.Refused refused) {
       throw error(refused);
     }
@@ -330,6 +330,7 @@ public final class WriteRoutes {
     return switch (reason) {
       case SKIPPED_NUMBER, REUSED_NUMBER, NUMBER_TOO_OLD ->
           error.with("next_seq", refused.number());
+      case WRITER_EXPIRED -> error.with("kept_idle_ms", refused.number());
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE ->
           withFaults(error.with("change", refused.number()), refused.faults());
@@ -341,7 +342,6 @@ public final class WriteRoutes {
           NOT_SET_ASIDE,
           ALREADY_BUILT,
           TICKET_ENDED,
-          WRITER_EXPIRED,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           NO_LEADER,

@@ -17,6 +17,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Limits;
+import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
@@ -33,10 +34,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -307,6 +311,34 @@ class WriterTest {
       var _ = isSaved(writer, "first");
       assertLossIsTold(writer);
       writer.write(Change.delete("after")).join();
+    }
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void anIdThatExpiresAsTheIdlestIsNoLoss() throws Exception {
+    try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
+        var origins = new Origins(cluster.urls(), null);
+        var writer = cluster.writer()) {
+      Supplier<String> newId =
+          () ->
+              Json.mapper()
+                  .readTree(origins.call(Call.post("/v1/writers")))
+                  .path("writer")
+                  .asString();
+      List<String> older = Stream.generate(newId).limit(10).toList();
+      writer.write(Change.delete("first")).join();
+      for (String id : older) {
+        cluster.write("a", id, 1, "k").positions();
+      }
+      try (var callers = Executors.newFixedThreadPool(50)) {
+        IntStream.range(0, 19_992)
+            .forEach(_ -> callers.execute(() -> origins.call(Call.post("/v1/writers"))));
+      }
+
+      for (int i = 0; i < 3; i++) {
+        writer.write(Change.delete("later")).join();
+      }
     }
   }
 

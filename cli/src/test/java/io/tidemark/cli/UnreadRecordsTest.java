@@ -1,0 +1,126 @@
+package io.tidemark.cli;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Records that a build's stamp lies past, though its job has not read them. */
+class UnreadRecordsTest {
+  @TempDir Path dir;
+  private OneOrigin origin;
+  private int builds;
+
+  @BeforeEach
+  void start() throws IOException {
+    origin = new OneOrigin(dir, row("first", "1"));
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private static String row(String consent, String own) {
+    return "{\"key\":\"user\",\"tags\":{\"consent\":\"%s\",\"own\":\"%s\"}}"
+        .formatted(consent, own);
+  }
+
+  private static String set(String key, String tag, String value, String more) {
+    return "{\"op\": \"set_tags\", \"key\": \"%s\", \"tags\": {\"%s\": \"%s\"}%s}"
+        .formatted(key, tag, value, more);
+  }
+
+  private void move(long after, long through, String rest) {
+    origin.write(
+        "{\"source\": \"t\", \"after\": %d, \"through\": %d, %s}".formatted(after, through, rest));
+  }
+
+  private void feed(long offset, String tag, String value) {
+    move(
+        offset - 1,
+        offset,
+        "\"changes\": [" + set("user", tag, value, ", \"offset\": " + offset) + "]");
+  }
+
+  private void optOutDirectly() {
+    feed(0, "consent", "yes");
+    origin.write(
+        "{\"writer\": \"w\", \"seq\": 1, \"changes\": [" + set("user", "consent", "no", "") + "]}");
+  }
+
+  private Outcome publish(String row, long nextOffset, String... flags) throws IOException {
+    Path build = Files.createDirectory(dir.resolve("build-" + ++builds));
+    Files.writeString(build.resolve("rows.jsonl"), row);
+    Files.writeString(
+        build.resolve("_stamp.json"), "{\"next_offsets\": {\"t\": %d}}".formatted(nextOffset));
+    return origin.run(Stream.concat(Stream.of("publish", build), Stream.of(flags)).toArray());
+  }
+
+  private void assertPublishedAs(Outcome outcome, String row) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+    assertThat(origin.rows()).containsExactly(row);
+  }
+
+  @Test
+  void aRecordThatItsSourceLostDoesNotEndAnEarlierWrite() throws IOException {
+    optOutDirectly();
+    feed(1, "consent", "no");
+    move(1, 0, "\"rewind\": true, \"generation\": 0, \"changes\": []");
+    move(0, 1, "\"changes\": []");
+    feed(2, "own", "2");
+
+    assertPublishedAs(publish(row("yes", "corrected"), 3, "--wait"), row("no", "corrected"));
+  }
+
+  @Test
+  @ExpectedToFail("a stamp has only offsets, and nothing here ever saw the lost record")
+  void aStampFromALostTailThatTheFeedNeverSawDropsNothing() throws IOException {
+    feed(0, "consent", "yes");
+    // The job read another record at offset 1, which the source lost before its feed got there.
+    feed(1, "consent", "no");
+
+    assertPublishedAs(publish(row("yes", "lost"), 2, "--wait"), row("no", "lost"));
+  }
+
+  @Test
+  void aReplayThatTheJobSkipsDoesNotEndAnEarlierWrite() throws IOException {
+    optOutDirectly();
+    move(0, 1, "\"changes\": [], \"unusable\": [{\"offset\": 1, \"error\": \"bad_change\"}]");
+    long id = origin.call(Call.get("/v1/set-aside")).at("/records/0/id").asLong();
+    String mended = "{\"changes\": [" + set("user", "consent", "no", "") + "]}";
+    origin.call(
+        Call.post("/v1/set-aside/replay")
+            .query("id", id)
+            .json(mended.getBytes(StandardCharsets.UTF_8)));
+    feed(2, "own", "2");
+
+    assertPublishedAs(
+        publish(row("yes", "corrected"), 3, "--wait", "--force=replayed"), row("no", "corrected"));
+    assertPublishedAs(publish(row("yes", "again"), 3, "--wait"), row("no", "again"));
+  }
+
+  @Test
+  void aJobThatReadTheTableFromBeforeASourcesStartIsRefused() throws IOException {
+    Path early = dir.resolve("early");
+    origin.run("cut", "--stamp", early);
+    origin.run("export", "--stamp", early, "--output", early.resolve("rows.jsonl"));
+    assertPublishedAs(publish(row("yes", "1"), 100, "--wait"), row("yes", "1"));
+    assertThat(origin.run("publish", early).err()).contains("version 2", "--force=gap");
+
+    origin.run("cut", "release", "0");
+    Path late = dir.resolve("late");
+    origin.run("cut", "--stamp", late);
+    origin.run("export", "--stamp", late, "--output", late.resolve("rows.jsonl"));
+    assertPublishedAs(origin.run("publish", late, "--wait"), row("yes", "1"));
+  }
+}

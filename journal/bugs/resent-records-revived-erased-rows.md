@@ -6,8 +6,8 @@
 
 **Cause.** Those records were logged after the erasure, as if they were new.
 
-**Fix.** A backup's list says [which records came before each erasure](restore-dropped-changes-after-an-erasure.md). The seed's list keeps that for the keys that were erased since the backup. Every origin turns such a record into a change that does nothing before it proposes it.
+**Fix.** A backup's list says [which records came before each erasure](restore-dropped-changes-after-an-erasure.md). The seed's list keeps that for the keys that were erased since the backup. Every origin turns such a record into a change that does nothing before it proposes it. A named writer counts as a source whose offsets are its numbers. The log does not say whose write changed a key after its erasure, so every writer in that batch is screened only below the lowest number that the write can have.
 
-**Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`. Without the fix that fails.
+**Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`. Without the fix that fails. So does `aNamedWriterThatSendsAgain…`, and `whatANamedWriterSavedAfter…` checks the other side.
 
-**Cost.** After a start, an origin of a seeded cluster takes no write with a source until it has read the list. Lists of release 0.2.0 have no offsets, and named writers and `write` that send again are not screened. A backup that is restored with no newer list cannot know of later erasures.
+**Cost.** After a start, an origin of a seeded cluster takes no write of a source or named writer until it has read the list. Lists of release 0.2.0 have no offsets, and named writers are not screened for an erasure that has no date. A named writer's empty write, in the batch of its first change to an erased key, can put that bound one too high. Still open: `write`. It cuts its input anew when it sends again, so neither its bookmark's numbers nor its notes, which the origins cannot read, say which lines are older. It would have to give each change a place, as a source does. A backup that is restored with no newer list cannot know of later erasures.

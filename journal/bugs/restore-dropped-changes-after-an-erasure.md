@@ -8,8 +8,10 @@
 
 **Fix.** Whenever new erasures are listed, the origin notes where the sources stand, and reads the log up to there for each source's first later change to each of those keys. A record is withheld only if it lies below both. An `unerase` from before the erasure is withheld too, as it lifted an erasure that came after it.
 
+An erasure from before the list's own log, or from release 0.2.0, has no date. While it stands, the records for its key are withheld up to the list's first note of offsets, and set aside as `erasure_undated`, so that `check` shows them.
+
 **Tried and dropped**, on paper. Every source's offset at every erasure takes kilobytes for each with a few hundred partitions. Sparing only lifted keys brings their erased rows back.
 
-**Test.** `ErasedRestoreTest.whatSourcesSavedAfterAnErasureIsSavedAgain`.
+**Test.** `ErasedRestoreTest.whatSourcesSavedAfterAnErasureIsSavedAgain`, and `aRecordThatMayBeNewer…`, which fails without the fix.
 
-**Cost.** A fold, or a backup before it, hashes the key of each sourced change since the first new erasure, and of up to 32 million before. Not measured. An erasure from before the list's own log, or from release 0.2.0, has no date, and while it stands all records for its key up to the list's offsets are still withheld. A single record at an offset that a truncation has reused is taken for a replay, and so may be withheld too.
+**Cost.** A fold, or a backup before it, hashes the key of each sourced change since the first new erasure, and of up to 32 million before. Not measured. After an undated erasure a person must decide which records are newer. A single record at an offset that a truncation has reused is taken for a replay, and so may be withheld too.

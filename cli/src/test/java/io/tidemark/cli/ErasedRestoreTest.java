@@ -161,7 +161,6 @@ class ErasedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("only writes with a source are screened")
   void aNamedWriterThatSendsAgainDoesNotBringAnErasedRowBack() throws IOException {
     Path backup = backUp();
     String put = "{\"op\": \"put\", \"key\": \"ann\", \"tags\": {\"n\": \"2\"}}";
@@ -173,6 +172,89 @@ class ErasedRestoreTest {
       restored.write(write);
       assertThat(restored.rows()).doesNotContain(row("ann", 2));
     }
+  }
+
+  @Test
+  void whatANamedWriterSavedAfterAnErasureIsSavedAgain() throws IOException {
+    Path backup = backUp();
+    BiConsumer<OneOrigin, Integer> clerk =
+        (origin, seq) ->
+            origin.write(
+                """
+                {"writer": "clerk", "seq": %d,
+                 "changes": [{"op": "increment", "key": "ann", "name": "n", "by": 1},
+                             {"op": "increment", "key": "bob", "name": "n", "by": 1}]}\
+                """
+                    .formatted(seq));
+    clerk.accept(former, 1);
+    write(former, Change.erase("ann"));
+    clerk.accept(former, 2);
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      IntStream.rangeClosed(1, 3).forEach(seq -> clerk.accept(restored, seq));
+      assertThat(restored.rows()).contains(row("ann", 2), row("bob", 4));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("no list says where a bookmark stood at an erasure")
+  void aFileThatIsWrittenAgainDoesNotBringAnErasedRowBack() throws IOException {
+    Path backup = backUp();
+    Path file =
+        Files.writeString(
+            dir.resolve("changes.jsonl"),
+            "{\"op\": \"put\", \"key\": \"ann\", \"tags\": {\"n\": \"2\"}}\n");
+    ok(former.run("write", file));
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      ok(restored.run("write", file));
+      assertThat(restored.rows()).doesNotContain(row("ann", 2));
+    }
+  }
+
+  @Test
+  void aRecordThatMayBeNewerThanAnUndatedErasureIsSetAside() throws IOException {
+    Path early = backUp();
+    write(former, Change.erase("ann"));
+    ok(former.run("backup", "--to", dir.resolve("later")));
+    Consumer<OneOrigin> tags =
+        origin -> {
+          send(origin, "tags-0", 0, "increment", "bob");
+          send(origin, "tags-0", 1, "increment", "ann");
+        };
+    try (var second = new OneOrigin(dir.resolve("second"));
+        var third = new OneOrigin(dir.resolve("third"))) {
+      ok(second.run("restore", "--from", dir.resolve("later")));
+      tags.accept(second);
+      ok(third.run("restore", "--from", early, "--erasures", list(second)));
+      tags.accept(third);
+      assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+      assertThat(third.run("set-aside").out())
+          .hasLineCount(1)
+          .contains("offset 1  erasure_undated");
+    }
+  }
+
+  @Test
+  void onlyARecordFromBeforeItsKeysErasureIsNotReplayed() throws IOException {
+    setAside(former, 0, "junk");
+    setAside(former, 1, "junk");
+    write(former, Change.erase("ann"));
+    assertThat(replay(1, "ann").err()).contains("stays set aside", "was erased");
+    awaitFold();
+    setAside(former, 2, "junk");
+    assertThat(replay(1, "ann").err()).contains("stays set aside", "was erased");
+    ok(replay(2, "bob"));
+    ok(replay(3, "ann"));
+    assertThat(former.rows()).contains(row("ann", 1), row("bob", 2));
+  }
+
+  private Outcome replay(int id, String key) throws IOException {
+    String value =
+        "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}".formatted(key);
+    return former.run(
+        "set-aside", "replay", id, "--value", Files.writeString(dir.resolve("value"), value));
   }
 
   @Test

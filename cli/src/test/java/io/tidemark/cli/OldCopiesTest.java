@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two origins start from one disk, so they have one log id and two histories. */
 class OldCopiesTest {
@@ -172,7 +171,6 @@ class OldCopiesTest {
   }
 
   @Test
-  @ExpectedToFail("a list that ends before the backup's last erasure is taken for its history's")
   void aListThatEndsBeforeASubscribersLastErasureIsKnownToBeOfAnotherHistory() throws Exception {
     // As a lone origin's clock goes back with its disk, the later history can have earlier times.
     write(copy, Change.erase("bob"));
@@ -183,6 +181,9 @@ class OldCopiesTest {
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", dir.resolve("list")));
       assertThat(restored.rows()).noneMatch(row -> row.contains("bob"));
+      assertThat(restored.rows())
+          .as("written after an erasure that both have")
+          .contains(row("shared").strip());
     }
   }
 

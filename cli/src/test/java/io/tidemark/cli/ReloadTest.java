@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -296,6 +297,44 @@ class ReloadTest {
     } finally {
       writer.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void theWayBackKeepsErasuresAndWhatWasWrittenAfterThem() throws IOException {
+    String erase = "{\"op\": \"%s\", \"key\": \"%s\"}";
+    String add = "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}";
+    String counted = "{\"key\":\"%s\",\"tags\":{\"n\":\"%d\"}}";
+    write(primary, 1, erase.formatted("erase", "returning"), erase.formatted("erase", "lifted"));
+    ok(reload(link.url()));
+    write(
+        standby,
+        1,
+        erase.formatted("erase", "u"),
+        erase.formatted("erase", "absent"),
+        erase.formatted("unerase", "lifted"),
+        add.formatted("returning"));
+    link.before("/v1/export", () -> write(primary, 2, add.formatted("returning")));
+    link.before("/v1/changes", () -> write(primary, 3, add.formatted("returning")));
+    Object[] back = {"follow", "--from", link.url(), "--send-erasures-back"};
+    assertThat(ok(standby.run(back)).out()).contains("4 keys");
+    assertThat(ok(standby.run(back)).out()).contains("0 keys");
+    assertThat(standby.rows()).containsExactly(counted.formatted("returning", 3));
+
+    String night =
+        Stream.of("u", "absent", "lifted")
+            .map(key -> counted.formatted(key, 9))
+            .collect(Collectors.joining("\n"));
+    Path build = Files.writeString(dir.resolve("night.jsonl"), night);
+    ok(primary.run("publish", build, "--at", primary.head(), "--force", "--wait"));
+    assertThat(primary.rows())
+        .containsExactlyInAnyOrder(
+            counted.formatted("returning", 3), counted.formatted("lifted", 9));
+  }
+
+  private static void write(OneOrigin origin, int seq, String... changes) {
+    origin.write(
+        "{\"writer\": \"clerk\", \"seq\": %d, \"changes\": [%s]}"
+            .formatted(seq, String.join(",", changes)));
   }
 
   private static byte[] longSilent(byte[] sources) {

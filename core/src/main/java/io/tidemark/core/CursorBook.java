@@ -15,13 +15,13 @@ public final class CursorBook {
   private final Map<String, Cursors.Bookmark> bookmarks = new TreeMap<>();
   private long position;
   private @Nullable Long lastErasure;
-  private @Nullable BatchId lastErasureBatch;
+  private List<Erasing> erasings;
   private @Nullable Boolean sourceless;
 
   public CursorBook(Cursors start) {
     state(start);
     lastErasure = start.lastErasure();
-    lastErasureBatch = start.lastErasureBatch();
+    erasings = start.erasings();
     sourceless = start.sourceless();
   }
 
@@ -49,7 +49,7 @@ public final class CursorBook {
     }
     if (Write.anyErasure(batch.writes())) {
       lastErasure = position;
-      lastErasureBatch = id;
+      erasings = id == null ? List.of() : Erasing.append(erasings, position, id);
     }
   }
 
@@ -80,6 +80,6 @@ public final class CursorBook {
         List.copyOf(bookmarks.values()),
         lastErasure,
         sourceless,
-        lastErasureBatch);
+        erasings);
   }
 }

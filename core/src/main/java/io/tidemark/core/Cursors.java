@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     none, and in what a batch states
  * @param sourceless whether the table holds changes that have no source, erasures apart; null if
  *     that is unknown, and in what a batch states
- * @param lastErasureBatch that latest batch with an erasure; null if that is unknown
+ * @param erasings some of those batches, oldest first and with the latest; empty if that is unknown
  */
 public record Cursors(
     long position,
@@ -25,7 +26,7 @@ public record Cursors(
     List<Bookmark> bookmarks,
     @Nullable Long lastErasure,
     @Nullable Boolean sourceless,
-    @Nullable BatchId lastErasureBatch) {
+    List<Erasing> erasings) {
   /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
   private static final int PLAIN_FORMAT = 1;
 
@@ -35,11 +36,13 @@ public record Cursors(
     sources = List.copyOf(sources);
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
+    // The JSON of release 0.2.0 has none.
+    erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
   }
 
   public Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
-    this(position, sources, writers, bookmarks, null, null, null);
+    this(position, sources, writers, bookmarks, null, null, List.of());
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -210,17 +213,16 @@ public record Cursors(
     return new Cursors(position, List.of(), List.of());
   }
 
-  public Cursors withLastErasure(@Nullable Long end, @Nullable BatchId batch) {
-    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batch);
+  public Cursors withLastErasure(@Nullable Long end, List<Erasing> batches) {
+    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batches);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
-    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, lastErasureBatch);
+    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, erasings);
   }
 
   public Cursors withSources(List<Source> others) {
-    return new Cursors(
-        position, others, writers, bookmarks, lastErasure, sourceless, lastErasureBatch);
+    return new Cursors(position, others, writers, bookmarks, lastErasure, sourceless, erasings);
   }
 
   /** How many there are, of all kinds. */
@@ -241,7 +243,7 @@ public record Cursors(
               slice(bookmarks, from, most),
               null,
               sourceless,
-              null));
+              List.of()));
     }
     return parts;
   }
@@ -253,14 +255,14 @@ public record Cursors(
   public void encode(Encoder out) {
     boolean plain =
         sourceless == null
-            && lastErasureBatch == null
+            && erasings.isEmpty()
             && sources.stream().allMatch(each -> each.past == null);
     out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
     out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
     out.list(bookmarks, Bookmark::encode).optional(lastErasure, (end, to) -> to.varint(end));
     if (!plain) {
       out.optional(sourceless, (any, to) -> to.bool(any));
-      out.optional(lastErasureBatch, BatchId::encode);
+      out.list(erasings, Erasing::encode);
     }
   }
 
@@ -273,6 +275,6 @@ public record Cursors(
         in.list(Bookmark::decode),
         in.optional(Decoder::varint),
         plain ? null : in.optional(Decoder::bool),
-        plain ? null : in.optional(BatchId::decode));
+        plain ? List.of() : in.list(Erasing::decode));
   }
 }

@@ -25,7 +25,7 @@ public record Unusable(
       "compaction dropped records in this range before they were saved";
 
   /** Whether the origins sum it with its source's others of the kind. */
-  public boolean isCompacted() {
+  public boolean compacted() {
     return error.equals(EXPIRED) && message.equals(COMPACTED);
   }
 

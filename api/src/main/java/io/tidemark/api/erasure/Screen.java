@@ -12,11 +12,28 @@ import java.util.TreeMap;
  * @param through where each source stood at some time after the erasures
  * @param keys for each, the first offset at which a source changed it between its erasure and that
  *     time. A source that is not named did not
+ * @param dated false if nothing is known of that, so that a record which it covers may be newer
  */
-public record Screen(Map<String, Long> through, Map<KeyHash, Map<String, Long>> keys) {
+public record Screen(
+    Map<String, Long> through, Map<KeyHash, Map<String, Long>> keys, boolean dated) {
+  private static final String WRITER = "\0writer ";
+
   public Screen {
     through = Map.copyOf(through);
     keys = Map.copyOf(keys);
+  }
+
+  public Screen(Map<String, Long> through, Map<KeyHash, Map<String, Long>> keys) {
+    this(through, keys, true);
+  }
+
+  /** The name under which a named writer counts as a source, with its numbers as offsets. */
+  public static String ofWriter(String name) {
+    return WRITER + name;
+  }
+
+  public static boolean isWriter(String source) {
+    return source.startsWith(WRITER);
   }
 
   boolean reaches(String source, long offset) {
@@ -31,19 +48,20 @@ public record Screen(Map<String, Long> through, Map<KeyHash, Map<String, Long>> 
   }
 
   void encode(Encoder out) {
-    encode(through, out);
+    encode(through, out.bool(dated));
     out.list(
         new TreeMap<>(keys).entrySet(),
         (key, to) -> encode(key.getValue(), to.i64(key.getKey().high()).i64(key.getKey().low())));
   }
 
   static Screen decode(Decoder in) {
+    boolean dated = in.bool();
     Map<String, Long> through = offsets(in);
     var keys = new HashMap<KeyHash, Map<String, Long>>();
     for (int left = in.count(); left > 0; left--) {
       keys.put(new KeyHash(in.i64(), in.i64()), offsets(in));
     }
-    return new Screen(through, keys);
+    return new Screen(through, keys, dated);
   }
 
   static void encode(Map<String, Long> offsets, Encoder out) {

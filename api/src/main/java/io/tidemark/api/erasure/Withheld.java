@@ -28,6 +28,12 @@ public record Withheld(List<Screen> screens) {
     return screens.stream().anyMatch(screen -> screen.covers(key, source, offset));
   }
 
+  /** Whether a record that it covers is known to be older than the erasure. */
+  public boolean isSure(KeyHash key, String source, long offset) {
+    return screens.stream()
+        .anyMatch(screen -> screen.dated() && screen.covers(key, source, offset));
+  }
+
   public Withheld plus(Withheld other) {
     return new Withheld(Stream.concat(screens.stream(), other.screens.stream()).toList());
   }

@@ -4,8 +4,11 @@ import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Occasion;
 import io.tidemark.core.BatchId;
+import io.tidemark.core.Erasing;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
             || annals.occasions().stream()
                 .anyMatch(one -> one.through() <= backup.position() && !isIn(one, backup, own));
     boolean forked = lacksLast || strays;
+    long shared = own == null ? sharedThrough(annals, backup) : Long.MAX_VALUE;
     LongPredicate holds =
         position -> {
           Occasion occasion = annals.at(position);
@@ -51,10 +55,26 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
                 || (!forked && position <= backup.position());
           }
           // Only the backup's own list says where two histories part.
-          return isIn(occasion, backup, own) && (!forked || isKnownTo(own, occasion));
+          return occasion.batchEnd() <= shared
+              && isIn(occasion, backup, own)
+              && (!forked || isKnownTo(own, occasion));
         };
     boolean whole = reachesLast && !lacksLast && (!forked || last <= 0 || atLast != null);
     return new Overlap(holds, forked, whole);
+  }
+
+  /**
+   * How far chains show a subscriber's backup to be of the list's history. Release 0.2.0 has none.
+   */
+  private static long sharedThrough(Annals annals, Backup backup) {
+    var erasings = Set.copyOf(backup.cursors().erasings());
+    return erasings.isEmpty()
+        ? Long.MAX_VALUE
+        : annals.occasions().stream()
+            .filter(one -> erasings.contains(new Erasing(one.batchEnd(), one.batch())))
+            .mapToLong(Occasion::batchEnd)
+            .max()
+            .orElse(0);
   }
 
   private static long lastErasure(Backup backup) {
@@ -67,7 +87,8 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
 
   /** False if the write cannot be in the backup's history. */
   private static boolean isIn(Occasion occasion, Backup backup, @Nullable ErasureList own) {
-    BatchId last = backup.cursors().lastErasureBatch();
+    List<Erasing> erasings = backup.cursors().erasings();
+    BatchId last = erasings.isEmpty() ? null : erasings.getLast().batch();
     if (occasion.batchEnd() > lastErasure(backup)) {
       return false;
     } else if (own != null && isKnownTo(own, occasion)) {

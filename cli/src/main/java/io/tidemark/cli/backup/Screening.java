@@ -12,7 +12,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Sources send again all that came after a backup, also what a later erasure has removed. */
+/**
+ * Sources and named writers send again all that came after a backup, also what a later erasure has
+ * removed.
+ */
 final class Screening {
   private Screening() {}
 
@@ -37,19 +40,34 @@ final class Screening {
           }
         });
     var screens = new ArrayList<>(inherited);
+    var through = new HashMap<String, Long>();
     for (Watch watch : annals.watches()) {
-      screens.add(new Screen(watch.seen().through(), watched.getOrDefault(watch, Map.of())));
+      through.putAll(watch.seen().through());
+      if (watched.containsKey(watch)) {
+        screens.add(new Screen(through, watched.get(watch)));
+      }
     }
-    screens.add(new Screen(annals.offsets(), undated));
+    // The first watch came after them all. Only a source's record can be set aside.
+    var ends =
+        new HashMap<>(
+            annals.watches().isEmpty()
+                ? annals.offsets()
+                : annals.watches().getFirst().seen().through());
+    ends.keySet().removeIf(Screen::isWriter);
+    screens.add(new Screen(ends, undated, /* dated= */ false));
     return new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
   }
 
-  /** Without the sources that will send none of its records again. */
+  /** Without those that will send none of its records again. */
   private static Screen beyond(Backup backup, Screen screen) {
     var through = new HashMap<>(screen.through());
     for (var source : backup.cursors().sources()) {
       through.computeIfPresent(source.name(), (_, end) -> end > source.offset() ? end : null);
     }
-    return new Screen(through, screen.keys());
+    for (var writer : backup.cursors().writers()) {
+      through.computeIfPresent(
+          Screen.ofWriter(writer.name()), (_, end) -> end > writer.seq() ? end : null);
+    }
+    return new Screen(through, screen.keys(), screen.dated());
   }
 }

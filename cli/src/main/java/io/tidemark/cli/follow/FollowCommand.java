@@ -64,6 +64,12 @@ public final class FollowCommand extends Action {
   @Option(names = "--until-end", description = "Exit once the followed log's present end is saved.")
   boolean untilEnd;
 
+  @Option(
+      names = "--send-erasures-back",
+      description =
+          "For the way back from an upgrade: give the followed cluster this one's erasures, and exit once level.")
+  boolean erasuresBack;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Credentials theirs =
@@ -72,6 +78,9 @@ public final class FollowCommand extends Action {
         var followed = new Origins(from, theirs)) {
       var options = new ClusterFollower.Options(reload, splitWrites, dropDirectWrites);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
+      if (erasuresBack) {
+        return sendErasuresBack(follower, new ErasuresBack(new Upstream(followed), origins));
+      }
       try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
         long position = follower.run(untilEnd);
         return result(
@@ -79,5 +88,21 @@ public final class FollowCommand extends Action {
             "Level with the followed cluster at its position %,d.".formatted(position));
       }
     }
+  }
+
+  private int sendErasuresBack(ClusterFollower follower, ErasuresBack back)
+      throws IOException, InterruptedException, ExecutionException {
+    follower.run(/* untilEnd= */ true);
+    ErasuresBack.Result done = back.send();
+    long position = follower.run(/* untilEnd= */ true);
+    String rest =
+        done.unknown() == 0
+            ? ""
+            : " %,d more may differ there. They are in neither table and no longer in the log, so only their hashes are left: send their erase or unerase there again."
+                .formatted(done.unknown());
+    result(
+        Json.object("position", position, "sent", done.sent(), "unknown", done.unknown()),
+        "Sent back %,d keys.%s".formatted(done.sent(), rest));
+    return done.unknown() == 0 ? 0 : 1;
   }
 }

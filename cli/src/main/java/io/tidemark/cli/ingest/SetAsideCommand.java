@@ -176,7 +176,7 @@ public final class SetAsideCommand extends Action {
       } catch (RefusedException e) {
         if (e.code().equals("not_set_aside")) {
           return null; // An attempt whose answer was lost has saved it.
-        } else if (e.status() == 400 || e.code().equals("already_built")) {
+        } else if (e.status() == 400 || Set.of("already_built", "key_erased").contains(e.code())) {
           return String.valueOf(e.getMessage());
         }
         throw e;

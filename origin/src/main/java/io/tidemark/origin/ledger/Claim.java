@@ -20,7 +20,11 @@ public sealed interface Claim {
    *
    * @param fingerprint a hash of the changes as they were sent
    */
-  record Numbered(String writer, long seq, long fingerprint) implements Claim {}
+  record Numbered(String writer, long seq, long fingerprint) implements Claim {
+    public boolean isGenerated() {
+      return writer.startsWith(Writers.GENERATED_PREFIX);
+    }
+  }
 
   /**
    * Moves a source from one offset to another: back, if its feed has lost records.

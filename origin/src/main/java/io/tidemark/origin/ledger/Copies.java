@@ -153,7 +153,7 @@ record Copies(Sources sources) {
       case DOUBTED, Unusable.TRUNCATED -> false;
       case Unusable.EXPIRED ->
           new Span(record.offset(), record.last()).contains(offset)
-              && (!record.isCompacted() || record.records() > record.last() - record.offset());
+              && (!record.compacted() || record.records() > record.last() - record.offset());
       default -> record.records() == 1 && record.offset() == offset;
     };
   }

@@ -61,14 +61,17 @@ public final class Feeds {
   }
 
   /**
-   * Retires the feed of this name, and takes a source of this name out of any other. A feed ends
-   * with its last source.
+   * Takes a source of this name out of its feed, which ends with its last source. Retires the feed
+   * of this name only if no source outside it has the name too.
    *
+   * @param isSource whether a source has this name
    * @return the names that it found, with the sources of a feed of that name
    */
-  List<String> retire(String name) {
+  List<String> retire(String name, boolean isSource) {
     var found = new ArrayList<String>();
-    Feed whole = byName.remove(name);
+    Feed named = byName.get(name);
+    Feed whole =
+        named != null && (!isSource || named.sources.contains(name)) ? byName.remove(name) : null;
     if (whole != null) {
       found.add(name);
       found.addAll(whole.sources);

@@ -9,6 +9,7 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Erasing;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
@@ -64,7 +65,7 @@ public final class Ledger {
   private long head;
   private long chain = Batch.FIRST_CHAIN;
   private long wallMillis;
-  private @Nullable BatchId lastErasureBatch;
+  private List<Erasing> erasings = List.of();
 
   public Ledger(int members, ReplicatedState control, Output output) {
     this.control = control;
@@ -114,7 +115,8 @@ public final class Ledger {
               : Batch.of(after, chain, wallMillis, saved);
       chain = batch.chain();
       if (Write.anyErasure(saved)) {
-        lastErasureBatch = entry.format() > Entry.FORMAT_3 ? BatchId.of(batch) : null;
+        erasings =
+            sources.earlier() ? List.of() : Erasing.append(erasings, head, BatchId.of(batch));
         control.erased(after, new ReplicatedState.Context(id, index, head, wallMillis));
       }
       output.batch(batch);
@@ -219,7 +221,8 @@ public final class Ledger {
 
   /** Retires a source, or a feed with its sources. */
   private Outcome retire(String name) {
-    var names = new ArrayList<>(feeds.retire(name));
+    boolean isSource = !sources.earlier() && (sources.has(name) || !feeds.feedOf(name).isEmpty());
+    var names = new ArrayList<>(feeds.retire(name, isSource));
     if (names.isEmpty() && !sources.has(name)) {
       return new Outcome.Refused(
           Outcome.Reason.NO_SUCH_SOURCE,
@@ -351,9 +354,7 @@ public final class Ledger {
 
   /** The cursors at the head, with at most this many fingerprints for each named writer. */
   public Cursors cursors(int fingerprints) {
-    return senders()
-        .cursors(head, fingerprints)
-        .withLastErasure(control.lastErasure(), lastErasureBatch);
+    return senders().cursors(head, fingerprints).withLastErasure(control.lastErasure(), erasings);
   }
 
   /** Null unless the log starts from a state of another. */
@@ -377,7 +378,7 @@ public final class Ledger {
     herald.encode(out.optional(seed, Seed::encode));
     feeds.encode(out);
     bookmarks.encode(out);
-    handover.encode(out.optional(lastErasureBatch, BatchId::encode));
+    handover.encode(out.list(erasings, Erasing::encode));
     byte[] rest = control.snapshot();
     out.varint(rest.length);
     return rope.share(rest, rest.length).build();
@@ -405,7 +406,7 @@ public final class Ledger {
         feeds = Feeds.decode(in);
         bookmarks = Bookmarks.decode(in);
       }
-      lastErasureBatch = format > Entry.FORMAT_3 ? in.optional(BatchId::decode) : null;
+      erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
       handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;
       control.restore(in.bytes());
     }

@@ -68,7 +68,7 @@ public final class SetAside {
     var gaps = new ArrayList<Unusable>();
     for (Unusable record : added) {
       boolean fits = count < MOST_RECORDS && bytes + record.weight() <= MOST_BYTES;
-      if (record.isCompacted()) {
+      if (record.compacted()) {
         gaps.add(record);
       } else if (fits && !record.error().equals(Unusable.NOT_KEPT)) {
         after.add(keep(record));
@@ -78,7 +78,7 @@ public final class SetAside {
     }
     if (!gaps.isEmpty()) {
       // A compacted topic has a gap between most records, which would leave no room for a copy.
-      gaps.addAll(takeOut(after, Unusable::isCompacted));
+      gaps.addAll(takeOut(after, Unusable::compacted));
       Unusable all = sum(gaps);
       after.add(
           keep(

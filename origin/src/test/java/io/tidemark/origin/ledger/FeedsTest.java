@@ -46,6 +46,17 @@ class FeedsTest {
   }
 
   @Test
+  void aFeedThatIsNamedLikeAnothersSourceIsNotRetiredWithIt() {
+    prove("a", 100, "a-0", "a-1");
+    prove("a-0", 100, "a-0-0");
+    member.apply(new Proposal.Retire("a-0"));
+    member.apply(
+        new Proposal.Save(new Claim.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of()));
+    member.apply(new Proposal.Retire("a-0"));
+    assertThat(member.ledger.feeds()).flatMap(Feeds.Feed::sources).containsExactly("a-1", "a-0-0");
+  }
+
+  @Test
   void aLogThatStartsFromAFormerOneAwaitsAProofOfEachFeed() {
     var first =
         new Proposal.Save(new Claim.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of());

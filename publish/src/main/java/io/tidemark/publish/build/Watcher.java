@@ -6,6 +6,7 @@ import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Watch;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Notes where sources stand after new erasures, and which of them have changed those keys since.
+ * Notes where sources and named writers stand after new erasures, and which of them have changed
+ * those keys since.
  */
 record Watcher(BuildSite site, Job job) {
   /**
@@ -30,6 +32,10 @@ record Watcher(BuildSite site, Job job) {
     job.await(site.versions().sync());
     var offsets = new HashMap<>(site.sources().offsets());
     offsets.remove(Copy.SOURCE);
+    site.sources()
+        .cursors()
+        .writers()
+        .forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
     long head = job.await(site.versions().sync());
 
     var watches = new ArrayList<>(list.annals().watches());
@@ -37,6 +43,16 @@ record Watcher(BuildSite site, Job job) {
         !watches.isEmpty() && continues(watches.getLast(), listedAt)
             ? watches.removeLast()
             : new Watch(listedAt, listedAt, listedAt, new Screen(Map.of(), Map.of()));
+    for (Watch earlier : watches) {
+      earlier
+          .seen()
+          .through()
+          .forEach((name, end) -> {
+            if (Screen.isWriter(name)) {
+              offsets.remove(name, end);
+            }
+          });
+    }
     var keys = new HashMap<>(before.seen().keys());
     keys.keySet().removeIf(key -> erasedAt(list, key) > before.through());
     site.workers()
@@ -72,11 +88,28 @@ record Watcher(BuildSite site, Job job) {
     var found = new ArrayList<Later>();
     for (Batch batch : batches) {
       long after = batch.after();
-      for (Write write : batch.writes()) {
-        for (int i = 0; i < write.offsets().size() && !isReplay(write); i++) {
+      Batch.Contents contents = batch.contents();
+      int writesLeft = contents.writes().size();
+      for (Write write : contents.writes()) {
+        writesLeft--;
+        boolean plain = write.source().isEmpty();
+        List<Cursors.Writer> writers = contents.stated().writers();
+        boolean counts = plain ? !writers.isEmpty() : !isReplay(write);
+        for (int i = 0; counts && i < write.changes().size(); i++) {
           KeyHash key = hasher.of(write.changes().get(i).key());
           long erased = erasedAt(list, key);
-          if (erased > erasedAfter && erased <= after + i) {
+          if (erased <= erasedAfter || erased > after + i) {
+            continue;
+          }
+          if (plain) {
+            // The log does not say whose write it is, nor which number, so each gets the lowest
+            // that it can be.
+            for (Cursors.Writer writer : writers) {
+              found.add(
+                  new Later(
+                      key, Screen.ofWriter(writer.name()), Math.max(0, writer.seq() - writesLeft)));
+            }
+          } else {
             found.add(new Later(key, write.source(), write.offsets().get(i)));
           }
         }
@@ -88,6 +121,8 @@ record Watcher(BuildSite site, Job job) {
 
   /** Its old offset says nothing of the records that follow it in the source. */
   private static boolean isReplay(Write write) {
-    return write.gap() < 0 && write.offsets().getFirst().equals(write.offsets().getLast());
+    return write.gap() < 0
+        && !write.offsets().isEmpty()
+        && write.offsets().getFirst().equals(write.offsets().getLast());
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.publish.erasure;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.core.Change;
 import io.tidemark.core.Unusable;
@@ -15,16 +16,20 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the records that sources send again after a restore from bringing erased rows back. What is
- * {@link Withheld} comes with the seed and never changes, so every origin judges a write alike.
- * Safe on any thread.
+ * Keeps the records that sources and named writers send again after a restore from bringing erased
+ * rows back. What is {@link Withheld} comes with the seed and never changes, so every origin judges
+ * a write alike. Safe on any thread.
  */
 public final class Withholder {
   private final BuildSite site;
+  private final LateReplays replays;
   private final Supplier<@Nullable Seed> seed;
 
   /** With no entries, as only its secret and what it withholds are needed. */
@@ -33,6 +38,7 @@ public final class Withholder {
   public Withholder(BuildSite site, Supplier<@Nullable Seed> seed) {
     this.site = site;
     this.seed = seed;
+    replays = new LateReplays(site);
   }
 
   /** Reads the stored list, once there is a finished seed. Blocks, and is safe to repeat. */
@@ -43,40 +49,83 @@ public final class Withholder {
     }
   }
 
-  /** The proposal as it may be saved; null if that is not known until {@link #load} has run. */
+  /**
+   * The proposal as it may be saved; null if that is not known until {@link #load} has run. Only
+   * for a replay does it block.
+   *
+   * @throws io.tidemark.origin.control.RefusedException for a replay that may undo an erasure
+   */
   public @Nullable Proposal filter(Proposal proposal) {
-    if (!(proposal instanceof Proposal.Save save && save.claim() instanceof Claim.Offsets claim)
-        || seed.get() == null) {
+    if (!(proposal instanceof Proposal.Save save)) {
       return proposal;
     }
-    ErasureList loaded = list;
-    if (loaded == null) {
-      return site.erasures().state().list() == null ? proposal : null;
-    }
-    Withheld withheld = loaded.annals().withheld();
-    if (!withheld.reaches(claim.source(), claim.after() + 1)) {
-      return proposal;
-    }
-    KeyHash.Hasher hasher = loaded.hasher();
-    List<Write> parts = save.parts().stream().map(part -> filter(part, withheld, hasher)).toList();
-    return new Proposal.Save(withoutCopies(claim, withheld), parts, save.separate(), save.faults());
+    return switch (save.claim()) {
+      case Claim.Offsets claim -> filter(save, claim.source(), claim.after() + 1);
+      case Claim.Numbered claim when !claim.isGenerated() ->
+          filter(save, Screen.ofWriter(claim.writer()), claim.seq());
+      case Claim.Resolve _ -> {
+        save.parts().forEach(replays::check);
+        yield save;
+      }
+      default -> save;
+    };
   }
 
   /** A change keeps its place, by which the sender is told of faults, but does nothing. */
-  private static Write filter(Write write, Withheld withheld, KeyHash.Hasher hasher) {
-    var changes = new ArrayList<>(write.changes());
-    for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
-      if (change.op() != Change.Op.ERASE
-          && withheld.covers(hasher.of(change.key()), write.source(), write.offsets().get(i))) {
-        changes.set(i, Change.removeTags(change.key(), List.of()));
-      }
+  private @Nullable Proposal filter(Proposal.Save save, String sender, long first) {
+    if (seed.get() == null) {
+      return save;
     }
-    return new Write(changes, write.source(), write.offsets(), write.gap());
+    ErasureList loaded = list;
+    if (loaded == null) {
+      return site.erasures().state().list() == null ? save : null;
+    }
+    Withheld withheld = loaded.annals().withheld();
+    if (!withheld.reaches(sender, first)) {
+      return save;
+    }
+    KeyHash.Hasher hasher = loaded.hasher();
+    var parts = new ArrayList<Write>();
+    var doubtful = new TreeSet<Long>();
+    for (Write write : save.parts()) {
+      var changes = new ArrayList<>(write.changes());
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = changes.get(i);
+        KeyHash key = hasher.of(change.key());
+        long offset = write.offsets().isEmpty() ? first : write.offsets().get(i);
+        if (change.op() != Change.Op.ERASE && withheld.covers(key, sender, offset)) {
+          changes.set(i, Change.removeTags(change.key(), List.of()));
+          if (!withheld.isSure(key, sender, offset)) {
+            doubtful.add(offset);
+          }
+        }
+      }
+      parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
+    }
+    Claim claim =
+        save.claim() instanceof Claim.Offsets offsets
+            ? screened(offsets, withheld, doubtful)
+            : save.claim();
+    return new Proposal.Save(claim, parts, save.separate(), save.faults());
+  }
+
+  /** One entry for each write, as a write may have many thousands. */
+  private static Unusable undated(NavigableSet<Long> offsets) {
+    String message =
+        "changes to an erased key were left out here, as it is not known whether they are older than its erasure. Read them from their feed, send any newer ones to it again, and dismiss this";
+    return new Unusable(
+        offsets.getFirst(),
+        offsets.getLast(),
+        offsets.size(),
+        "erasure_undated",
+        message,
+        null,
+        null);
   }
 
   /** A hash cannot be looked for in a record that is set aside again, so none keeps its copy. */
-  private static Claim withoutCopies(Claim.Offsets claim, Withheld withheld) {
+  private static Claim screened(
+      Claim.Offsets claim, Withheld withheld, NavigableSet<Long> doubtful) {
     FeedNotes notes = claim.notes();
     List<Unusable> bare =
         notes.unusable().stream()
@@ -84,12 +133,15 @@ public final class Withholder {
                 one.hasCopy() && withheld.reaches(claim.source(), one.offset())
                     ? one.redacted()
                     : one)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!doubtful.isEmpty()) {
+      bare.add(undated(doubtful));
+    }
     return new Claim.Offsets(
         claim.source(),
         claim.after(),
         claim.through(),
-        claim.setAside(),
+        claim.setAside() + doubtful.size(),
         claim.identity(),
         new FeedNotes(
             notes.generation(), notes.mark(), notes.exclusive(), notes.passedOver(), bare));

@@ -14,6 +14,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
@@ -97,8 +98,12 @@ final class SetAsideRoutes {
       for (SetAside.Kept kept : source.kept()) {
         if (kept.id() == id) {
           List<Long> offsets = Collections.nCopies(changes.size(), kept.record().offset());
-          return writes.save(
-              resolve(source, List.of(id), List.of(new Write(changes, source.name(), offsets))));
+          try {
+            return writes.save(
+                resolve(source, List.of(id), List.of(new Write(changes, source.name(), offsets))));
+          } catch (RefusedException e) {
+            throw ControlAnswers.refused(e);
+          }
         }
       }
     }

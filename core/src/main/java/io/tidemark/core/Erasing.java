@@ -1,0 +1,33 @@
+package io.tidemark.core;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A batch with an erase or unerase. A list of erased keys that has the same one shares the history
+ * up to there.
+ *
+ * @param end the batch's last position
+ */
+public record Erasing(long end, BatchId batch) {
+  private static final int MOST = 128;
+
+  /** These and one more. All the latest are kept, and ever fewer of the older. */
+  public static List<Erasing> append(List<Erasing> all, long end, BatchId batch) {
+    boolean full = all.size() >= MOST;
+    Stream<Erasing> kept =
+        IntStream.range(0, all.size())
+            .filter(i -> !full || i >= MOST / 2 || i % 2 == 0)
+            .mapToObj(all::get);
+    return Stream.concat(kept, Stream.of(new Erasing(end, batch))).toList();
+  }
+
+  public void encode(Encoder out) {
+    batch.encode(out.varint(end));
+  }
+
+  public static Erasing decode(Decoder in) {
+    return new Erasing(in.varint(), BatchId.decode(in));
+  }
+}

@@ -7,7 +7,9 @@
 **Cause.** The log since the checkpoint was guessed from the mean size of all changes since the process started.
 
 **Fix.** Its bytes are counted, also those that a stage replayed on a downloaded snapshot. Routes are still priced by the guess, as their log has not been seen.
+A rollout also put a checkpoint off tenfold, far past the allowance if the rollout was held. It now puts it off only as far as that allows.
 
 **Test.** `PlanningTest.aCheckpointIsDueByTheLogsTrueSize…` fails with the guess. The script now ends at 33 MiB, and its control at 37 MiB.
+A story in `RestartStoriesTest` required the tenfold wait. It now requires checkpoints during a held rollout, and failed before.
 
-**Cost.** None.
+**Cost.** More hosts write a checkpoint during a rollout that is soon of no use.

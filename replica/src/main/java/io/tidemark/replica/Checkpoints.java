@@ -41,8 +41,11 @@ final class Checkpoints implements Keeper {
   /** Replaying a log of this share of the table takes about as long as loading the table. */
   private static final double LOG_SHARE = 0.1;
 
-  /** During a rollout, one would take its time from staging and soon be of no use. */
-  private static final int RELUCTANCE = 10;
+  /**
+   * The folder's allowance has room for this multiple of that log. A rollout uses it all, as a
+   * checkpoint would take its time from staging and soon be of no use.
+   */
+  private static final double MOST_STAGGER = 1.5;
 
   private static final double CORES = 0.1;
 
@@ -249,7 +252,7 @@ final class Checkpoints implements Keeper {
             ? 0
             : Math.max(
                 parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
-    return obsolete || logBytes > worthwhile * stagger * (isBeingReplaced() ? RELUCTANCE : 1);
+    return obsolete || logBytes > worthwhile * (isBeingReplaced() ? MOST_STAGGER : stagger);
   }
 
   private boolean isBeingReplaced() {
@@ -323,7 +326,7 @@ final class Checkpoints implements Keeper {
     long settleNanos = parts.env().jitter(SETTLE).toNanos();
     settledAtNanos = now + settleNanos;
     notBeforeNanos = now + settleNanos * times;
-    stagger = 0.5 + parts.env().random().nextDouble();
+    stagger = MOST_STAGGER - 1 + parts.env().random().nextDouble();
   }
 
   private void retain() {

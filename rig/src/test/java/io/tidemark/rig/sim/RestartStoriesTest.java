@@ -270,14 +270,14 @@ class RestartStoriesTest {
   }
 
   @Test
-  void aVersionThatIsAboutToBeReplacedIsSeldomCheckpointed() throws IOException {
+  void aVersionThatIsAboutToBeReplacedIsCheckpointedLateButWithinTheAllowance() throws IOException {
     SimSubscriber last = fleet.subscribers().getLast();
     int usual = checkpointsInAMinute(last);
     canary.host.pause();
     fleet.refresh(0.1);
     sim.runUntil(() -> fleet.catalog().rollout() != null, ofSeconds(60));
     fleet.command(new Command.Steer(2, true));
-    assertThat(checkpointsInAMinute(last)).isLessThan(usual / 2);
+    assertThat(checkpointsInAMinute(last)).isBetween(usual / 3, usual);
     assertThat(last.health().version()).isOne();
   }
 

@@ -81,7 +81,7 @@ class InPlace(Move):
         for origin in origins:
             origin.wait(60)
         side.ready(*(side.start("origin", number) for number in (1, 2, 3)))
-        sh(f"rm -r /run/{side.name}/origin-*/raft")
+        sh(f"rm -rf /run/{side.name}/origin-*/raft")  # Only 0.1 has one.
         self.step("upgrade the relay and the bidders")
         stop(side.nodes[f"127.0.{side.net}.4"])
         side.ready(side.start("relay", 4))

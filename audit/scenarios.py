@@ -172,7 +172,7 @@ class Run:
             self.replace(cluster.origins, number)
             stopped = now()
             self.wait(lambda: self.unready("origin"))
-            sh(";".join(f"rm -r {origin.dir}/raft" for origin in cluster.origins))
+            sh(";".join(f"rm -rf {origin.dir}/raft" for origin in cluster.origins))  # Only 0.1 has one.
             self.record.add("upgraded", before=before, after=self.stored())
             self.pipeline.insist(lambda origin: Reader(cluster, origin).export(cut["position"]))
             time.sleep(max(0, stopped + 2 * FRESH_S - now()))

@@ -143,6 +143,11 @@ final class Rotation {
 
   /** Any file fits a mark at its first line, also a copy that is still being made. */
   private void requireNoCopyOfFinished(FeedFile file) throws IOException, Doubt {
+    if (place.reach() == Place.Reach.CURRENT && survey.finished.isEmpty() && !survey.isWatched()) {
+      throw new Doubt(
+          "release 0.2.0 had saved nothing of %s, and its bookmark does not say whether it had saved %s. If not, save that with `tidemark write`. Then move it away"
+              .formatted(folder.path, file));
+    }
     OpenFeed feed = feeds.of(file);
     for (int i = 0; i < survey.finished.size(); i++) {
       Mark saved = place.marks().get(i);

@@ -407,6 +407,25 @@ class TailTest extends FeedStory {
     assertThat(Objects.requireNonNull(tail).beginning()).isNull();
   }
 
+  @Test
+  void aNoteOfTheFormerReleaseAtTheFirstLineAsksAboutARotatedFileThatIsNoOlder()
+      throws IOException {
+    append(rotated(1), "saved before");
+    written.clear();
+    note =
+        "1 %d %d 0 0 0"
+            .formatted(
+                (Long) Files.getAttribute(feed, "unix:ino"),
+                Files.getLastModifiedTime(feed).toMillis());
+    append(feed, "a");
+
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("release 0.2.0");
+    assertThat(saved).isEmpty();
+    stop();
+    Files.delete(rotated(1));
+    assertAllSavedOnce();
+  }
+
   /** The print is the one that release 0.2.0 noted for these two lines. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

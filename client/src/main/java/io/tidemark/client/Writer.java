@@ -51,7 +51,8 @@ public final class Writer implements AutoCloseable {
 
   private Writer(Builder builder) {
     origins = new Origins(builder.origins, builder.credentials).onlyLog(builder.logId);
-    pipeline = new Pipeline(Courier.loyal(origins), builder.queueBytes, builder.timeout);
+    pipeline =
+        new Pipeline(Courier.loyal(origins, builder.loading), builder.queueBytes, builder.timeout);
     // It leaves the writer open, since the program's own hooks run beside it and may still write.
     atExit = Thread.ofPlatform().name("tidemark-writer-exit").unstarted(pipeline::flush);
     unlessExiting(() -> Runtime.getRuntime().addShutdownHook(atExit));
@@ -125,6 +126,7 @@ public final class Writer implements AutoCloseable {
     private @Nullable Credentials credentials;
     private @Nullable UUID logId;
     private Duration timeout = Duration.ofSeconds(30);
+    private Duration loading = Duration.ofMinutes(10);
     private long queueBytes = 16 << 20;
 
     private Builder() {}
@@ -159,12 +161,16 @@ public final class Writer implements AutoCloseable {
       return this;
     }
 
-    /** How long a write is retried. The default is 30 seconds. */
+    /**
+     * How long a write is retried in all. The default is 30 seconds, besides up to 10 minutes in
+     * which the origins say that they are loading their tables.
+     */
     public Builder timeout(Duration limit) {
       if (!limit.isPositive() || limit.toDays() > 365) {
         throw new IllegalArgumentException("the timeout must be positive, and at most a year");
       }
       timeout = limit;
+      loading = Duration.ZERO;
       return this;
     }
 

@@ -27,7 +27,7 @@ public interface Carrier {
   /**
    * Starts a call, which as a rule reaches the leader after those started before it.
    *
-   * @param deadlineNanos by {@link System#nanoTime}
+   * @param deadlineNanos by {@link #nanos}
    * @param onDoubt run if an attempt that failed, or has no answer yet, may have been saved
    * @return the body of a definite answer, on a thread that must not be blocked. It fails with a
    *     {@link RefusedException} if the last attempt saved nothing and another would not either,
@@ -36,6 +36,11 @@ public interface Carrier {
    */
   CompletableFuture<byte[]> send(Call call, long deadlineNanos, Runnable onDoubt);
 
+  /** The clock of its deadlines. */
+  default long nanos() {
+    return System.nanoTime();
+  }
+
   /** Names who is told, before anything is sent there, that calls have left a log for its heir. */
   default void onNewLog(BiConsumer<UUID, LineMessage.Former> listener) {}
 
@@ -43,7 +48,7 @@ public interface Carrier {
   default byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {
     CompletableFuture<byte[]> answer = send(call, deadlineNanos, onDoubt);
     try {
-      long leftNanos = Math.clamp(deadlineNanos - System.nanoTime(), 0, Long.MAX_VALUE / 2);
+      long leftNanos = Math.clamp(deadlineNanos - nanos(), 0, Long.MAX_VALUE / 2);
       return answer.get(leftNanos + GRACE_NANOS, TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
       answer.cancel(false);

@@ -44,6 +44,7 @@ public final class Courier implements Carrier {
   private final Origins origins;
   private final List<Line> lines;
   private final Route route;
+  private final DeadlineClock clock;
   private final List<PendingCall> errands = new ArrayList<>();
   private long usualNanos = FIRST_USUAL.toNanos();
   private @Nullable Future<?> idleLook;
@@ -54,15 +55,21 @@ public final class Courier implements Carrier {
 
   /** One that never leaves its log for one that was not restored from it. */
   public static Courier loyal(Origins origins) {
-    return new Courier(origins, true);
+    return loyal(origins, Duration.ZERO);
+  }
+
+  /** The same, but up to {@code loading} of waiting for a table counts against no deadline. */
+  public static Courier loyal(Origins origins, Duration loading) {
+    return new Courier(origins, true, loading);
   }
 
   /** For a sender whose own cursor keeps it from writing into a log that does not know it. */
   public Courier(Origins origins) {
-    this(origins, false);
+    this(origins, false, Duration.ZERO);
   }
 
-  private Courier(Origins origins, boolean loyal) {
+  private Courier(Origins origins, boolean loyal, Duration loading) {
+    this.clock = new DeadlineClock(System::nanoTime, loading);
     this.origins = origins;
     var events = new Events();
     this.lines = origins.urls().stream().map(url -> new Line(url, origins, events)).toList();
@@ -82,6 +89,11 @@ public final class Courier implements Carrier {
       errand.fail(stopped());
     }
     return errand.result;
+  }
+
+  @Override
+  public long nanos() {
+    return clock.nanos();
   }
 
   @Override
@@ -149,9 +161,10 @@ public final class Courier implements Carrier {
         origins.setForeign(line.url, route.isForeign(line));
       }
     }
+    long due = clock.nanos();
     for (PendingCall errand : errands) {
       errand.settle(now);
-      if (now - errand.deadlineNanos >= 0) {
+      if (due - errand.deadlineNanos >= 0) {
         errand.fail(unavailable());
       } else if (chosen != null && shaken == null && errand.isDueOn(chosen, now)) {
         chosen.send(errand, now);
@@ -167,11 +180,15 @@ public final class Courier implements Carrier {
         // An answer that another origin has beaten says nothing of what is usual.
         if (errand.result.complete(answer.body())) {
           usualNanos += (tookNanos - usualNanos) / 8;
+          clock.onSaved();
         }
         return;
       }
       long now = System.nanoTime();
       var error = RefusedException.of(answer.status(), answer.body());
+      if (error.code().equals("table_behind")) {
+        clock.onTableBehind();
+      }
       boolean current = line.equals(route.current());
       if (Origins.isPassing(error)) {
         if (answer.status() != 429) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -49,14 +50,17 @@ final class Outbox {
   private Queue<Pending> queue = new LinkedList<>();
   private long heldBytes;
   private long queuedBytes;
+  private final LongSupplier clock;
   private long takenNanos;
   private boolean closed;
 
   /**
    * @param spanNanos how far apart the deadlines in one request may be, which is tried until the
    *     last of them
+   * @param clock that of the deadlines
    */
-  Outbox(long capacityBytes, long spanNanos) {
+  Outbox(long capacityBytes, long spanNanos, LongSupplier clock) {
+    this.clock = clock;
     this.spanNanos = spanNanos;
     this.capacityBytes = capacityBytes;
   }
@@ -86,6 +90,11 @@ final class Outbox {
     }
   }
 
+  /** The time by which its writes are due. */
+  long nanos() {
+    return clock.getAsLong();
+  }
+
   private boolean fits(Pending write) {
     return heldBytes == 0 || heldBytes + write.bytes() <= capacityBytes;
   }
@@ -95,9 +104,11 @@ final class Outbox {
     blocked.add(caller);
     try {
       while (!closed && !(caller.equals(blocked.peek()) && fits(write))) {
-        if (hasRoom.awaitNanos(write.deadlineNanos() - System.nanoTime()) <= 0) {
+        long leftNanos = write.deadlineNanos() - clock.getAsLong();
+        if (leftNanos <= 0) {
           return false;
         }
+        var _ = hasRoom.awaitNanos(leftNanos);
       }
       return true;
     } finally {
@@ -216,7 +227,7 @@ final class Outbox {
           .anyMatch(write -> write.deadlineNanos() - deadlineNanos <= 0)) {
         try {
           if (!hasRoom.await(1, TimeUnit.SECONDS)
-              && System.nanoTime() - deadlineNanos > 0
+              && clock.getAsLong() - deadlineNanos > 0
               && ++lateWaits == MOST_LATE_WAITS) {
             return false;
           }

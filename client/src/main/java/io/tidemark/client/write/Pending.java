@@ -7,6 +7,6 @@ import java.util.List;
 /**
  * One caller's write, from the queue to its answer.
  *
- * @param deadlineNanos by {@link System#nanoTime}
+ * @param deadlineNanos by {@link Carrier#nanos}
  */
 record Pending(List<Change> changes, long bytes, long deadlineNanos, Answer<Saved> result) {}

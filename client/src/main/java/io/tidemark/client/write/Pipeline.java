@@ -46,7 +46,7 @@ public final class Pipeline {
    */
   Pipeline(Carrier carrier, long queueBytes, Duration timeout, Executor threads) {
     this.carrier = carrier;
-    this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT);
+    this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
     teller = new Teller(outbox, losses, unheard, threads);
@@ -65,7 +65,7 @@ public final class Pipeline {
         new Pending(
             changes,
             bytes + WRITE_OVERHEAD_BYTES,
-            System.nanoTime() + timeout.toNanos(),
+            carrier.nanos() + timeout.toNanos(),
             new Answer<>(unheard));
     RefusedException loss = losses.take();
     if (loss != null) {
@@ -117,7 +117,7 @@ public final class Pipeline {
     Session used = null;
     try {
       Losses.Confirmed before = losses.confirmed();
-      if (System.nanoTime() - flight.deadlineNanos() >= 0) {
+      if (carrier.nanos() - flight.deadlineNanos() >= 0) {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
       used = session(flight.deadlineNanos());
@@ -153,7 +153,7 @@ public final class Pipeline {
    *     saved ones were lost and no write has been refused to say so
    */
   public void flush() {
-    if (!outbox.awaitAnswers(System.nanoTime() + timeout.toNanos())) {
+    if (!outbox.awaitAnswers(carrier.nanos() + timeout.toNanos())) {
       throw new UnavailableException(
           "some writes have had no answer within the timeout, and may or may not be saved", null);
     }

@@ -40,7 +40,9 @@ final class Session {
   private long seq;
   private volatile boolean ended;
 
-  /** When the latest request that was saved was made, so no later than the origins last used the id. */
+  /**
+   * When the latest request that was saved was made, so no later than the origins last used the id.
+   */
   private volatile long savedMillis;
 
   private volatile boolean unknownTooSoon;
@@ -71,7 +73,9 @@ final class Session {
     return ended;
   }
 
-  /** Whether the same log has given the next id, and cannot have forgotten this one by its rules. */
+  /**
+   * Whether the same log has given the next id, and cannot have forgotten this one by its rules.
+   */
   boolean wasLostBefore(Session next) {
     return unknownTooSoon && log().equals(next.log());
   }

@@ -60,7 +60,7 @@ final class Teller {
   }
 
   private void look() {
-    long now = System.nanoTime();
+    long now = outbox.nanos();
     for (Flight flight : outbox.inFlight()) {
       flight.giveUpIfOverdue(now);
       if (flight.expired()) {

@@ -11,7 +11,7 @@ class OutboxTest {
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void withNoAnswersSmallRequestsStillLeaveAndSpanAnElection() throws InterruptedException {
-    var outbox = new Outbox(1 << 20, 0);
+    var outbox = new Outbox(1 << 20, 0, System::nanoTime);
     long start = System.nanoTime();
     for (int request = 0; request < 8; request++) {
       outbox.put(new Pending(List.of(), 100, Long.MAX_VALUE, new Answer<>(new UnheardFailures())));

@@ -20,16 +20,32 @@ class RouterTest {
   private final Env env = sim.host("self").env();
   private final List<String> proposed = new ArrayList<>();
   private String leader;
+  private Outcome answer;
   private final Router router =
       new Router(env, "self", new PeerLinks(env, Map.of()), () -> leader, this::propose);
 
   private CompletableFuture<Outcome> propose(Proposal proposal) {
     proposed.add(((Proposal.Retire) proposal).source());
-    return new CompletableFuture<>();
+    var outcome = new CompletableFuture<Outcome>();
+    if (answer != null) {
+      sim.schedule(Duration.ofMillis(200), () -> outcome.complete(answer));
+    }
+    return outcome;
   }
 
   private void submit(String name) {
     router.submit(new Proposal.Retire(name), Duration.ofSeconds(3));
+  }
+
+  @Test
+  void aWriteThatWaitsForATableUntilItsDeadlineIsToldSo() {
+    leader = "self";
+    answer = new Outcome.Refused(Outcome.Reason.TABLE_BEHIND, "loading");
+    sim.every(Duration.ofMillis(10), router::review);
+
+    var outcome = router.submit(new Proposal.Retire("w"), Duration.ofSeconds(3));
+
+    assertThat(sim.await(outcome, Duration.ofSeconds(4))).isEqualTo(answer);
   }
 
   @Test

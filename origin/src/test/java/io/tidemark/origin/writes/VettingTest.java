@@ -476,15 +476,22 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
-  @ExpectedToFail("with no table an increment is turned down, until its writer's timeout")
-  void whileTheTableLoadsAnIncrementIsKeptUntilItCanBeChecked() {
-    var _ = queues.submit(write(COUNT));
-    runAll();
-    pass(Duration.ofSeconds(1));
+  @ExpectedToFail("a write is checked against the live version alone, and a later one may be fuller")
+  void noRowPassesItsLimitInALaterVersion() {
     load();
+    Change wider = set("wider", "v".repeat(3 << 20));
+    assertThat(verdicts(write(wider))).containsOnlyNulls();
     commit();
 
-    assertThat(log).containsExactly(COUNT);
+    try (var next = new Table(TableSettings.defaults(), SystemClock.INSTANCE)) {
+      Stage stage = next.stage(2, 0);
+      stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      stage.switchOver();
+      next.apply(List.of(WIDEN, log.getFirst()), 2);
+      try (TableView view = next.newView().open()) {
+        assertThat(view.get("ann".getBytes(UTF_8)).tagsLength()).isLessThanOrEqualTo(Limits.ROW_BYTES);
+      }
+    }
   }
 
   @Test

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import java.util.function.BiFunction;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.Pipeline;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
@@ -133,11 +137,64 @@ class WriterTest {
     }
   }
 
+  @Test
+  @Execution(CONCURRENT)
+  void waitingForATableDoesNotCountAgainstTheTimeout() throws Exception {
+    var timeout = Duration.ofSeconds(3);
+    try (var cluster = TestCluster.started(root, 1);
+        var real = new Origins(cluster.urls(), null);
+        var proxy = loadingFor(timeout.plusSeconds(2), real);
+        var origins = new Origins(List.of(proxy.url()), null)) {
+      var pipeline = new Pipeline(Courier.loyal(origins, Duration.ofMinutes(1)), 1, timeout);
+
+      var first = pipeline.submit(List.of(Change.increment("first", "n", 1)), 1);
+      var blocked = pipeline.submit(List.of(Change.delete("blocked")), 1);
+      pipeline.close();
+
+      assertThat(first).isCompletedWithValue(new Saved(1, 1));
+      assertThat(blocked).isCompletedWithValue(new Saved(2, 2));
+    }
+  }
+
+  private static HttpServer loadingFor(Duration time, Origins origins) throws IOException {
+    var loaded = new CompletableFuture<Void>();
+    return proxy((head, body) -> {
+      if (head.path().equals("/v1/changes")
+          && !loaded.completeOnTimeout(null, time.toMillis(), TimeUnit.MILLISECONDS).isDone()) {
+        throw new ApiException(429, "table_behind", "loading");
+      }
+      return forward(origins, head, body);
+    });
+  }
+
   /** It owns up once more requests have passed than the ledger remembers, or they stop coming. */
   private static HttpServer losingTheFirstReceipt(Origins origins) throws IOException {
-    var proxy = new HttpServer();
     var receipts = new AtomicInteger();
     var forgotten = new CompletableFuture<Void>();
+    return proxy((head, body) -> {
+      Response answer = forward(origins, head, body);
+      int number = head.path().equals("/v1/changes") ? receipts.incrementAndGet() : 0;
+      if (number == 1) {
+        forgotten.completeOnTimeout(null, 3, TimeUnit.SECONDS).join();
+        return answer.withStatus(503);
+      } else if (number == 70) {
+        forgotten.complete(null);
+      }
+      return answer;
+    });
+  }
+
+  private static Response forward(Origins origins, LineMessage.Head head, byte[] body) {
+    try {
+      Call call = Call.post(head.path()).body(Submission.CONTENT_TYPE, body);
+      return Response.of(Response.BINARY, origins.call(call));
+    } catch (RefusedException refusal) {
+      return Response.of(Response.JSON, refusal.body()).withStatus(refusal.status());
+    }
+  }
+
+  private static HttpServer proxy(BiFunction<LineMessage.Head, byte[], Response> pass) throws IOException {
+    var proxy = new HttpServer();
     var standing = new LineMessage.Standing(UUID.randomUUID(), 1, true);
     proxy.lines(
         Permission.WRITE,
@@ -151,25 +208,7 @@ class WriterTest {
           public CompletableFuture<Response> answer(
               LineMessage.Head head, byte[] body, LongConsumer hold) {
             return CompletableFuture.supplyAsync(
-                () -> pass(head, body), Thread::startVirtualThread);
-          }
-
-          private Response pass(LineMessage.Head head, byte[] body) {
-            Response answer;
-            try {
-              Call call = Call.post(head.path()).body(Submission.CONTENT_TYPE, body);
-              answer = Response.of(Response.BINARY, origins.call(call));
-            } catch (RefusedException refusal) {
-              answer = Response.of(Response.JSON, refusal.body()).withStatus(refusal.status());
-            }
-            int number = head.path().equals("/v1/changes") ? receipts.incrementAndGet() : 0;
-            if (number == 1) {
-              forgotten.completeOnTimeout(null, 3, TimeUnit.SECONDS).join();
-              return answer.withStatus(503);
-            } else if (number == 70) {
-              forgotten.complete(null);
-            }
-            return answer;
+                () -> pass.apply(head, body), Thread::startVirtualThread);
           }
         });
     proxy.start();

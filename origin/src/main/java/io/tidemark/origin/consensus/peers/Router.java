@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
   private static final Duration RETRY = Duration.ofMillis(20);
+
+  /** A later try would wait for the table past the deadline, and leave the outcome unknown. */
+  private static final Duration LAST_TRY = Duration.ofMillis(500);
+
   private static final long WAITING_BYTES = 64L << 20;
   private static final Outcome.Refused NO_LEADER =
       new Outcome.Refused(
@@ -172,7 +176,11 @@ public final class Router {
         case NO_LEADER, UNKNOWN_OUTCOME, TABLE_BEHIND -> {
           each.doubtful |= refused.reason() == Reason.UNKNOWN_OUTCOME;
           each.latest = refused;
-          env.loop().schedule(env.jitter(RETRY), () -> send(each));
+          if (refused.reason() == Reason.TABLE_BEHIND && each.deadlineNanos - env.clock().nanos() < LAST_TRY.toNanos()) {
+            giveUp(each);
+          } else {
+            env.loop().schedule(env.jitter(RETRY), () -> send(each));
+          }
         }
         // A refusal promises that the request saved nothing, which an earlier try may have done.
         default -> finish(each, each.doubtful ? UNKNOWN : refused);

@@ -176,4 +176,4 @@ See [leader failover](leader-failover.md#the-writer).
 
 While no origin has the table loaded, after a restart of all three, writes with
 increments wait, and a `Writer`'s later writes wait behind them. We preferred that to overwriting a
-non-number unchecked. With a table that takes longer than the writer's timeout to load, those writes fail.
+non-number unchecked. A `Writer` [now outwaits the load](bugs/writer-timed-out-while-tables-loaded.md).

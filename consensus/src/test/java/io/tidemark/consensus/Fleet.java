@@ -43,6 +43,9 @@ final class Fleet {
   /** The most that any link has had waiting. */
   long mostQueuedBytes;
 
+  /** The very array that the leader holds. */
+  byte[] lastProposed;
+
   private final Deque<Long> unsaved = new ArrayDeque<>();
   private long saved;
   private long sent;
@@ -99,9 +102,12 @@ final class Fleet {
     }
     sent = leader.status().term() == sentInTerm ? Math.max(sent, saved) : saved;
     sentInTerm = leader.status().term();
-    while (sent < saved + unsaved.size()
-        && leader.driver.propose(ByteBuffer.allocate(writeBytes).putLong(sent + 1).array())
-            != null) {
+    while (sent < saved + unsaved.size()) {
+      byte[] entry = ByteBuffer.allocate(writeBytes).putLong(sent + 1).array();
+      if (leader.driver.propose(entry) == null) {
+        return;
+      }
+      lastProposed = entry;
       sent++;
     }
   }

@@ -57,6 +57,26 @@ class RaftDriverTest {
   }
 
   @Test
+  void anEntryThatRotsInTheLeadersMemoryStopsItAndReachesNoOther() {
+    var fleet = new Fleet(seed, 3).settle();
+    Origin leader = fleet.leader();
+    Origin away = fleet.follower();
+    away.host.kill();
+    fleet.sim.runFor(ofMillis(100));
+    byte[] waiting = fleet.lastProposed;
+    fleet.sim.runFor(ofMillis(100));
+    waiting[2] ^= 1;
+
+    away.start();
+    fleet.sim.runUntil(() -> leader.driver.failed().isDone(), ofSeconds(2));
+    assertThat(leader.driver.failed().exceptionNow()).hasStackTraceContaining("memory");
+    leader.start();
+    awaitCaughtUp(fleet, away);
+    awaitCaughtUp(fleet, leader);
+    assertThat(away.lastWrite).isLessThanOrEqualTo(fleet.saved());
+  }
+
+  @Test
   void followersHearOfACommitAtOnce() {
     var fleet = new Fleet(seed, 3).settle();
     long next = fleet.saved() + 1;

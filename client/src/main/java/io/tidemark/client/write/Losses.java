@@ -2,6 +2,8 @@ package io.tidemark.client.write;
 
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.client.RefusedException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,9 @@ final class Losses {
    * @param history counts the times that the log was replaced or went back
    */
   record Confirmed(long history, long through) {}
+
+  /** How far this writer's changes reach in each log that it has left, the oldest first. */
+  private final Map<UUID, Long> earlier = new LinkedHashMap<>();
 
   private Confirmed confirmed = new Confirmed(0, 0);
   private volatile @Nullable RefusedException untold;
@@ -41,22 +46,33 @@ final class Losses {
   /** The origins no longer know a write that they had confirmed. */
   synchronized void wentBack(Confirmed before) {
     if (before.history == confirmed.history) {
-      begin(confirmed.through > 0, "went back to older copies of their disks");
+      begin(confirmed.through, "went back to older copies of their disks");
     }
   }
 
   synchronized void moved(UUID from, LineMessage.Former former) {
-    boolean same = former.logId().equals(from);
+    earlier.put(from, confirmed.through);
+    // The new log has the named one up to that position, and all of those before it.
+    boolean after = !earlier.containsKey(former.logId());
+    long lost = 0;
+    for (Map.Entry<UUID, Long> log : earlier.entrySet()) {
+      boolean named = log.getKey().equals(former.logId());
+      long kept = named ? former.position() : after ? 0 : Long.MAX_VALUE;
+      if (log.getValue() > kept) {
+        lost = log.setValue(kept);
+      }
+      after |= named;
+    }
     begin(
-        confirmed.through > (same ? former.position() : 0),
-        "now start from position %d of log %s".formatted(former.position(), former.logId()));
+        lost, "now start from position %d of log %s".formatted(former.position(), former.logId()));
   }
 
-  private void begin(boolean lost, String how) {
-    if (lost) {
+  /** {@code lost} is the last position of a write that was lost, or 0. */
+  private void begin(long lost, String how) {
+    if (lost > 0) {
       String message =
           "the origins %s, and may lack this writer's saved changes up to position %d: send those again if you can"
-              .formatted(how, confirmed.through);
+              .formatted(how, lost);
       LOG.error("Writes were lost: {}", message);
       untold = RefusedException.ofChange(409, "writes_lost", message, 0);
     }

@@ -296,7 +296,7 @@ public final class Raft {
       return null;
     }
     applied++;
-    return new Committed.Entry(self.log.id(applied), self.log.entry(applied).bytes());
+    return new Committed.Entry(self.log.id(applied), self.log.entry(applied).soundBytes());
   }
 
   /**

@@ -59,7 +59,7 @@ public final class Raft {
   public void tick(long clock) {
     self.time.tick(clock);
     start.tick();
-    stepBackIfStarting();
+    stepBackIfStartedOver();
     boolean pulsed = health.tick();
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
@@ -85,8 +85,8 @@ public final class Raft {
   }
 
   /** A member that has given up its log id owes nothing to that log's leader or candidates. */
-  private void stepBackIfStarting() {
-    if (!start.isDone()) {
+  private void stepBackIfStartedOver() {
+    if (start.takeStartOver()) {
       role = null;
       election.withdraw();
     }
@@ -136,7 +136,7 @@ public final class Raft {
       }
       case Answer answer -> {
         start.onAnswer(from, answer);
-        stepBackIfStarting();
+        stepBackIfStartedOver();
       }
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);

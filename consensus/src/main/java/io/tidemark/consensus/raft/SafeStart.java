@@ -33,6 +33,7 @@ final class SafeStart {
   private final @Nullable Answer[] answers;
   private final long[] lives;
   private boolean started;
+  private boolean startedOver;
   private boolean founding;
   private EntryId floor = EntryId.NONE;
   private long nonce;
@@ -56,6 +57,13 @@ final class SafeStart {
 
   EntryId floor() {
     return floor;
+  }
+
+  /** Whether it has started over since the last call. It may be through again already. */
+  boolean takeStartOver() {
+    boolean did = startedOver;
+    startedOver = false;
+    return did;
   }
 
   /** Whether a log that ends so holds all that this member may have forgotten. */
@@ -116,6 +124,7 @@ final class SafeStart {
   private void review() {
     if (started && isEmpty() && !founding && isLogGone()) {
       started = false;
+      startedOver = true;
       floor = EntryId.NONE;
     }
     if (!started && isEmpty()) {

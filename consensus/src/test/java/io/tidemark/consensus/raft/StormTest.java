@@ -27,6 +27,14 @@ class StormTest {
     return counts;
   }
 
+  /**
+   * In this run, a member starts over and is through again within one answer, while it owes a vote.
+   */
+  @Test
+  void aMemberThatStartsOverAtOnceCastsNoVoteThatItOwed() {
+    assertThat(run(3300626485143L, 1).get("committed entries")).isPositive();
+  }
+
   @Test
   void theInvariantsHoldAndProgressFollowsHealing() {
     long seeds = Long.getLong("raft.seeds", Boolean.getBoolean("long") ? 100_000 : 100);

@@ -91,6 +91,28 @@ class BackupTest {
     }
   }
 
+  @Test
+  void aCutAtPositionZeroOfARestoredLogCountsOnlyForTheBuildThatHasItsStamp(@TempDir Path own)
+      throws IOException {
+    try (var restored = new OneOrigin(own)) {
+      assertThat(restored.run("restore", "--from", backup).code()).isZero();
+      Path build = own.resolve("build");
+      restored.run("cut", "--stamp", build);
+      restored.run("export", "--at", 0, "--output", build.resolve("rows.jsonl"));
+      Path stamp = build.resolve("_stamp.json");
+      String ofCut = Files.readString(stamp).strip();
+      String offsets = ", \"offsets\": {\"tags-0\": 2}}";
+
+      JsonNode logId = Json.mapper().readTree(ofCut).path("log_id");
+      Files.writeString(stamp, "{\"log_id\": " + logId + offsets);
+      assertRefused(restored.run("publish", build), "--force=former");
+
+      Files.writeString(stamp, ofCut.substring(0, ofCut.length() - 1) + offsets);
+      Outcome published = restored.run("publish", build);
+      assertThat(published.code()).as(published.err()).isZero();
+    }
+  }
+
   private static void awaitVersion(SidecarNode sidecar, long version) {
     await()
         .atMost(Duration.ofMinutes(1))

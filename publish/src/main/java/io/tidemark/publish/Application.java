@@ -54,9 +54,10 @@ final class Application {
             .min();
     boolean isCut = atCut.isPresent();
     read = atCut.orElse(site.versions().history().live().map(Published::number).orElse(0L));
-    // A position of 0 is what a stamp has by default, so it takes both signs.
+    // A position of 0 is what a stamp has by default, and anyone may hold a cut there. Only a
+    // cut's own stamp has a chain.
     boolean named = request.logId() != null;
-    inThisLog = request.at() > 0 ? named || isCut : named && isCut;
+    inThisLog = request.at() > 0 ? named || isCut : named && request.chain() != null;
   }
 
   /**

@@ -75,7 +75,12 @@ record Admission(
         return new Refusal(
             "stamp_before_start",
             "version %d brought the records of the source \"%s\" up to offset %d, which the log lacks, and was not live at the cut of position %d. Release that, and build again from a cut that is taken once it is, or to go without them add %s"
-                .formatted(version, start.getKey(), start.getValue().floor(), build.at(), Guess.GAP.flag()));
+                .formatted(
+                    version,
+                    start.getKey(),
+                    start.getValue().floor(),
+                    build.at(),
+                    Guess.GAP.flag()));
       }
     }
     return null;
@@ -158,7 +163,7 @@ record Admission(
         ? null
         : new Refusal(
             "former_changes",
-            "this cluster was restored or copied from one that may have saved changes with no source. Its log lacks them, and the stamp does not show that the build has them. Have the job read a cut of this cluster, and keep its log_id and position in the stamp. If there were none, or to go without them, add "
+            "this cluster was restored or copied from one that may have saved changes with no source. Its log lacks them, and the stamp does not show that the build has them. Have the job read a cut of this cluster, and keep its log_id, position and chain in the stamp. If there were none, or to go without them, add "
                 + Guess.FORMER.flag());
   }
 

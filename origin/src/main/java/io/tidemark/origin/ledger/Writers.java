@@ -71,7 +71,9 @@ final class Writers {
     }
     if (isGenerated) {
       return new Outcome.Refused(
-          Reason.WRITER_EXPIRED, "this generated writer id has expired; take a new one", keptIdleMillis());
+          Reason.WRITER_EXPIRED,
+          "this generated writer id has expired; take a new one",
+          keptIdleMillis());
     }
     if (named.size() >= namedCap) {
       return new Outcome.Refused(

@@ -476,7 +476,8 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
-  @ExpectedToFail("a write is checked against the live version alone, and a later one may be fuller")
+  @ExpectedToFail(
+      "a write is checked against the live version alone, and a later one may be fuller")
   void noRowPassesItsLimitInALaterVersion() {
     load();
     Change wider = set("wider", "v".repeat(3 << 20));
@@ -489,7 +490,8 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
       stage.switchOver();
       next.apply(List.of(WIDEN, log.getFirst()), 2);
       try (TableView view = next.newView().open()) {
-        assertThat(view.get("ann".getBytes(UTF_8)).tagsLength()).isLessThanOrEqualTo(Limits.ROW_BYTES);
+        assertThat(view.get("ann".getBytes(UTF_8)).tagsLength())
+            .isLessThanOrEqualTo(Limits.ROW_BYTES);
       }
     }
   }

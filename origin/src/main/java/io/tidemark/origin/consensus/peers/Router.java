@@ -176,7 +176,8 @@ public final class Router {
         case NO_LEADER, UNKNOWN_OUTCOME, TABLE_BEHIND -> {
           each.doubtful |= refused.reason() == Reason.UNKNOWN_OUTCOME;
           each.latest = refused;
-          if (refused.reason() == Reason.TABLE_BEHIND && each.deadlineNanos - env.clock().nanos() < LAST_TRY.toNanos()) {
+          if (refused.reason() == Reason.TABLE_BEHIND
+              && each.deadlineNanos - env.clock().nanos() < LAST_TRY.toNanos()) {
             giveUp(each);
           } else {
             env.loop().schedule(env.jitter(RETRY), () -> send(each));

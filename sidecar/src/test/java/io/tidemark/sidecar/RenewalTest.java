@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,32 @@ class RenewalTest {
     issue("o2", Grant.ORIGIN);
     own.reread();
     assertThat(own.certificate()).isNotEqualTo(first);
+  }
+
+  @Test
+  void aRenewalThatMayNotServeIsPassedOverByANodeAndGoodForACaller() throws Exception {
+    KeyPair issuer = keys(256);
+    authority(issuer, now.plus(YEAR));
+    Path folder = issue("s", Grant.SUBSCRIBER);
+    Credentials own = Credentials.load(folder);
+    own.requireRole(Role.SUBSCRIBER);
+    var first = own.certificate();
+
+    byte[] renewed =
+        new JcaX509v3CertificateBuilder(first)
+            .replaceExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuer.getPrivate()))
+            .getEncoded();
+    Files.writeString(folder.resolve("tls.crt"), pem("CERTIFICATE", renewed));
+    own.reread();
+
+    assertThat(own.certificate()).isEqualTo(first);
+    Credentials caller = Credentials.load(folder);
+    assertThatThrownBy(() -> caller.requireRole(Role.SUBSCRIBER))
+        .hasMessageContaining("serverAuth");
   }
 
   @Test

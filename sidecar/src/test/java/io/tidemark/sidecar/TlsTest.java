@@ -402,15 +402,39 @@ class TlsTest {
   }
 
   private Socket begin(Credentials caller, HttpServer server, String head) throws Exception {
+    return begin(stock(caller), server, head);
+  }
+
+  private static SSLContext stock(Credentials caller) throws Exception {
     var context = SSLContext.getInstance("TLS");
     context.init(
         new KeyManager[] {caller.keyManager()},
         new TrustManager[] {caller.trustManager(Set.of(Grant.ORIGIN))},
         null);
+    return context;
+  }
+
+  private Socket begin(SSLContext context, HttpServer server, String head) throws Exception {
     Socket socket = context.getSocketFactory().createSocket("127.0.0.1", server.address().port());
     opened.push(socket);
     socket.getOutputStream().write((head + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
     return socket;
+  }
+
+  @Test
+  void aStockClientThatWouldResumeIsJudgedByItsRenewedCertificate() throws Exception {
+    HttpServer server = web(as(Grant.ORIGIN));
+    Credentials caller = Credentials.load(issue("ca", "caller", Grant.READ, DAY));
+    SSLContext context = stock(caller);
+    assertThat(begin(context, server, "GET /WRITE HTTP/1.1").getInputStream().readAllBytes())
+        .asString(UTF_8)
+        .startsWith("HTTP/1.1 403");
+
+    issue("ca", "caller", Grant.WRITE, DAY);
+    caller.reread();
+    assertThat(begin(context, server, "GET /WRITE HTTP/1.1").getInputStream().readAllBytes())
+        .asString(UTF_8)
+        .startsWith("HTTP/1.1 200");
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.tidemark.net.tls;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
@@ -136,6 +138,10 @@ public final class Credentials {
       throw new IOException(
           "the credentials in %s have the role %s, but this node needs %s"
               .formatted(folder, Grant.words(offered.grants(), "and"), role.word()));
+    } else if (!offered.mayServe()) {
+      throw new IOException(
+          "the certificate in %s lacks the extended key usage serverAuth, which a node needs"
+              .formatted(folder));
     }
   }
 
@@ -185,15 +191,20 @@ public final class Credentials {
 
   /** TLS for an incoming connection. The caller judges the {@link Peer} after the handshake. */
   public SslHandler accepting(ByteBufAllocator allocator, ClientAuth clientAuth, Executor tasks) {
-    return contexts
-        .computeIfAbsent(
-            clientAuth,
-            _ ->
-                build(
-                    SslContextBuilder.forServer(keyManager())
-                        .trustManager(trustManager(Set.of(Grant.values())))
-                        .clientAuth(clientAuth)))
-        .newHandler(allocator, tasks);
+    SslHandler handler =
+        contexts
+            .computeIfAbsent(
+                clientAuth,
+                _ ->
+                    build(
+                        SslContextBuilder.forServer(keyManager())
+                            .trustManager(trustManager(Set.of(Grant.values())))
+                            .clientAuth(clientAuth)))
+            .newHandler(allocator, tasks);
+    // A resumed session keeps its first certificate, whatever the caller has been given since.
+    SSL.setOptions(
+        ((ReferenceCountedOpenSslEngine) handler.engine()).sslPointer(), SSL.SSL_OP_NO_TICKET);
+    return handler;
   }
 
   /** As above, with the handshake's arithmetic done on the connection's own thread. */

@@ -22,6 +22,7 @@ import javax.net.ssl.X509TrustManager;
  * One reading of a folder of credentials, checked to be whole.
  *
  * @param validity of whichever ends first: a certificate of the chain, or an authority above it
+ * @param mayServe whether stock clients take its certificate for a server's
  */
 record Identity(
     List<X509Certificate> chain,
@@ -29,7 +30,9 @@ record Identity(
     Set<Grant> grants,
     NodeNames names,
     X509TrustManager authorities,
-    Validity validity) {
+    Validity validity,
+    boolean mayServe) {
+  private static final String SERVER_AUTH = "1.3.6.1.5.5.7.3.1";
   private static final Comparator<X509Certificate> BY_END =
       Comparator.comparing(each -> each.getNotAfter().toInstant());
 
@@ -53,7 +56,8 @@ record Identity(
             Grant.in(own),
             NodeNames.in(own),
             (X509TrustManager) factory.getTrustManagers()[0],
-            firstToEnd(chain, trusted));
+            firstToEnd(chain, trusted),
+            own.getExtendedKeyUsage() == null || own.getExtendedKeyUsage().contains(SERVER_AUTH));
     identity.verify(chain.toArray(X509Certificate[]::new));
     return identity;
   }

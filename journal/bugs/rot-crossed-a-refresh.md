@@ -14,4 +14,4 @@ A host whose version is being undone skips the sweep, since it would go on servi
 **Test.** `BlindSpotStoriesTest.aNewVersionInheritsNoRot` failed, and passes. `.aRottedRowIsNeverServed` shows the rest, and is expected to fail.
 `SubscriberStoriesTest` had a story that required the rot to be repaired after the switch. It now requires that before it.
 
-**Cost.** Each refresh by delta hashes the table once, within the staging budget.
+**Cost.** Each refresh by delta hashes the table once, within the staging budget. A sidecar with 400 MB of rows as text switched about 0.45 s later, in two refreshes each way.

@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Nothing.
 
-**Test.** `ManyWritersTest`, `RopeTest`, and the large snapshot in `RaftDriverTest`. The case that first showed the bug now holds. So does a longer one, in which every writer then writes, one origin is wiped, all restart, twelve callers ask for the cursors at once, and a backup is taken.
+**Test.** `ManyWritersTest`, `RopeTest`, and the large snapshot in `RaftDriverTest`. The case that first showed the bug now holds. So does a longer one, in which every writer then writes, one origin is wiped, all restart, twelve callers ask for the cursors at once, a backup is taken, and 120 writers send large writes. Under those last the origins live, but three of them on four cores saved hardly any.
 
 **Cost.** A writer's first write after each snapshot copies up to 16 kB. `/v1/cursors` can answer 429.

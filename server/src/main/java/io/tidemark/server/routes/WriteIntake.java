@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Takes writes in. Each counts against its port's memory as it is once parsed, which can be 50
@@ -34,11 +35,18 @@ public final class WriteIntake {
   private static final long MOST_REST_NANOS = 1_000_000_000;
 
   private final Function<Proposal.Save, CompletableFuture<Outcome>> saver;
+  private final LongSupplier clock;
   private final Semaphore parsing = new Semaphore(1, true);
-  private volatile long restUntilNanos = System.nanoTime();
+  private volatile long restUntilNanos;
 
   public WriteIntake(Function<Proposal.Save, CompletableFuture<Outcome>> saver) {
+    this(saver, System::nanoTime);
+  }
+
+  WriteIntake(Function<Proposal.Save, CompletableFuture<Outcome>> saver, LongSupplier clock) {
     this.saver = saver;
+    this.clock = clock;
+    restUntilNanos = clock.getAsLong();
   }
 
   /**
@@ -67,15 +75,15 @@ public final class WriteIntake {
       byte[] body, Function<byte[], CompletableFuture<Outcome>> take) {
     parsing.acquireUninterruptibly();
     try {
-      long began = System.nanoTime();
+      long began = clock.getAsLong();
       if (began - restUntilNanos < 0) {
         return CompletableFuture.completedFuture(Router.BUSY);
       }
       CompletableFuture<Outcome> outcome = take.apply(body);
-      long restNanos = Math.min(REST_FACTOR * (System.nanoTime() - began), MOST_REST_NANOS);
+      long restNanos = Math.min(REST_FACTOR * (clock.getAsLong() - began), MOST_REST_NANOS);
       return outcome.whenComplete((ended, _) -> {
         if (Router.BUSY.equals(ended) || Router.UNKNOWN.equals(ended)) {
-          restUntilNanos = System.nanoTime() + restNanos;
+          restUntilNanos = clock.getAsLong() + restNanos;
         }
       });
     } finally {

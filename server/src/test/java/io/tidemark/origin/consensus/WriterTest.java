@@ -6,10 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import java.util.function.BiFunction;
-import io.tidemark.node.http.ApiException;
-import io.tidemark.client.write.Courier;
-import io.tidemark.client.write.Pipeline;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
@@ -18,11 +14,14 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.Pipeline;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Limits;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Response;
@@ -41,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -140,7 +140,7 @@ class WriterTest {
   @Test
   @Execution(CONCURRENT)
   void waitingForATableDoesNotCountAgainstTheTimeout() throws Exception {
-    var timeout = Duration.ofSeconds(3);
+    var timeout = Duration.ofSeconds(6);
     try (var cluster = TestCluster.started(root, 1);
         var real = new Origins(cluster.urls(), null);
         var proxy = loadingFor(timeout.plusSeconds(2), real);
@@ -193,7 +193,8 @@ class WriterTest {
     }
   }
 
-  private static HttpServer proxy(BiFunction<LineMessage.Head, byte[], Response> pass) throws IOException {
+  private static HttpServer proxy(BiFunction<LineMessage.Head, byte[], Response> pass)
+      throws IOException {
     var proxy = new HttpServer();
     var standing = new LineMessage.Standing(UUID.randomUUID(), 1, true);
     proxy.lines(

@@ -18,16 +18,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class WriteIntakeTest {
   private static final Outcome TAKEN = new Outcome.Answered(0, new byte[0]);
   private static final byte[] LARGE = deletes(Limits.WRITE_CHANGES);
 
+  private final AtomicLong nanos = new AtomicLong();
   private Outcome answer = TAKEN;
   private final WriteIntake intake =
-      new WriteIntake(_ -> CompletableFuture.completedFuture(answer));
+      new WriteIntake(_ -> CompletableFuture.completedFuture(answer), nanos::get);
 
   private static byte[] deletes(int count) {
     String changes =
@@ -76,7 +76,7 @@ class WriteIntakeTest {
             true,
             _ -> {},
             _ -> {
-              LockSupport.parkNanos(200_000_000);
+              nanos.addAndGet(200_000_000);
               return save;
             })
         .join();
@@ -84,9 +84,8 @@ class WriteIntakeTest {
 
     assertThat(submit(LARGE)).isEqualTo(Router.BUSY);
     assertThat(submit(deletes(1))).isEqualTo(TAKEN);
-    while (!TAKEN.equals(submit(LARGE))) {
-      LockSupport.parkNanos(10_000_000);
-    }
+    nanos.addAndGet(1_000_000_000);
+    assertThat(submit(LARGE)).isEqualTo(TAKEN);
   }
 
   @Test

@@ -59,7 +59,7 @@ final class RolloutPilot implements Decider {
     audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
     boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
-    if (counted.isEmpty() && audience.size() == 0) {
+    if (audience.size() == 0 && (counted.isEmpty() || refusesAdoption(control, survey))) {
       done = true;
     } else if (wave.step() == 0) {
       List<String> recruits = recruits(wave, control.roster(), audience, impatient);
@@ -75,6 +75,17 @@ final class RolloutPilot implements Decider {
     return done && !wave.held()
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
+  }
+
+  /**
+   * Whether hosts stay on a former log because they have vetoed the live table. None can be a
+   * canary before it has been adopted, so only a new live version lets them in, and they review
+   * that too.
+   */
+  private static boolean refusesAdoption(Control control, Survey survey) {
+    long live = control.history().live().map(Published::number).orElse(0L);
+    return survey.heard(Role.SUBSCRIBER).stream()
+        .anyMatch(report -> report.health().rejected() == live);
   }
 
   /** A node's last word counts even if it has since gone silent or left. */

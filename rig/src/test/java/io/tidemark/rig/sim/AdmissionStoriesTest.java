@@ -301,6 +301,22 @@ class AdmissionStoriesTest {
   }
 
   @Test
+  void aFleetThatVetoesTheAdoptedTableTakesTheNextBuild() {
+    fleet = new Fleet(sim, 1, 2, 1);
+    start();
+    UUID former = host().health().logId();
+    bad.add(1L);
+    fleet.recreateLog();
+    until(fleet::isSettled);
+    fleet.adopt();
+    until(() -> host().health().reason().contains("vetoed"));
+
+    fleet.refresh(0.1);
+    until(() -> !former.equals(host().health().logId()));
+    assertThat(host().health().version()).isEqualTo(2);
+  }
+
+  @Test
   void besideRecreatedOriginsEveryRestartRebuildsTheLastState() {
     start();
     refresh();

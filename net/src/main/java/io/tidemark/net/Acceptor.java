@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor {
   private static final int HELLO_SECONDS = 5;
 
-  private record Service(NettyLoop loop, Executor helpers, Function<Link, Link.Receiver> accept) {}
+  private record Service(
+      NettyLoop loop,
+      Executor helpers,
+      Turnstile turnstile,
+      Function<Link, Link.Receiver> accept) {}
 
   private final Map<Plane, Service> services = new ConcurrentHashMap<>();
   private final @Nullable Credentials credentials;
@@ -38,8 +42,13 @@ final class Acceptor {
     this.credentials = credentials;
   }
 
-  void serve(Plane plane, NettyLoop loop, Executor helpers, Function<Link, Link.Receiver> accept) {
-    services.put(plane, new Service(loop, helpers, accept));
+  void serve(
+      Plane plane,
+      NettyLoop loop,
+      Executor helpers,
+      Turnstile turnstile,
+      Function<Link, Link.Receiver> accept) {
+    services.put(plane, new Service(loop, helpers, turnstile, accept));
   }
 
   void accepted(Channel channel) {
@@ -60,9 +69,10 @@ final class Acceptor {
             hello.plane(),
             credentials != null,
             service != null,
-            membership.cluster());
+            membership.cluster(),
+            hello.priority());
     if (service == null || answer.mismatch(hello) != null) {
-      channel.writeAndFlush(answer.encode()).addListener(ChannelFutureListener.CLOSE);
+      turnAway(channel, answer);
       return;
     }
     channel.deregister().addListener(_ -> move(channel, service, hello, answer));
@@ -76,16 +86,41 @@ final class Acceptor {
           .register(channel)
           .addListener(moved -> {
             if (moved.isSuccess()) {
-              service.loop().guard(() -> begin(channel, service, hello, answer));
+              service.loop().guard(() -> arrive(channel, service, hello, answer));
             }
           });
     }
   }
 
-  private void begin(Channel channel, Service service, Hello hello, Hello answer) {
-    if (!channel.isActive()) {
-      return;
+  private static void turnAway(Channel channel, Hello answer) {
+    channel.writeAndFlush(answer.encode()).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void arrive(Channel channel, Service service, Hello hello, Hello answer) {
+    var caller =
+        new Turnstile.Caller() {
+          @Override
+          public boolean admit() {
+            boolean there = channel.isActive();
+            if (there) {
+              begin(channel, service, hello, answer);
+            }
+            return there;
+          }
+
+          @Override
+          public void refuse() {
+            turnAway(channel, answer.refusing());
+          }
+        };
+    if (PlaneRules.takesCrowds(hello.plane())) {
+      service.turnstile().add(hello.priority(), caller);
+    } else {
+      caller.admit();
     }
+  }
+
+  private void begin(Channel channel, Service service, Hello hello, Hello answer) {
     var rules = PlaneRules.of(answer.plane());
     var link = new SocketLink(service.loop(), answer, rules.requestBytes(), membership, memory);
     link.greetedBy(hello);

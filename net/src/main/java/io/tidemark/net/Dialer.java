@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
 import java.io.IOException;
@@ -25,8 +26,9 @@ record Dialer(
   /** A node opens few links, and only for what it needs, so no caller's greed may refuse them. */
   private static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE);
 
-  Link connect(String address, Plane plane, Link.Receiver receiver) {
-    var hello = new Hello(Hello.FORMAT, plane, credentials != null, true, membership.cluster());
+  Link connect(String address, Plane plane, Priority priority, Link.Receiver receiver) {
+    var hello =
+        new Hello(Hello.FORMAT, plane, credentials != null, true, membership.cluster(), priority);
     var link =
         new SocketLink(loop, hello, PlaneRules.of(plane).replyBytes(), membership, UNLIMITED);
     link.receiver(receiver);

@@ -12,9 +12,6 @@ import java.util.ArrayDeque;
 final class FrameQueue {
   private static final int SLICE_BYTES = 64 << 10;
 
-  /** For the planes on which a parent has a thousand children, each of which may pin a slice. */
-  private static final int CHILD_SLICE_BYTES = 16 << 10;
-
   /** What the smallest array and its place in the queue cost. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
@@ -38,14 +35,16 @@ final class FrameQueue {
     return bytes;
   }
 
-  /** The memory that this queue alone keeps. The stream bounds its bytes itself. */
-  long heldBytes() {
-    return (long) frames.size() * FRAME_OVERHEAD_BYTES + (plane == Plane.STREAM ? 0 : bytes);
+  /**
+   * The memory to charge for this queue and the slice that is being written. The stream bounds the
+   * bytes for its children itself, and makes them wait where this would close their links.
+   */
+  long heldBytes(int writingBytes) {
+    return (long) frames.size() * FRAME_OVERHEAD_BYTES + (plane == Plane.STREAM ? 0 : bytes + writingBytes);
   }
 
   ByteBuf takeSlice(ByteBufAllocator allocator) {
-    boolean toChild = plane == Plane.STREAM || plane == Plane.HISTORY;
-    int size = (int) Math.min(bytes, toChild ? CHILD_SLICE_BYTES : SLICE_BYTES);
+    int size = (int) Math.min(bytes, SLICE_BYTES);
     ByteBuf slice = allocator.directBuffer(size, size);
     while (slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
       byte[] frame = frames.element();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -15,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The first bytes each way, sent before TLS so that a mismatch can be told in words. The caller
  * sends nothing more until it is answered, which lets the connection change loops.
  *
- * @param open in an answer, whether the plane is served
+ * @param open in an answer, whether the caller is served
  * @param cluster the one that the sender belongs to
+ * @param priority the caller's
  */
-record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
+record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster, Priority priority) {
   static final int FORMAT = 3;
   private static final int MAGIC = 0x54444D4B; // "TDMK"
 
@@ -26,7 +28,7 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
   private static final int START_BYTES = 8;
 
   private static final int FORMAT_OFFSET = 4;
-  private static final int BYTES = START_BYTES + 2 * Long.BYTES;
+  private static final int BYTES = START_BYTES + 2 * Long.BYTES + 1;
 
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)
@@ -36,7 +38,13 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
         .writeBoolean(tls)
         .writeBoolean(open)
         .writeLong(cluster.getMostSignificantBits())
-        .writeLong(cluster.getLeastSignificantBits());
+        .writeLong(cluster.getLeastSignificantBits())
+        .writeByte(priority.ordinal());
+  }
+
+  /** This answer, turned into a refusal. */
+  Hello refusing() {
+    return new Hello(format, plane, tls, false, cluster, priority);
   }
 
   /** Why this cannot go on with the other end's hello, or null if it can. */
@@ -49,7 +57,7 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
       return tls ? "the peer runs without credentials" : "the peer requires credentials";
     }
     if (!open || !other.open || other.plane != plane) {
-      return "refused: not serving yet";
+      return "refused: not serving yet, or busy with other callers";
     }
     if (cluster.equals(other.cluster) || PlaneRules.takesGuests(plane)) {
       return null;
@@ -80,8 +88,18 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster) {
             new Decoder(new byte[] {in.readByte(), in.readByte(), in.readByte(), in.readByte()});
         Decoder.require(ours, "the peer does not speak the protocol between nodes");
         UUID cluster = known ? new UUID(in.readLong(), in.readLong()) : Membership.NONE;
+        Priority priority =
+            known
+                ? new Decoder(new byte[] {in.readByte()}).constant(Priority.values())
+                : Priority.USUAL;
         then.accept(
-            new Hello(rest.u8(), rest.constant(Plane.values()), rest.bool(), rest.bool(), cluster));
+            new Hello(
+                rest.u8(),
+                rest.constant(Plane.values()),
+                rest.bool(),
+                rest.bool(),
+                cluster,
+                priority));
         context.pipeline().remove(this);
       }
     }

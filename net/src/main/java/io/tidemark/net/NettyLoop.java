@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A loop on one Netty thread. Netty runs queued tasks for up to a second before it looks at sockets
  * again, so a job that goes by slices would stall the stream. Tasks wait in a queue of ours
- * instead, which gives way every millisecond.
+ * instead, which gives way every millisecond. Every send is such a task, so when the sockets take
+ * longer than that, the queue gets as long: or reading would starve sending.
  */
 final class NettyLoop implements Loop, AutoCloseable {
   private static final long TURN_NANOS = 1_000_000;
+  private static final long LONGEST_TURN_NANOS = 100_000_000;
 
   private final EventLoopGroup group;
   private final EventLoop thread;
@@ -27,8 +29,10 @@ final class NettyLoop implements Loop, AutoCloseable {
   private final @Nullable Fuse fuse;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnDue = new AtomicBoolean();
-  private final Runnable turn = this::takeTurn;
+  private final Runnable turn = this::takeFirstTurn;
   private final Runnable giveWay = this::giveWay;
+  private final Runnable nextTurn = this::takeNextTurn;
+  private long gaveWayNanos;
   private volatile boolean closed;
   private volatile boolean ended;
 
@@ -135,7 +139,15 @@ final class NettyLoop implements Loop, AutoCloseable {
     return ended;
   }
 
-  private void takeTurn() {
+  private void takeFirstTurn() {
+    takeTurn(TURN_NANOS);
+  }
+
+  private void takeNextTurn() {
+    takeTurn(Math.clamp(System.nanoTime() - gaveWayNanos, TURN_NANOS, LONGEST_TURN_NANOS));
+  }
+
+  private void takeTurn(long nanos) {
     long start = System.nanoTime();
     while (true) {
       Runnable task = tasks.poll();
@@ -146,7 +158,7 @@ final class NettyLoop implements Loop, AutoCloseable {
         }
       } else {
         guard(task);
-        if (System.nanoTime() - start > TURN_NANOS && !tasks.isEmpty()) {
+        if (System.nanoTime() - start > nanos && !tasks.isEmpty()) {
           guard(giveWay);
           return;
         }
@@ -156,7 +168,8 @@ final class NettyLoop implements Loop, AutoCloseable {
 
   /** Netty collects due timers only after it has served the sockets. */
   private void giveWay() {
-    schedule(Duration.ZERO, turn);
+    gaveWayNanos = System.nanoTime();
+    schedule(Duration.ZERO, nextTurn);
   }
 
   /** Lets the tasks that are already queued run, such as those that close their owners. */

@@ -26,6 +26,11 @@ record PlaneRules(
     return plane == Plane.STREAM || plane == Plane.RAFT;
   }
 
+  /** On these a parent has its children, which may come by the thousand. */
+  static boolean takesCrowds(Plane plane) {
+    return plane == Plane.STREAM || plane == Plane.HISTORY;
+  }
+
   static PlaneRules of(Plane plane) {
     return switch (plane) {
       case STREAM -> new PlaneRules(Grant.NODES, Grant.PARENTS, 16 << 20, LOG_BYTES, 256 << 10);

@@ -70,7 +70,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (!cluster.equals(membership.cluster())) {
       return "this node has joined a cluster since the link opened";
     }
-    return memory.resize(reader.heldBytes() + queue.heldBytes() + writingBytes)
+    return memory.resize(reader.heldBytes() + queue.heldBytes(writingBytes))
         ? null
         : "this node's callers hold all the memory that they may";
   }

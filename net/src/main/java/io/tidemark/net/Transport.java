@@ -8,6 +8,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,7 +100,11 @@ public final class Transport implements AutoCloseable {
         this.address = "";
         return;
       }
-      // Strangers knock on the bulk loop, where they cannot delay the stream.
+      // Strangers knock on another loop than the stream's, where they cannot delay it. One that
+      // gives way would leave children waiting at a busy parent's door until they gave up.
+      if (bulk != Urgency.LIVE) {
+        loops.add(new NettyLoop("accept", Urgency.LIVE, onFailure, fuse));
+      }
       this.listener =
           Sockets.listen(listen, loops.getLast().thread(), MAX_CONNECTIONS, acceptor::accepted);
     } catch (IOException | RuntimeException | Error e) {
@@ -135,18 +140,25 @@ public final class Transport implements AutoCloseable {
     // Look-ups and handshakes are as urgent as their loop, and never wait behind a disk.
     Executor helpers = workers(name + "-connect", 4, urgency);
     var dialer = new Dialer(loop, credentials, helpers, membership);
+    var turnstile = new Turnstile(SystemClock.INSTANCE, loop, helpers);
     int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
     Executor workers = workers(name, threads, ofWorkers);
     var network =
         new Network() {
           @Override
           public Link connect(String remote, Plane plane, Link.Receiver receiver) {
-            return dialer.connect(remote, plane, receiver);
+            return connect(remote, plane, Priority.USUAL, receiver);
+          }
+
+          @Override
+          public Link connect(
+              String remote, Plane plane, Priority priority, Link.Receiver receiver) {
+            return dialer.connect(remote, plane, priority, receiver);
           }
 
           @Override
           public void listen(Plane plane, Function<Link, Link.Receiver> accept) {
-            acceptor.serve(plane, loop, helpers, accept);
+            acceptor.serve(plane, loop, helpers, turnstile, accept);
           }
 
           @Override

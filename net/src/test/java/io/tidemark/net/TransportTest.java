@@ -9,6 +9,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.net.Socket;
@@ -32,6 +33,8 @@ class TransportTest {
   private final BlockingQueue<Object> failures = new LinkedBlockingQueue<>();
   private final Transport server = new Transport(Address.ANY_LOOPBACK_PORT, null, failures::add);
   private final Transport client = new Transport(null, null, failures::add);
+
+  private final AtomicInteger sent = new AtomicInteger(1);
 
   TransportTest() throws IOException {}
 
@@ -187,12 +190,12 @@ class TransportTest {
   void anUnknownFormatAndAForeignProtocolAreTurnedAway() throws Exception {
     server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
     assertThat(exchange(new byte[] {'T', 'D', 'M', 'K', 9, 0, 0, 1}))
-        .hasSize(24)
+        .hasSize(25)
         .startsWith('T', 'D', 'M', 'K', 3);
     assertThat(exchange("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEmpty();
     assertThat(
-            new Hello(2, Plane.STREAM, false, true, Membership.NONE)
-                .mismatch(new Hello(9, Plane.STREAM, false, true, Membership.NONE)))
+            new Hello(2, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)
+                .mismatch(new Hello(9, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)))
         .contains("version 9 is unknown");
   }
 
@@ -274,6 +277,46 @@ class TransportTest {
     inbox.next();
     send(Plane.STREAM, new Inbox(), new byte[1]);
     assertThat(framesAfterInput.get(20, TimeUnit.SECONDS)).isEqualTo(3);
+  }
+
+  @Test
+  void socketsThatTakeLongToReadLeaveTasksTheirShareOfTheLoop() throws Exception {
+    var frames = new AtomicInteger();
+    answerWith(
+        server.streamEnv(),
+        Plane.STREAM,
+        frame -> {
+          frames.incrementAndGet();
+          LockSupport.parkNanos(20_000_000);
+          return frame;
+        });
+    var inbox = new Inbox();
+    Link link = send(Plane.STREAM, inbox, new byte[1]);
+    inbox.next();
+    var framesMeanwhile = new CompletableFuture<Integer>();
+    Runnable task =
+        () -> {
+          // So that a frame waits whenever the sockets are served.
+          on(client.streamEnv(), () -> sendOnce(link, frames.get()));
+          LockSupport.parkNanos(1_100_000);
+        };
+    var loop = server.streamEnv().loop();
+    loop.execute(() -> {
+      for (int i = 0; i < 100; i++) {
+        loop.execute(task);
+      }
+      loop.execute(() -> framesMeanwhile.complete(frames.get()));
+    });
+    assertThat(framesMeanwhile.get(60, TimeUnit.SECONDS)).isLessThan(60);
+  }
+
+  /** Sends a frame, unless one of those sent so far is unread. */
+  private boolean sendOnce(Link link, int read) {
+    boolean due = sent.compareAndSet(read, read + 1);
+    if (due) {
+      link.send(new byte[1]);
+    }
+    return due;
   }
 
   @Test

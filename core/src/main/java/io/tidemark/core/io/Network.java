@@ -10,6 +10,11 @@ public interface Network {
   /** Starts to connect. Frames sent meanwhile wait; a failure arrives as {@code onClose}. */
   Link connect(String address, Plane plane, Link.Receiver receiver);
 
+  /** The same, with another priority than the usual. A network with no queue ignores it. */
+  default Link connect(String address, Plane plane, Priority priority, Link.Receiver receiver) {
+    return connect(address, plane, receiver);
+  }
+
   /** Takes this plane's incoming connections. Until then they are refused. */
   void listen(Plane plane, Function<Link, Link.Receiver> acceptor);
 

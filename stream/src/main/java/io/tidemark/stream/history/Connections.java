@@ -7,6 +7,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,7 +75,8 @@ final class Connections {
 
     Connection(Node node) {
       this.node = node;
-      this.link = env.network().connect(node.address(), Plane.HISTORY, this);
+      Priority priority = role == Role.SUBSCRIBER ? Priority.USUAL : Priority.SERVER;
+      this.link = env.network().connect(node.address(), Plane.HISTORY, priority, this);
       env.loop().schedule(QUIET_LIMIT, this::closeIfQuiet);
     }
 

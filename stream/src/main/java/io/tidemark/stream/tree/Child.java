@@ -47,6 +47,9 @@ final class Child implements Link.Receiver {
 
   int slicedBytes;
 
+  /** Whether the last round took it to the head, so that it shares its next frame with others. */
+  boolean inStep;
+
   long heardNanos;
   private boolean skipped;
   private boolean closed;
@@ -60,7 +63,7 @@ final class Child implements Link.Receiver {
 
   /** Whether it can take more now. If not, it is served again when it has caught up on reading. */
   boolean hasRoom() {
-    skipped = link.queuedBytes() > owner.roomBytes();
+    skipped = link.queuedBytes() > owner.roomBytes(inStep);
     return !skipped;
   }
 

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 public final class Children {
   private static final int MOST_CONNECTIONS = 10_000;
 
-  /** What may wait in the queues of all the children that follow this node, and of each. */
+  /** For frames that are made for one child alone: in all queues together, and in each. */
   private static final long ROOM_BYTES = 48 << 20;
 
   private static final long LEAST_ROOM_BYTES = 16 << 10;
@@ -114,8 +114,8 @@ public final class Children {
   }
 
   /** Past this, a child gets nothing more until it has read what it has. */
-  long roomBytes() {
-    return Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+  long roomBytes(boolean sharesFrames) {
+    return sharesFrames ? MOST_ROOM_BYTES : Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
   }
 
   void greet(Child child, Node node) {
@@ -152,6 +152,7 @@ public final class Children {
     asks.remove(child);
     following.addAndGet(child.primary ? -1 : 0);
     child.primary = false;
+    child.inStep = false;
     if (child.lane != null) {
       child.lane.remove(child);
       child.lane = null;
@@ -195,11 +196,12 @@ public final class Children {
 
   private void serve(Collection<Child> children, boolean coded) {
     for (Child child : children) {
+      child.inStep &= coded;
       if (!child.hasRoom()) {
-        continue;
-      }
-      if (child.lane != null) {
+        child.inStep = false;
+      } else if (child.lane != null) {
         frames.sendNews(child, coded);
+        child.inStep = child.cursor >= live.head();
       } else {
         frames.sendHead(child);
       }

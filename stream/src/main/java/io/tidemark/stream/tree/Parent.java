@@ -11,6 +11,7 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Live;
@@ -85,13 +86,13 @@ final class Parent implements Link.Receiver {
   private boolean heardSinceAsk = true;
   private boolean closed;
 
-  Parent(Env env, Up.Hello hello, Node node, Owner owner, double luck) {
+  Parent(Env env, Up.Hello hello, Node node, Priority priority, Owner owner, double luck) {
     this.luck = luck;
     this.env = env;
     this.node = node;
     this.owner = owner;
     this.slices = new SliceIntake(owner::onUnfinished);
-    this.link = env.network().connect(node.address(), Plane.STREAM, this);
+    this.link = env.network().connect(node.address(), Plane.STREAM, priority, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
     // The ping goes first, so that every frame comes after a pong and its tick can be converted.

@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Priority;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.tree.Situation.Candidate;
 import io.tidemark.stream.tree.Situation.Contact;
@@ -26,6 +27,9 @@ final class ParentSet {
   /** A new node's handshakes get this long before it counts as starving. */
   private static final long FIRST_NEWS_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Only one dial in this time counts as the one that a subscriber cannot do without. */
+  private static final long URGE_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Env env;
   private final Up.Hello hello;
   private final Live live;
@@ -39,6 +43,7 @@ final class ParentSet {
 
   private int majority;
   private long firstNewsNanos;
+  private long urgedNanos = Live.NEVER;
   private Trials trials;
   private @Nullable Parent primary;
   private volatile @Nullable String upstream;
@@ -149,8 +154,22 @@ final class ParentSet {
 
   void dial(Node node) {
     var more = new ArrayList<>(connected);
-    more.add(new Parent(env, hello, node, owner, luck()));
+    more.add(new Parent(env, hello, node, priority(node), owner, luck()));
     connected = List.copyOf(more);
+  }
+
+  /** In a crowd every subscriber is to get one parent before any gets a second. */
+  private Priority priority(Node parent) {
+    long now = env.clock().nanos();
+    boolean fed = primary != null && primary.quietNanos(now) < URGE_EVERY_NANOS;
+    if (hello.node().role() != Role.SUBSCRIBER) {
+      return Priority.SERVER;
+    } else if (fed || now - urgedNanos < URGE_EVERY_NANOS) {
+      return Priority.SPARE;
+    }
+    // An origin has few places, so a dial there must not cost a relay's its turn.
+    urgedNanos = parent.role() == Role.RELAY ? now : urgedNanos;
+    return Priority.USUAL;
   }
 
   void countTrial(int count) {

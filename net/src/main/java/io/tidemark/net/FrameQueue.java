@@ -40,7 +40,8 @@ final class FrameQueue {
    * bytes for its children itself, and makes them wait where this would close their links.
    */
   long heldBytes(int writingBytes) {
-    return (long) frames.size() * FRAME_OVERHEAD_BYTES + (plane == Plane.STREAM ? 0 : bytes + writingBytes);
+    return (long) frames.size() * FRAME_OVERHEAD_BYTES
+        + (plane == Plane.STREAM ? 0 : bytes + writingBytes);
   }
 
   ByteBuf takeSlice(ByteBufAllocator allocator) {

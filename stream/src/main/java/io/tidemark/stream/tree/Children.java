@@ -115,7 +115,9 @@ public final class Children {
 
   /** Past this, a child gets nothing more until it has read what it has. */
   long roomBytes(boolean sharesFrames) {
-    return sharesFrames ? MOST_ROOM_BYTES : Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+    return sharesFrames
+        ? MOST_ROOM_BYTES
+        : Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
   }
 
   void greet(Child child, Node node) {

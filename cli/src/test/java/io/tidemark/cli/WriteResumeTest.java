@@ -15,12 +15,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.NumericNode;
 
 class WriteResumeTest extends WriteStory {
   @Test
@@ -116,23 +125,96 @@ class WriteResumeTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a finished run is known only by all of its bytes, so its lines count twice")
   void aFileThatHasGrownSinceItsRunFinishedIsNotSavedFromItsStart() throws Exception {
     origin.run("write", append(feed, 2));
-    origin.run("write", append(feed, 1));
+    assertThat(origin.run("write", append(feed, 1)).err()).contains("up to 2", "--resume");
+    assertThat(saved()).isEqualTo(2);
 
-    assertThat(saved()).isLessThanOrEqualTo(3);
+    assertThat(origin.run("write", feed, "--resume").code()).isZero();
+    assertThat(saved()).isEqualTo(3);
+    assertThat(origin.run("write", feed, "--resume").code()).isOne();
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  private List<String> increments(int count, int seed) {
+    var random = new SplittableRandom(seed);
+    return random
+        .ints(count, 2, count < 100 ? 1000 : 12)
+        .mapToObj(by -> line.strip().replace(": 1}", ": " + by + "}"))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 9, 40, 3000})
+  void anEditedFileIsAQuestionAndTheNextFileAtItsPathIsNot(int count) throws Exception {
+    assertThat(origin.run("write", Files.write(feed, increments(count, 1))).code()).isZero();
+    for (int edited : List.of(0, count / 2, count - 1)) {
+      List<String> lines = increments(count, 1);
+      lines.set(edited, line.strip());
+      assertThat(origin.run("write", Files.write(feed, lines)).err()).contains("edited");
+      if (edited > 0) {
+        Path copy = Files.write(dir.resolve("copy"), lines);
+        assertThat(origin.run("write", copy).err()).contains("edited");
+      }
+    }
+    assertThat(saved()).isEqualTo(count);
+
+    assertThat(origin.run("write", Files.write(feed, increments(count, 2))).code()).isZero();
+    assertThat(saved()).isEqualTo(2L * count);
   }
 
   @Test
-  @ExpectedToFail("a followed file is no continuous feed, so nothing shows that its follower died")
+  @ExpectedToFail("a sketch goes by the order of the lines")
+  void aFinishedFileWhoseLinesWereReorderedIsAQuestion() throws Exception {
+    origin.run("write", Files.write(feed, increments(90, 1)));
+    origin.run("write", Files.write(feed, increments(90, 1).reversed()));
+
+    assertThat(saved()).isEqualTo(90);
+  }
+
+  @Test
+  void aSmallFileThatWasRefusedWholeIsSavedOnceItIsMended() throws Exception {
+    String word = "{\"op\": \"put\", \"key\": \"w\", \"tags\": {\"n\": \"text\"}}\n";
+    String refused = "{\"op\": \"increment\", \"key\": \"w\", \"name\": \"n\", \"by\": 1}\n";
+    assertThat(origin.run("write", Files.writeString(feed, line + word + refused)).code()).isOne();
+    assertThat(origin.run("write", Files.writeString(feed, line + word)).code()).isZero();
+    assertThat(saved()).isEqualTo(2);
+  }
+
+  @Test
+  void aFollowersLagIsSmallWhileItRunsAndGrowsOnceItIsKilled() throws Exception {
+    feed = dir.resolve("lively.jsonl");
+    append(feed, 1);
+    follow();
+    awaitCondition(() -> lag("lively") instanceof NumericNode lag && lag.asLong() < 1000);
+    killAll();
+    await().atMost(Duration.ofMinutes(1)).until(() -> lag("lively").asLong() > 1500);
+
+    String name = said().replaceAll("(?s).*sources retire (\\S+)`.*", "$1");
+    assertThat(origin.run("sources", "retire", name).code()).isZero();
+    assertThat(lag("lively").isMissingNode()).isTrue();
+  }
+
+  private static JsonNode lag(String file) {
+    return origin
+        .call(Call.get("/v1/feeds"))
+        .path("feeds")
+        .valueStream()
+        .filter(each -> each.path("name").asString().startsWith(file))
+        .map(each -> each.path("lag_ms"))
+        .findAny()
+        .orElse(MissingNode.getInstance());
+  }
+
+  @Test
   void aDeadFollowerShowsInCheck() throws Exception {
+    feed = dir.resolve("dead.jsonl");
     Files.writeString(feed, line + "oops\n");
     origin.run("write", "--follow", feed);
 
     await()
         .atMost(Duration.ofSeconds(7))
-        .untilAsserted(() -> assertThat(origin.run("check").out()).contains("feed.jsonl"));
+        .untilAsserted(() -> assertThat(origin.run("check").out()).contains("dead.jsonl"));
   }
 
   @Test

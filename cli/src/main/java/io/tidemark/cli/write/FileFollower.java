@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,13 @@ final class FileFollower {
 
   private final Folder folder;
   private final Marker marker;
+  private final FeedProof proof;
   private final Consumer<String> progress;
 
-  FileFollower(Path path, Marker marker, Consumer<String> progress) {
+  FileFollower(Path path, Marker marker, FeedProof proof, Consumer<String> progress) {
     this.folder = new Folder(path);
     this.marker = marker;
+    this.proof = proof;
     this.progress = progress;
   }
 
@@ -42,6 +45,11 @@ final class FileFollower {
       try {
         String note = bookmark.place();
         Place place = note == null ? begin(bookmark, beginning) : Place.fromNote(note);
+        if (proof.start()) {
+          progress.accept(
+              "reads count the lag of this file from now on, until `tidemark sources retire %s`"
+                  .formatted(proof.name()));
+        }
         try (var tail =
             new Tail(
                 folder,
@@ -90,12 +98,18 @@ final class FileFollower {
     long confirmedNanos = System.nanoTime();
     while (true) {
       Object signs = tail.signs();
-      if (tail.step()) {
-        continue;
-      }
-      if (System.nanoTime() - confirmedNanos > CONFIRM.toNanos()) {
-        marker.confirm(CONFIRM_PATIENCE);
+      CompletableFuture<Void> level = proof.wanted();
+      boolean moved = tail.step();
+      boolean proves = !level.isDone() && tail.isLevel();
+      if (proves || (!moved && System.nanoTime() - confirmedNanos > CONFIRM.toNanos())) {
+        // A restore may have lost what the tail takes for saved.
+        if (marker.confirm(CONFIRM_PATIENCE) && proves) {
+          level.complete(null);
+        }
         confirmedNanos = System.nanoTime();
+      }
+      if (moved) {
+        continue;
       }
       long lookedNanos = System.nanoTime();
       do {

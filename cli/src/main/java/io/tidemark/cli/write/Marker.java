@@ -49,16 +49,20 @@ final class Marker {
     return read(timeout);
   }
 
-  /** Throws {@link Moved} if the origins answer soon, and the bookmark is not as it was left. */
-  void confirm(Duration patience) {
+  /**
+   * Returns whether the origins answered soon. Throws {@link Moved} if the bookmark is then not as
+   * it was left.
+   */
+  boolean confirm(Duration patience) {
     String left = note;
     try {
       Bookmark now = read(patience);
       if (!Objects.equals(now.note(), left)) {
         throw new Moved(now);
       }
+      return true;
     } catch (UnavailableException e) {
-      // Nothing waits to be saved, so an outage does no harm yet.
+      return false; // Nothing waits to be saved, so an outage does no harm yet.
     }
   }
 

@@ -32,6 +32,7 @@ final class Run {
   private final String own;
   private final Function<String, Marker> markers;
   private final Relatives relatives;
+  private final @Nullable EarlierRuns earlier;
   private final Repeat repeat;
   private final Consumer<String> progress;
 
@@ -43,18 +44,21 @@ final class Run {
 
   /**
    * @param own the name of the bookmark for these very bytes
+   * @param earlier null for an input that is meant anew each time
    */
   Run(
       Spool input,
       String own,
       Function<String, Marker> markers,
       Relatives relatives,
+      @Nullable EarlierRuns earlier,
       Repeat repeat,
       Consumer<String> progress) {
     this.input = input;
     this.own = own;
     this.markers = markers;
     this.relatives = relatives;
+    this.earlier = earlier;
     this.repeat = repeat;
     this.progress = progress;
     name = own;
@@ -77,9 +81,20 @@ final class Run {
     } else if (bookmark.note() != null && isRefusedAgain()) {
       throw savedBefore();
     }
-    Bookmark relative = input.hasIncrements() && repeat != Repeat.AGAIN ? joinRelative() : null;
-    if (relative == null && input.hasIncrements() && !input.fitsOneWrite()) {
+    Bookmark relative = null;
+    if (isRefusedAgain()) {
+      relative = joinRelative();
+      relative = relative != null ? relative : joinEarlier();
+      if (relative == null && repeat == Repeat.RESUME) {
+        throw new Failure(
+            "nothing was saved: no earlier run has saved the start of this input. Leave out any lines that are saved, and --resume");
+      }
+    }
+    if (name.equals(own) && input.hasIncrements() && !input.fitsOneWrite()) {
       relatives.add(own);
+    }
+    if (earlier != null && input.hasIncrements()) {
+      earlier.add(name, input);
     }
     return relative == null ? bookmark : relative;
   }
@@ -112,9 +127,52 @@ final class Run {
                   + " same change, and differs later. If this is that input, mended, remove the lines"
                   + " that were saved. To save all of it, add --again")
               .formatted(unlikeLine));
-    } else if (repeat == Repeat.RESUME) {
+    }
+    return null;
+  }
+
+  /**
+   * Goes on after an earlier run of which this input is a grown copy, and refuses an edited one.
+   */
+  private @Nullable Bookmark joinEarlier() throws IOException {
+    boolean edited = false;
+    for (EarlierRuns.Earlier run :
+        earlier == null ? List.<EarlierRuns.Earlier>of() : earlier.list()) {
+      Marker theirs = markers.apply(run.bookmark());
+      Bookmark bookmark = theirs.read();
+      if (run.bookmark().equals(own) || bookmark.note() == null) {
+        continue;
+      }
+      String place = bookmark.place();
+      Progress saved = place == null ? run.whole() : Progress.fromNote(place);
+      if (!saved.increments()) {
+        continue;
+      }
+      if (!saved.isStartOf(input)) {
+        edited |= run.sketch().resembles(input);
+      } else if (repeat == Repeat.ASK) {
+        throw new Failure(
+            ("nothing was saved: the lines up to %d are those that an earlier run has saved. If this"
+                    + " is that input, grown, add --resume to go on after them. To save all of it,"
+                    + " add --again")
+                .formatted(saved.line()));
+      } else if (place != null) {
+        name = run.bookmark();
+        marker = theirs;
+        return bookmark;
+      } else {
+        try {
+          marker.move(saved.toNote(), List.of());
+          return marker.read();
+        } catch (Marker.Moved moved) {
+          throw new Failure(
+              "nothing was saved: another run of the same input has just begun", moved);
+        }
+      }
+    }
+    if (edited) {
       throw new Failure(
-          "nothing was saved: no unfinished run has saved the start of this input. Leave out any lines that are saved, and --resume");
+          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited, write only the lines that are new, with --again. To save all of it, add --again");
     }
     return null;
   }

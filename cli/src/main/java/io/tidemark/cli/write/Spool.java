@@ -65,6 +65,10 @@ final class Spool implements Closeable {
     }
   }
 
+  long count() {
+    return count;
+  }
+
   boolean fitsOneWrite() {
     return oneWrite;
   }

@@ -62,6 +62,7 @@ final class Tail implements Closeable {
   private @Nullable Look settled;
   private long settledNanos;
   private boolean copySeenToAppear;
+  private boolean level;
 
   Tail(Folder folder, Place place, Store store, Consumer<String> progress, LongSupplier nanos) {
     this.folder = folder;
@@ -137,6 +138,7 @@ final class Tail implements Closeable {
 
   /** Saves some lines, or goes on to the next file. Returns false if there is nothing to do yet. */
   boolean step() throws IOException {
+    level = false;
     Doubt doubt;
     try {
       boolean moved = advance();
@@ -162,6 +164,11 @@ final class Tail implements Closeable {
     return false;
   }
 
+  /** Whether the last step left no line unsaved that the files had when it began. */
+  boolean isLevel() {
+    return level;
+  }
+
   private Look look() throws IOException, Doubt {
     Folder.Listing before =
         settled != null && nanos.getAsLong() - settledNanos < WATCHED.toNanos()
@@ -179,12 +186,14 @@ final class Tail implements Closeable {
     int index = 0;
     Piece piece = null;
     Piece tornPiece = null;
+    long size = 0;
     for (; index < first.spots.size() && piece == null; index++) {
       OpenFeed feed = first.spots.get(index).feed();
       Mark mark = place.marks().get(index);
       if (feed != null && feed.size() > mark.offset() && feed.holds(mark)) {
         boolean ended =
             index < first.spots.size() - 1 || (first.plan.next() != null && !first.plan.unsure());
+        size = feed.size();
         Piece read = Piece.read(feed, mark, ended);
         if (read.torn()) {
           tornPiece = read;
@@ -203,6 +212,7 @@ final class Tail implements Closeable {
     }
     awaitTruncation(look);
     boolean found = settle(look);
+    boolean last = look.plan.next() == null && !look.plan.unsure();
     if (piece != null) {
       save(
           place.with(
@@ -214,6 +224,7 @@ final class Tail implements Closeable {
           index,
           look);
       rewatch(look);
+      level = last && index == look.spots.size() - 1 && piece.end().offset() >= size;
       return true;
     } else if (tornPiece == null) {
       torn.end();
@@ -225,6 +236,7 @@ final class Tail implements Closeable {
     if (found) {
       store.save(place, List.of());
     }
+    level = last;
     return upgrade(look) || goOn(look) || release(look);
   }
 

@@ -25,6 +25,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,8 @@ public final class WriteCommand extends Action {
 
   @Option(
       names = "--resume",
-      description = "The input is mended: go on after the lines that its unfinished run has saved.")
+      description =
+          "The input is mended or has grown: go on after the lines that an earlier run has saved.")
   boolean resume;
 
   @Override
@@ -100,12 +102,11 @@ public final class WriteCommand extends Action {
     // A file that has just been rotated may be missing for a moment.
     if (follow && path != null && (Files.isRegularFile(path) || Files.notExists(path))) {
       Path real = path.resolveSibling("").toRealPath().resolve(path.getFileName());
-      try (Origins origins = cluster.connect()) {
-        byte[] id = real.toString().getBytes(UTF_8);
+      String bookmark = bookmark(Bookmark.OF_FILE, real.toString().getBytes(UTF_8));
+      try (Origins origins = cluster.connect();
+          var proof = new FeedProof(origins, real, bookmark)) {
         new FileFollower(
-                real,
-                new Marker(Courier.loyal(origins), timeout, bookmark(Bookmark.OF_FILE, id)),
-                this::progress)
+                real, new Marker(Courier.loyal(origins), timeout, bookmark), proof, this::progress)
             .run();
       }
     }
@@ -116,13 +117,13 @@ public final class WriteCommand extends Action {
           report(follow(in, writer), true);
         }
       } else {
-        whole(in, path == null);
+        whole(in, path);
       }
     }
     return 0;
   }
 
-  private void whole(InputStream in, boolean piped) throws IOException, InterruptedException {
+  private void whole(InputStream in, @Nullable Path path) throws IOException, InterruptedException {
     try (var spool = new Spool()) {
       MessageDigest digest = sha256();
       try {
@@ -143,19 +144,27 @@ public final class WriteCommand extends Action {
           Function<String, Marker> markers = bookmark -> new Marker(courier, timeout, bookmark);
           var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
-          boolean meant = again || (piped && spool.fitsOneWrite());
+          boolean command = path == null && spool.fitsOneWrite();
+          boolean meant = again || command;
           var repeat = resume ? Run.Repeat.RESUME : meant ? Run.Repeat.AGAIN : Run.Repeat.ASK;
           new Run(
                   spool,
                   bookmark("write/", digest.digest()),
                   markers,
                   relatives,
+                  command ? null : new EarlierRuns(traits(spool, path), name, markers),
                   repeat,
                   this::progress)
               .save(sender -> report(sender, false));
         }
       }
     }
+  }
+
+  private static List<byte[]> traits(Spool input, @Nullable Path path) {
+    return path == null
+        ? List.of(input.first())
+        : List.of(path.normalize().toString().getBytes(UTF_8), input.first());
   }
 
   private Writer writer() {

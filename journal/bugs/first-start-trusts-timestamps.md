@@ -12,7 +12,8 @@ ahead. A lone origin's ledger is behind by all its downtime.
 clock is behind its own. **Still open:** once a fast clock's times have passed, nothing in Kafka's log tells its records from later ones.
 
 **Tried and dropped:** Only weighed: asking at every first start beside a table. It refuses the documented order, which is to publish,
-produce and connect, and every partition that is added while the connector is down.
+produce and connect, and every partition that is added while the connector is down. Short of that no fix is possible: a record sent before the
+publish by a fast clock, and one sent after it by a right one, leave the same bytes in Kafka and the same state at the origins.
 
 **Test:** `KafkaFirstStartTest.aFirstStartDoesNotTrust…` and `aLoneOriginsDowntime…` failed without the fix.
 `aFirstStartSeesThatAnOldRecord…` is expected to fail.

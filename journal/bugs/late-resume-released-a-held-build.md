@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Only weighed. A count of steers mends `resume` alone. A deadline alone leaves a copy alive after another origin has answered. One turn for all commands makes a job's `cut release` cancel a rollback.
 
-**Test.** `LateCommandsTest` sends each command's own request again after it has ended. `RolloutTest.aLateCopyOfAResume…` and `.aRollbackCommitsOnly…`.
+**Test.** `LateCommandsTest` sends each command's own request again after it has ended. `RolloutTest.aLateCopyOfAResume…` and `.aRollbackCommitsOnly…`. A script that freezes one of three origins on a `resume` loses the later pause with 0.2.0, and keeps it now.
 
 **Cost.** Two more requests for each command. One that loses all origins returns up to 17 s after it began, and a rollback 45 s after its last answer. A killed `rollback` no longer goes on by itself. The control state has format 3. An HTTP caller that sends no ticket is as before: nothing shows that it has left.

@@ -9,6 +9,7 @@
 **Fix.** In those two cases the queue is withdrawn and the live table restored. The halt has a new tag, so that earlier entries apply as before.
 
 **Test.** `RolloutTest.aVetoInALateWave…` and `.aVetoDuringAPause…`, which also shows the former rule. The independent test's script holds for the held build, as does its control.
-Its paused case still fails: it demands that version 1 stay live, and finds both builds withdrawn and every host on the rollback, version 4.
+Its paused case demanded that version 1 stay live, which is wrong: a halt publishes the live table again under a new number. A second script
+judged the hosts' reads instead. Three hosts served only the good table throughout, and without the pause they took the queued build.
 
 **Cost.** The withdrawn builds must be published again.

@@ -8,7 +8,7 @@
 
 **Fix.** An origin tells on a line which log it was restored from, and a `Writer` or `write` moves only to such an heir. Any request can carry `Tidemark-Log`, which `--log-id` and `logId` set.
 
-**Tried and dropped.** A new field for all lines: writers of 0.2.0 refuse trailing bytes, so it is sent only on request.
+**Tried and dropped.** A new field for all lines: writers of 0.2.0 refuse trailing bytes, so it is sent only on request. Only weighed: remembering each address's log in the user's home folder. A job in a new container has none, and a local cluster that is made anew would be refused.
 
 **Test.** `WriterTest.anotherClusterAtItsOnlyAddress…` and `aRestoredLog…`. They replace a test that required a write into wiped origins.
 

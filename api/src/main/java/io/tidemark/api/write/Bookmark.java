@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param note the client's own text; empty once it has finished, and null for an unknown name
  * @param forgotten the highest number of any bookmark that the origins have forgotten. An unknown
  *     name that once had a higher one was lost together with the changes that it stood for
+ * @param restored whether it came from a backup, and has not moved since
  */
-public record Bookmark(long seq, @Nullable String note, long forgotten) {
+public record Bookmark(long seq, @Nullable String note, long forgotten, boolean restored) {
   public static final String FINISHED = "";
   public static final int NOTE_BYTES = 1024;
 
@@ -27,10 +28,10 @@ public record Bookmark(long seq, @Nullable String note, long forgotten) {
 
   /** Release 0.2.0 reads the first two fields, and passes over the rest. */
   public void encode(Encoder out) {
-    out.varint(seq).optional(note, (text, to) -> to.string(text)).varint(forgotten);
+    out.varint(seq).optional(note, (text, to) -> to.string(text)).varint(forgotten).bool(restored);
   }
 
   public static Bookmark decode(Decoder in) {
-    return new Bookmark(in.varint(), in.optional(Decoder::string), in.varint());
+    return new Bookmark(in.varint(), in.optional(Decoder::string), in.varint(), in.bool());
   }
 }

@@ -1,12 +1,14 @@
 package io.tidemark.cli.write;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.LineMessage;
 import io.tidemark.cli.Failure;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ final class Run {
   private String name;
 
   private Marker marker;
+  private final Survival survival = new Survival();
+
+  /** Whether its first lines were saved by a run that has finished. */
+  private boolean grown;
+
   private Progress.Tally tally = new Progress.Tally();
 
   /**
@@ -74,9 +81,21 @@ final class Run {
     }
   }
 
+  /** See {@link io.tidemark.client.write.Carrier#onNewLog}. */
+  void onNewLog(UUID from, LineMessage.Former former) {
+    survival.moved(from, former);
+  }
+
   private Bookmark first() throws IOException {
     Bookmark bookmark = marker.read();
-    if (bookmark.place() != null) {
+    String place = bookmark.place();
+    if (place != null) {
+      if (repeat == Repeat.AGAIN
+          && bookmark.restored()
+          && Progress.fromNote(place).line() >= input.lastLine()) {
+        throw new Failure(
+            "nothing was saved: the backup holds a run of the same input, and does not show whether that had finished. If this is its retry, run it with --resume alone. If it is meant anew, do that first, and then run it again");
+      }
       return bookmark;
     } else if (bookmark.note() != null && isRefusedAgain()) {
       throw savedBefore();
@@ -163,6 +182,7 @@ final class Run {
       } else {
         try {
           marker.move(saved.toNote(), List.of());
+          grown = true;
           return marker.read();
         } catch (Marker.Moved moved) {
           throw new Failure(
@@ -186,7 +206,9 @@ final class Run {
       contested |= bookmark.place() != null;
       bookmark = awaitQuiet(bookmark);
       String place = bookmark.place();
-      if (marker.isGone()) {
+      if (marker.isGone() && reported && survival.verdict() == Survival.Verdict.ALL) {
+        return;
+      } else if (marker.isGone()) {
         requireLost(bookmark);
         sender = sender();
         contested = false;
@@ -220,7 +242,7 @@ final class Run {
 
   private Sender sender() {
     return new Sender(
-        (changes, _) -> marker.move(tally.progress().toNote(), changes),
+        (changes, _) -> survival.saved(marker.move(tally.progress().toNote(), changes)),
         input.fitsOneWrite(),
         "; the same input, written again, goes on from what was saved");
   }
@@ -249,7 +271,11 @@ final class Run {
   }
 
   private void requireLost(Bookmark unknown) {
-    if (!marker.wentBack(unknown)) {
+    Survival.Verdict verdict = survival.verdict();
+    if (grown || verdict == Survival.Verdict.ALL || verdict == Survival.Verdict.UNKNOWN) {
+      throw new Failure(
+          "the origins were restored, and no longer know this run: the backup is from before it began, or after it was finished. See which lines the table holds, and write the others with --again");
+    } else if (!marker.wentBack(unknown)) {
       throw new Failure(
           "the origins no longer know this run. If they were restored from before it began, write the input again");
     }

@@ -33,6 +33,7 @@ final class Spool implements Closeable {
   private boolean oneWrite = true;
   private boolean increments;
   private long count;
+  private long lastLine;
   private byte[] first = {};
 
   Spool() throws IOException {
@@ -53,6 +54,7 @@ final class Spool implements Closeable {
     oneWrite = size.add(change);
     increments |= change.op() == Change.Op.INCREMENT;
     count++;
+    lastLine = line;
     change.encode(encoded.length(0));
     first = count == 1 ? encoded.toBytes() : first;
     try {
@@ -63,6 +65,10 @@ final class Spool implements Closeable {
       throw new UncheckedIOException(
           "no room for a temporary copy of the input: " + e.getMessage(), e);
     }
+  }
+
+  long lastLine() {
+    return lastLine;
   }
 
   long count() {

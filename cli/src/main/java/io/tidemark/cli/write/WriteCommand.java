@@ -147,15 +147,17 @@ public final class WriteCommand extends Action {
           boolean command = path == null && spool.fitsOneWrite();
           boolean meant = again || command;
           var repeat = resume ? Run.Repeat.RESUME : meant ? Run.Repeat.AGAIN : Run.Repeat.ASK;
-          new Run(
+          var run =
+              new Run(
                   spool,
                   bookmark("write/", digest.digest()),
                   markers,
                   relatives,
                   command ? null : new EarlierRuns(traits(spool, path), name, markers),
                   repeat,
-                  this::progress)
-              .save(sender -> report(sender, false));
+                  this::progress);
+          courier.onNewLog(run::onNewLog);
+          run.save(sender -> report(sender, false));
         }
       }
     }

@@ -25,6 +25,9 @@ final class Bookmarks {
   /** For the claims of release 0.2.0, which must forget the same names when applied again. */
   private static final int OLD_FINISHED_CAP = 1000;
 
+  /** The fingerprint of a bookmark that no write in this log has moved. */
+  private static final long SEEDED = 0;
+
   private record Kept(Claim.Marked last, Receipt receipt) {}
 
   // In both, the one that has been idle longest comes first.
@@ -51,7 +54,12 @@ final class Bookmarks {
       return new Outcome.Saved(kept.receipt);
     }
     var out = new Encoder();
-    new Bookmark(kept == null ? highestSeq : after, note, highestForgotten).encode(out);
+    new Bookmark(
+            kept == null ? highestSeq : after,
+            note,
+            highestForgotten,
+            kept != null && kept.last.fingerprint() == SEEDED)
+        .encode(out);
     return new Outcome.Answered(index, out.toBytes());
   }
 
@@ -92,7 +100,7 @@ final class Bookmarks {
 
   Optional<String> seed(Cursors.Bookmark cursor) {
     return move(
-        new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), 0, null),
+        new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), SEEDED, null),
         new Receipt(0, 0, List.of()));
   }
 

@@ -80,7 +80,7 @@ class BookmarksTest {
     assertThat(bookmarks.settle(claim, 0)).isEqualTo(new Outcome.Saved(RECEIPT));
     assertThat(bookmarks.settle(new Claim.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
         .isInstanceOf(Outcome.Answered.class);
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false));
   }
 
   @Test
@@ -107,7 +107,7 @@ class BookmarksTest {
     bookmarks = new Bookmarks();
     cursors.forEach(bookmarks::seed);
 
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true));
     assertThat(read("b").note()).isNull();
   }
 }

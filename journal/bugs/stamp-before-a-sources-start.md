@@ -8,9 +8,14 @@ records.
 **Cause:** Offsets that the log never read looked like offsets that held no change.
 
 **Fix:** Each source has a floor: where a publish or an operator placed it, or the end of its expired records. The commit refuses
-a stamp below it unless forced. A heartbeat sets none.
+a stamp below it unless forced. A heartbeat sets none. Release 0.2.0 noted no floors, so the first entry after an upgrade gives each source one: its lowest
+remembered stamp, or its offset if it has had no change.
 
 **Test:** `AdmissionTest.aStampFromBeforeRecords…` and `aSourceThatAnOperatorPlaced…`, and `SeamStoriesTest`, which failed without
-the fix. The script holds.
+the fix. The script holds. `aSourceThatTheFormerReleasePlacedHasAFloor` failed before the upgrade gave floors.
 
-**Cost:** The floor is in the ledger's snapshot and in cursors of format 2. A source that release 0.2.0 placed has none.
+**Tried and dropped**, on paper: noting floors while 0.2.0's entries are applied again. Members whose snapshots lie at different
+entries would then disagree.
+
+**Cost:** The floor is in the ledger's snapshot and in cursors of format 2. Still open: a source that release 0.2.0 placed and fed, and that no stamp
+names, has none. Its offset at the upgrade would refuse every right build from before that.

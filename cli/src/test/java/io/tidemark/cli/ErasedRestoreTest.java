@@ -3,7 +3,9 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Withheld;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
@@ -255,6 +257,22 @@ class ErasedRestoreTest {
         "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}".formatted(key);
     return former.run(
         "set-aside", "replay", id, "--value", Files.writeString(dir.resolve("value"), value));
+  }
+
+  @Test
+  void aListThatCannotScreenWhatIsSentAgainIsNotCalledComplete() throws IOException {
+    Path backup = backUp();
+    send(former, "tags-0", 0, "increment", "ann");
+    write(former, Change.erase("ann"));
+    Object[] plan = {
+      "restore", "--from", backup, "--erasures", list(former), "--dry-run", "--json"
+    };
+    assertThat(former.run(plan).json().path("erasures_complete").asBoolean()).isTrue();
+    ErasureList list = erasures(former, former.head());
+    try (var out = Files.newOutputStream(dir.resolve("list/erasures.bin"))) {
+      list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(out); // As 0.2.0's is read.
+    }
+    assertThat(former.run(plan).json().path("erasures_complete").asBoolean()).isFalse();
   }
 
   @Test

@@ -42,7 +42,7 @@ public record Batch(
   public static Batch of(long after, long chainBefore, long savedAtMillis, Contents contents) {
     List<Write> writes = contents.writes();
     var raw = new Encoder().list(writes, Write::encode);
-    if (contents.stated().count() > 0) {
+    if (contents.stated().count() > 0 || !contents.stated().restarts().isEmpty()) {
       contents.stated().encode(raw);
     }
     var packed = new Encoder();

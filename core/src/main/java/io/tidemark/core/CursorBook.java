@@ -16,12 +16,14 @@ public final class CursorBook {
   private long position;
   private @Nullable Long lastErasure;
   private List<Erasing> erasings;
+  private List<Restart> restarts;
   private @Nullable Boolean sourceless;
 
   public CursorBook(Cursors start) {
     state(start);
     lastErasure = start.lastErasure();
     erasings = start.erasings();
+    restarts = start.restarts();
     sourceless = start.sourceless();
   }
 
@@ -44,6 +46,7 @@ public final class CursorBook {
       }
     }
     position = batch.stated().position();
+    restarts = Restart.append(restarts, batch.stated().restarts());
     if (batch.stated().count() > 0) {
       state(batch.stated());
     }
@@ -80,6 +83,7 @@ public final class CursorBook {
         List.copyOf(bookmarks.values()),
         lastErasure,
         sourceless,
-        erasings);
+        erasings,
+        restarts);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceless whether the table holds changes that have no source, erasures apart; null if
  *     that is unknown, and in what a batch states
  * @param erasings some of those batches, oldest first and with the latest; empty if that is unknown
+ * @param restarts the latest, oldest first; in what a batch states, only its own
  */
 public record Cursors(
     long position,
@@ -26,7 +27,8 @@ public record Cursors(
     List<Bookmark> bookmarks,
     @Nullable Long lastErasure,
     @Nullable Boolean sourceless,
-    List<Erasing> erasings) {
+    List<Erasing> erasings,
+    List<Restart> restarts) {
   /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
   private static final int PLAIN_FORMAT = 1;
 
@@ -36,13 +38,14 @@ public record Cursors(
     sources = List.copyOf(sources);
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
-    // The JSON of release 0.2.0 has none.
+    // The JSON of release 0.2.0 has neither.
+    restarts = List.copyOf(Objects.requireNonNullElse(restarts, List.of()));
     erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
   }
 
   public Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
-    this(position, sources, writers, bookmarks, null, null, List.of());
+    this(position, sources, writers, bookmarks, null, null, List.of(), List.of());
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -214,15 +217,28 @@ public record Cursors(
   }
 
   public Cursors withLastErasure(@Nullable Long end, List<Erasing> batches) {
-    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batches);
+    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batches, restarts);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
-    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, erasings);
+    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, erasings, restarts);
   }
 
   public Cursors withSources(List<Source> others) {
-    return new Cursors(position, others, writers, bookmarks, lastErasure, sourceless, erasings);
+    return new Cursors(
+        position, others, writers, bookmarks, lastErasure, sourceless, erasings, restarts);
+  }
+
+  public Cursors withRestarts(List<Restart> latest) {
+    return new Cursors(
+        position, sources, writers, bookmarks, lastErasure, sourceless, erasings, latest);
+  }
+
+  /** Whether other cursors of this log show that it did not come through these. */
+  public boolean partsFrom(Cursors other) {
+    return other.position >= position
+        && other.restarts.stream()
+            .anyMatch(each -> each.after() < position && !restarts.contains(each));
   }
 
   /** How many there are, of all kinds. */
@@ -243,6 +259,7 @@ public record Cursors(
               slice(bookmarks, from, most),
               null,
               sourceless,
+              List.of(),
               List.of()));
     }
     return parts;
@@ -256,13 +273,14 @@ public record Cursors(
     boolean plain =
         sourceless == null
             && erasings.isEmpty()
+            && restarts.isEmpty()
             && sources.stream().allMatch(each -> each.past == null);
     out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
     out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
     out.list(bookmarks, Bookmark::encode).optional(lastErasure, (end, to) -> to.varint(end));
     if (!plain) {
       out.optional(sourceless, (any, to) -> to.bool(any));
-      out.list(erasings, Erasing::encode);
+      out.list(erasings, Erasing::encode).list(restarts, Restart::encode);
     }
   }
 
@@ -275,6 +293,7 @@ public record Cursors(
         in.list(Bookmark::decode),
         in.optional(Decoder::varint),
         plain ? null : in.optional(Decoder::bool),
-        plain ? List.of() : in.list(Erasing::decode));
+        plain ? List.of() : in.list(Erasing::decode),
+        plain ? List.of() : in.list(Restart::decode));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Tick;
@@ -219,6 +220,14 @@ final class Served {
   /** Whether the origins offer another history than the one that is served. */
   boolean foreign() {
     return logId != null && feed.catalog() != null && (!onOfferedLog() || block == Block.FORKED);
+  }
+
+  /** Checks a manifest's cursors, which is all there is to go by once the log here is gone. */
+  boolean findsForkIn(@Nullable Cursors offered) {
+    Cursors own = cursors.cursors();
+    boolean forked = own != null && offered != null && own.partsFrom(offered);
+    block = forked ? Block.FORKED : block;
+    return forked;
   }
 
   /** Whether the next batch cannot be had and the origins have dropped it. */

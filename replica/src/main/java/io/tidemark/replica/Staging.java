@@ -142,6 +142,8 @@ final class Staging {
       fail(error);
     } else if (manifest.table() == null || manifest.table().base() != step.transfer().base()) {
       end(new Failed("its manifest describes something else"));
+    } else if (sameHistory && parts.served().findsForkIn(manifest.cursors())) {
+      end(new Failed("it is of another history"));
     } else {
       target = manifest.table();
       cursors = manifest.cursors();

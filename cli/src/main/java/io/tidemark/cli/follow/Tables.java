@@ -179,7 +179,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
     if (last > taken.at()) {
       throw new Failure(
-          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table lacks them. Send them there too, or give them up: run this once with --reload --drop-direct-writes --until-end"
+          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table lacks them, unless release 0.2.0 copied them from there. Send them there too, or give them up: run this once with --reload --drop-direct-writes --until-end"
               .formatted(last));
     }
   }

@@ -7,6 +7,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,15 +113,15 @@ public final class ControlState implements ReplicatedState {
   }
 
   @Override
-  public long stampedThrough(String source) {
-    long highest = -1;
+  public LongStream stamps(String source) {
+    var stamps = LongStream.builder();
     for (Published version : control().history().all()) {
       Basis basis = version.terms().basis();
       if (basis != null && basis.offsets() != null) {
-        highest = Math.max(highest, basis.offsets().getOrDefault(source, -1L));
+        stamps.add(basis.offsets().getOrDefault(source, -1L));
       }
     }
-    return highest;
+    return stamps.build();
   }
 
   private static void logChanges(Control before, Control after, long head) {

@@ -59,6 +59,7 @@ public final class Ledger {
   private @Nullable Seed seed;
   private Feeds feeds = new Feeds();
   private Handover handover = Handover.NONE;
+  private Restarts restarts = new Restarts();
   private List<Long> marks = List.of();
   private @Nullable UUID logId;
   private long index = -1;
@@ -81,7 +82,13 @@ public final class Ledger {
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.expire(wallMillis);
-    sources.beginEntry(entry.format(), seed != null);
+    if (sources.beginEntry(entry.format(), seed != null, control) && seed != null) {
+      // Earlier releases did not note which changes were copied, so any may be direct.
+      seed =
+          seed.withDirect(
+              Math.max(0, sources.lastChange("")),
+              Objects.requireNonNullElse(control.lastErasure(), 0L));
+    }
     namedWriters = entry.namedWriters();
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
@@ -111,7 +118,11 @@ public final class Ledger {
     if (head > after) {
       Batch batch =
           statesCursors
-              ? Batch.of(after, chain, wallMillis, herald.contents(saved, head, senders()))
+              ? Batch.of(
+                  after,
+                  chain,
+                  wallMillis,
+                  restarts.state(herald.contents(saved, head, senders()), after))
               : Batch.of(after, chain, wallMillis, saved);
       chain = batch.chain();
       if (Write.anyErasure(saved)) {
@@ -283,6 +294,9 @@ public final class Ledger {
   }
 
   private Outcome beat(Proposal.Beat beat) {
+    if (!sources.earlier()) {
+      restarts.heard(beat);
+    }
     long feedLagNanos = feeds.lagNanos(beat.clockId(), beat.atNanos());
     output.tick(beat, new Tick(head, chain, beat.atNanos(), feedLagNanos));
     if (votesCount) {
@@ -354,7 +368,10 @@ public final class Ledger {
 
   /** The cursors at the head, with at most this many fingerprints for each named writer. */
   public Cursors cursors(int fingerprints) {
-    return senders().cursors(head, fingerprints).withLastErasure(control.lastErasure(), erasings);
+    return senders()
+        .cursors(head, fingerprints)
+        .withLastErasure(control.lastErasure(), erasings)
+        .withRestarts(restarts.stated());
   }
 
   /** Null unless the log starts from a state of another. */
@@ -379,6 +396,7 @@ public final class Ledger {
     feeds.encode(out);
     bookmarks.encode(out);
     handover.encode(out.list(erasings, Erasing::encode));
+    restarts.encode(out);
     byte[] rest = control.snapshot();
     out.varint(rest.length);
     return rope.share(rest, rest.length).build();
@@ -408,6 +426,7 @@ public final class Ledger {
       }
       erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
       handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;
+      restarts = format > Entry.FORMAT_3 ? Restarts.decode(in) : new Restarts();
       control.restore(in.bytes());
     }
   }

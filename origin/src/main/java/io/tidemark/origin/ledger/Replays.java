@@ -17,7 +17,9 @@ record Replays(Sources sources, ReplicatedState control) {
       return null;
     }
     long built =
-        Math.max(sources.coverage(claim.source()).built(), control.stampedThrough(claim.source()));
+        Math.max(
+            sources.coverage(claim.source()).built(),
+            control.stamps(claim.source()).max().orElse(-1));
     return records(claim).stream().noneMatch(record -> record.offset() <= built)
         ? null
         : new Outcome.Refused(

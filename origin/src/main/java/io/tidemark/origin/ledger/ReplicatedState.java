@@ -1,6 +1,7 @@
 package io.tidemark.origin.ledger;
 
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,9 @@ public interface ReplicatedState {
     return false;
   }
 
-  /** The highest offset of a source in the stamp of any version that is remembered; or -1. */
-  default long stampedThrough(String source) {
-    return -1;
+  /** A source's offset in the stamp of each version that is remembered. */
+  default LongStream stamps(String source) {
+    return LongStream.empty();
   }
 
   byte[] snapshot();

@@ -64,14 +64,11 @@ public record Seed(
   Seed after(Write write, long head) {
     boolean direct = write.source().isEmpty() && !write.onlyErasures();
     long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
-    return new Seed(
-        id,
-        formerLog,
-        formerPosition,
-        formerVersion,
-        finished,
-        direct ? head : lastDirectWrite,
-        erasure);
+    return withDirect(direct ? head : lastDirectWrite, erasure);
+  }
+
+  Seed withDirect(long write, long erasure) {
+    return new Seed(id, formerLog, formerPosition, formerVersion, finished, write, erasure);
   }
 
   void encode(Encoder out) {

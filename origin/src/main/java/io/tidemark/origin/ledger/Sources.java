@@ -53,11 +53,34 @@ final class Sources {
   /** Whether the entry being applied is of an earlier release, and so must go by its rules. */
   private boolean earlier;
 
+  /** Whether an entry of this release has been applied. */
+  private boolean upgraded;
+
   private boolean seeded;
 
-  void beginEntry(int format, boolean hasSeed) {
+  /** Tells whether it is the first entry of this release. */
+  boolean beginEntry(int format, boolean hasSeed, ReplicatedState control) {
     earlier = format <= Entry.FORMAT_3;
     seeded = hasSeed;
+    if (earlier || upgraded) {
+      return false;
+    }
+    upgraded = true;
+    byName.values().forEach(source -> guessFloor(source, control));
+    return true;
+  }
+
+  /**
+   * Earlier releases noted no floors. Nothing is known to be read below a source's first stamp, or
+   * below its offset if it has had no change.
+   */
+  private void guessFloor(Source source, ReplicatedState control) {
+    long unchanged = lastChange(source.name()) < 0 ? source.offset() : -1;
+    long first =
+        control.stamps(source.name()).filter(offset -> offset >= 0).min().orElse(unchanged);
+    if (!source.name().equals(Copy.SOURCE)) {
+      coverage(source.name()).passedUnread(Math.min(first, source.offset()));
+    }
   }
 
   boolean earlier() {
@@ -425,7 +448,7 @@ final class Sources {
         lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
     setAside.encode(out);
     out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
-    out.bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(build);
+    out.bool(upgraded).bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(build);
     out.list(followed.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
   }
 
@@ -447,6 +470,7 @@ final class Sources {
       for (int left = in.count(); left > 0; left--) {
         sources.coverages.put(in.string(), Coverage.decode(in));
       }
+      sources.upgraded = in.bool();
       sources.seeded = in.bool();
       sources.formerHadNone = in.bool();
       sources.formerDroppedBy = in.varint();

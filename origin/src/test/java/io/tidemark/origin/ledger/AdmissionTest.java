@@ -235,10 +235,42 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("what release 0.2.0 passed unread is in no state that it left")
   void aSourceThatTheFormerReleasePlacedHasAFloor() {
     format = Entry.FORMAT_3;
     apply(move(-1, 999, List.of()));
+    format = 4;
+    assertThat(publish(499)).isEqualTo("stamp_before_start");
+    assertThat(publish(999)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void aWriteThatTheFormerReleaseSavedAtAStandbyMayBeDirect() {
+    format = Entry.FORMAT_3;
+    sow("follow", Cursors.none(5));
+    apply(new Proposal.FinishSeed("follow"));
+    direct(Change.increment("k", "n", 1));
+    format = 4;
+    feed(0);
+    assertThat(ledger.seed().lastDirectWrite()).isEqualTo(1);
+  }
+
+  @Test
+  void aSourceThatTheFormerReleaseStampedHasAFloor() {
+    format = Entry.FORMAT_3;
+    apply(move(-1, 999, List.of()));
+    command(new Command.Commit(draft(terms("", Map.of("t", 999L)), true), null));
+    feed(1199);
+    format = 4;
+    assertThat(publish(499)).isEqualTo("stamp_before_start");
+    assertThat(publish(999)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  @ExpectedToFail("what release 0.2.0 passed unread is in no state that it left")
+  void aSourceThatTheFormerReleasePlacedAndFedHasAFloor() {
+    format = Entry.FORMAT_3;
+    apply(move(-1, 999, List.of()));
+    feed(1199);
     format = 4;
     assertThat(publish(499)).isEqualTo("stamp_before_start");
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
@@ -25,7 +26,12 @@ record Build(Manifest manifest, List<byte[]> chunks) {
 
   /** With a {@code base} of 0, a snapshot. */
   static Build of(
-      Truth truth, Tick at, long version, Map<String, Map<String, String>> rows, long base) {
+      Truth truth,
+      Tick at,
+      long version,
+      Map<String, Map<String, String>> rows,
+      long base,
+      Cursors cursors) {
     Map<String, Map<String, String>> old = base == 0 ? Map.of() : truth.rows(base, at.position());
     var keys = new TreeSet<>(rows.keySet());
     keys.addAll(old.keySet());
@@ -61,7 +67,7 @@ record Build(Manifest manifest, List<byte[]> chunks) {
             digest(rows),
             rows.size(),
             rowBytes);
-    return new Build(new Manifest(table, lines), chunks);
+    return new Build(new Manifest(table, lines, cursors), chunks);
   }
 
   private static void addDifference(

@@ -2,6 +2,7 @@ package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Tick;
 import io.tidemark.origin.control.Hold;
@@ -80,9 +81,10 @@ final class Pipeline {
     var rows = source.apply(at.position());
     drafts.put(terms.id(), new Draft(at.position(), rows));
     Versions versions = origin.versions();
-    var builds = new ArrayList<>(List.of(Build.of(truth, at, number, rows, 0)));
+    Cursors cursors = origin.consensus().cursors(1);
+    var builds = new ArrayList<>(List.of(Build.of(truth, at, number, rows, 0, cursors)));
     for (long base : versions.history().bases(terms.rollbackOf() != 0)) {
-      builds.add(Build.of(truth, at, number, rows, base));
+      builds.add(Build.of(truth, at, number, rows, base, cursors));
     }
     var writers = new ArrayList<Chunks.Writer>();
     List<Transfer> all = builds.stream().map(Build::transfer).toList();

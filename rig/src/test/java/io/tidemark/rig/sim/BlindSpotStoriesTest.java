@@ -87,7 +87,6 @@ class BlindSpotStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("with the log at its position gone, it takes another history without an adopt")
   void awayWhileTheOriginsWentBackAndDroppedTheirLogItAwaitsAdoption() {
     canary.host.pause();
     long position = canary.health().position();
@@ -114,6 +113,8 @@ class BlindSpotStoriesTest {
     sim.runFor(ofSeconds(60));
 
     assertThat(canary.health().position()).as("%s", canary.health()).isEqualTo(position);
+    fleet.adopt();
+    sim.runUntil(() -> canary.health().position() == fleet.truth().head(), ofSeconds(100));
   }
 
   private TableView open() {

@@ -1,0 +1,32 @@
+package io.tidemark.core;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A place in the log at which an origin had started anew. Histories part only at one, and each has
+ * its own, so they tell two apart long after the log there is gone.
+ *
+ * @param after where the first batch since begins
+ * @param process a number that the origin drew as it started
+ */
+public record Restart(long after, long process) {
+  private static final int MOST = 256;
+
+  /** The latest of these and those. */
+  public static List<Restart> append(List<Restart> all, List<Restart> more) {
+    return more.isEmpty()
+        ? all
+        : Stream.concat(all.stream(), more.stream())
+            .skip(Math.max(0, all.size() + more.size() - MOST))
+            .toList();
+  }
+
+  public void encode(Encoder out) {
+    out.varint(after).i64(process);
+  }
+
+  public static Restart decode(Decoder in) {
+    return new Restart(in.varint(), in.i64());
+  }
+}

@@ -236,7 +236,7 @@ class Move:
         old, new = self.old, self.new
         self.step("follow again")
         follow = f"follow --from {old.urls}"
-        new.command(f"{follow} --reload")
+        follower = new.command(f"{follow} --reload")
         new.run(f"{follow} --until-end")
         self.step("move the connector back")
         old.connector("--group back")
@@ -248,8 +248,11 @@ class Move:
         finish_writer()
         finish_writer = self.writer(old)
         self.step("publish a backup on the old cluster")
-        new.run(f"{follow} --until-end")
+        erases = not sh(f"{old.checkout}/bin/tidemark --version").startswith("tidemark 0.1")
+        new.run(f"{follow} {'--send-erasures-back' if erases else '--until-end'}")
         new.run("backup --to /run/backup")
+        stop(follower)
+        new.command(f"{follow} --reload --drop-direct-writes")
         sources = json.loads(Path("/run/backup/backup.json").read_text())["cursors"]["sources"]
         offsets = {source["name"]: source["offset"] for source in sources}
         at = offsets.pop("tidemark.followed")

@@ -8,6 +8,6 @@
 
 **Fix.** A large batch [comes in slices](large-writes-killed-relays.md), and a child keeps them through a cut, a jump or a change of parent. A primary is not left while a batch that began in time keeps coming. A second parent is asked after 2 s of silence, or after 10 s for one slice. If the slices fail the batch's chain, the last sender is asked last.
 
-**Test.** `LargeWriteTest.aLinkThatNeverLastsForAWholeWriteStillBringsIt`, which fails without the fix. On real processes the sixteen had the write in 27 s, with 276 MB. The far region caught up in 22 s, with 50 MB for its three relays.
+**Test.** `LargeWriteTest.aLinkThatNeverLastsForAWholeWriteStillBringsIt`, which fails without the fix. On real processes the sixteen had the write in 25 s, with 271 MB. The far region caught up in 22 s, with 49 MB for its three relays.
 
 **Cost.** A child stays with a choked primary until the batch has come or has left that parent's window. A node keeps up to two unfinished batches, for five minutes.

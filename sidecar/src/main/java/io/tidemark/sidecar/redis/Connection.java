@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final int FLUSH_BYTES = 32 << 10;
   private static final int PIPELINE_BYTES = 16 << 20;
+  private static final String CROWDED =
+      "TRYAGAIN too many large commands are arriving; connect again";
+  private static final String TOO_LONG =
+      "ERR the pipeline is too long; send fewer commands before reading replies";
 
   /** A client that takes no reply for this long, while it cannot send, is waiting to send. */
   private static final int STUCK_SECONDS = 3;
@@ -79,7 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     long heldBytes = input.capacity() + session.heldBytes();
     if (open && !requests.resize(heldBytes)) {
-      replies.error("TRYAGAIN too many large commands are arriving; connect again");
+      replies.error(CROWDED);
       open = false;
     }
     replies.send(context.channel());
@@ -109,7 +113,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void refusePipeline(ChannelHandlerContext context) {
     if (open) {
       open = false;
-      replies.error("ERR the pipeline is too long; send fewer commands before reading replies");
+      boolean couldFit =
+          input.readableBytes() < PIPELINE_BYTES && requests.couldEverAdd(input.capacity());
+      replies.error(couldFit ? CROWDED : TOO_LONG);
       replies.send(context.channel());
       hangUp(context);
     }

@@ -91,7 +91,7 @@ record Census(
     boolean silent = sighting.silent(survey.nowNanos());
     // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
     boolean placed =
-        !silent && health.position() != Health.NONE && !Audience.foreign(health, logId);
+        !silent && health.position() != Health.NONE && !Audience.awaitsAdoption(health, logId);
     Long staleness = silent ? null : known(watch.logStalenessMillis(sighting, logId));
     String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();

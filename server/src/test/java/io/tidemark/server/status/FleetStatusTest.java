@@ -90,6 +90,16 @@ class FleetStatusTest {
     assertThat(status().verdict()).isEqualTo(Level.CRITICAL);
   }
 
+  @Test
+  void aSubscriberThatMayHaveAnotherHistoryOfThisLogHasNoLag() {
+    story.refresh();
+    story.actors.get("sub-0").state = Health.State.CUT_OFF;
+    story.actors.get("sub-1").state = Health.State.BEHIND;
+    story.run(Duration.ofSeconds(1));
+    assertThat(member("sub-0").lag()).isNull();
+    assertThat(member("sub-1").lag()).isNotNull();
+  }
+
   private String metrics() throws IOException {
     var metrics = new Metrics();
     new FleetMetrics(story.observer()).register(metrics);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Node;
 import io.tidemark.formats.Json;
+import io.tidemark.net.Address;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,10 +32,31 @@ public final class OneOrigin implements AutoCloseable {
   }
 
   public OneOrigin(Path dir, Duration logRetention) throws IOException {
+    this(NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()), logRetention);
+  }
+
+  /** Starts another at the addresses that this one had until it was closed. */
+  public OneOrigin replacedBy(Path dir) throws IOException {
+    Node former = node.node();
+    return new OneOrigin(
+        new NodeOptions(
+            dir.resolve("origin"),
+            former.name(),
+            former.region(),
+            former.zone(),
+            Address.parse(former.address()),
+            Address.parse(URI.create(url()).getAuthority()),
+            null,
+            List.of(),
+            null,
+            false),
+        Duration.ofHours(1));
+  }
+
+  private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {
     node =
         OriginNode.start(
-            NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
-            OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
+            options, OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
     http = new Origins(List.of(url()), null);
     http.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
   }

@@ -94,12 +94,8 @@ final class FleetSubscriber extends TableSubscriber {
 
   /** It goes on serving, as the host's own hooks may still be finishing their bids. */
   private synchronized void leaveTheCountIfSignalled() {
-    Life life = lives.running();
-    if (!closed && life != null && !life.fuse.isBlown() && Shutdown.isBySignal()) {
-      life.subscription
-          .announceLeaving()
-          .completeOnTimeout(null, LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
+    if (!closed && Shutdown.isBySignal()) {
+      lives.announceLeaving();
     }
   }
 
@@ -203,14 +199,19 @@ final class FleetSubscriber extends TableSubscriber {
 
     @Override
     public void onStopped(Health health) {
-      tell(listener -> listener.onHealth(health), List.of());
+      onHealth(health);
       listeners.forEach(ListenerThread::gap);
+    }
+
+    @Override
+    public void onHealth(Health health) {
+      tell(listener -> listener.onHealth(health), List.of());
     }
 
     @Override
     public void onResumed(Health health) {
       tell(listener -> listener.onSwitch(health.version(), health.position()), List.of());
-      tell(listener -> listener.onHealth(health), List.of());
+      onHealth(health);
     }
   }
 

@@ -5,16 +5,18 @@ import static io.tidemark.core.Health.NONE;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.io.Disk;
 import io.tidemark.net.Address;
-import io.tidemark.net.FileDisk;
 import io.tidemark.net.Fuse;
 import io.tidemark.net.Transport;
 import io.tidemark.replica.Observer;
+import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +45,11 @@ final class Life {
   Life(
       FleetSubscriber.Options options,
       Directory directory,
+      Disk disk,
       Fuse fuse,
       Observer observer,
-      @Nullable Status before)
+      @Nullable Status before,
+      @Nullable Predecessor former)
       throws IOException {
     this.fuse = fuse;
     this.before = before;
@@ -63,11 +67,12 @@ final class Life {
           new Subscription(
               transport.streamEnv(),
               transport.bulkEnv(),
-              new FileDisk(options.directory()),
+              disk,
               self,
               directory,
               options.settings(),
-              observer);
+              observer,
+              former);
     } catch (RuntimeException | Error e) {
       fuse.blow(e);
       transport.close();
@@ -87,18 +92,18 @@ final class Life {
   }
 
   Status status() {
-    return status(null);
+    return status(UnaryOperator.identity());
   }
 
-  /** With this reason in the place of its own, unless it is null. */
-  synchronized Status status(@Nullable String reason) {
+  /** With its health amended. */
+  synchronized Status status(UnaryOperator<Health> amend) {
     Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
     Replica.Counts counts = replica.counts();
     var bulk = subscription.bulk();
     return new Status(
         self,
         isReady(),
-        reason == null ? health : health.failed(reason),
+        amend.apply(health),
         fuse.isBlown() ? null : replica.upstream(),
         counts.snapshotLoads() + (before == null ? 0 : before.snapshotLoads()),
         counts.repairs() + (before == null ? 0 : before.repairs()),

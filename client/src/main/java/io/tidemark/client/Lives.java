@@ -2,17 +2,26 @@ package io.tidemark.client;
 
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Health;
+import io.tidemark.core.io.Disk;
+import io.tidemark.net.FileDisk;
 import io.tidemark.net.Fuse;
+import io.tidemark.net.Transport;
 import io.tidemark.replica.Observer;
+import io.tidemark.replica.Predecessor;
+import io.tidemark.replica.Subscription;
+import io.tidemark.replica.Succession;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +44,9 @@ final class Lives implements AutoCloseable {
   /** A life as long as this was no part of a run of failures. */
   private static final Duration LONG_LIFE = Duration.ofMinutes(10);
 
+  /** How long a failed life's workers may hold up the next, which then starts without the disk. */
+  private static final Duration DISK_PATIENCE = Duration.ofSeconds(15);
+
   private static final Duration LOOKUP_TIME = Duration.ofSeconds(15);
   static final Duration LEAVE_TIME = Duration.ofSeconds(5);
 
@@ -45,6 +57,9 @@ final class Lives implements AutoCloseable {
 
     /** Views stand still, and may show changes that were not told of. */
     void onStopped(Health health);
+
+    /** The state or the reason has changed while views stand still. */
+    void onHealth(Health health);
 
     /** Views show another life's table. */
     void onResumed(Health health);
@@ -61,10 +76,17 @@ final class Lives implements AutoCloseable {
   private volatile @Nullable Throwable obstacle;
   private volatile boolean closed;
 
+  /** Held to tell of a stopped life, and to show another in its place. */
+  private final Object telling = new Object();
+
   // Under the lock.
+  private final List<Transport> stuck = new ArrayList<>();
+  private @Nullable Life dying;
+  private long dyingNanos;
+  private boolean leaving;
+  private @Nullable Health told;
   private @Nullable Life stopped;
-  private @Nullable Health stoppedAt;
-  private long stoppedNanos;
+  private @Nullable Predecessor predecessor;
   private long replacedNanos;
   private Stall stall = new Stall();
   private @Nullable CompletableFuture<?> lookup;
@@ -76,8 +98,16 @@ final class Lives implements AutoCloseable {
     this.options = options;
     this.audience = audience;
     directory = new HttpDirectory(options.origins(), options.credentials());
-    shown = new Life(options, directory, new Fuse(this::wake), audience.observer(() -> true), null);
+    Observer observer = audience.observer(() -> true);
+    shown = new Life(options, directory, disk(), new Fuse(this::wake), observer, null, null);
     running = shown;
+  }
+
+  private Disk disk() {
+    stuck.removeIf(Transport::hasEnded);
+    List<Transport> writers = List.copyOf(stuck);
+    return new WithheldDisk(
+        new FileDisk(options.directory()), () -> writers.stream().allMatch(Transport::hasEnded));
   }
 
   void start() {
@@ -93,11 +123,6 @@ final class Lives implements AutoCloseable {
     return shown;
   }
 
-  /** Null between two lives. */
-  @Nullable Life running() {
-    return running;
-  }
-
   boolean isReady() {
     Life life = shown;
     return life.isReady() || (!life.equals(shown) && isReady());
@@ -110,18 +135,32 @@ final class Lives implements AutoCloseable {
       return status();
     }
     Throwable failure = life.fuse.cause();
-    return failure == null || closed ? status : life.status(explain(life, failure));
+    if (failure == null || closed) {
+      return status;
+    }
+    Life next = running;
+    Subscription heir = next == null || next.fuse.isBlown() ? null : next.subscription;
+    Health coming = heir == null ? null : heir.health();
+    Succession succession = heir == null ? null : heir.succession();
+    String reason = explain(life, failure, coming, succession);
+    boolean foreign = succession != null && succession.awaitsAdoption();
+    return life.status(health -> {
+      Health.State state = foreign && life.isReady() ? Health.State.CUT_OFF : health.state();
+      return (coming == null ? health : health.succeededBy(coming, state)).failed(reason);
+    });
   }
 
-  private String explain(Life life, Throwable failure) {
-    Life next = running;
+  private String explain(
+      Life life, Throwable failure, @Nullable Health coming, @Nullable Succession succession) {
     Throwable latest = obstacle;
-    String progress = next == null || next.fuse.isBlown() ? "" : next.status().health().reason();
-    return "reloading after "
-        + failure
-        + (life.isReady() ? "" : "; it has no table to serve meanwhile")
-        + (latest == null ? "" : "; the last try met " + latest)
-        + (progress.isEmpty() ? "" : "; " + progress);
+    return Stream.of(
+            "reloading after " + failure,
+            life.isReady() ? "" : "it has no table to serve meanwhile",
+            latest == null ? "" : "the last try met " + latest,
+            succession == null ? "" : succession.obstacle(),
+            coming == null ? "" : coming.reason())
+        .filter(words -> !words.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private void run() {
@@ -134,6 +173,26 @@ final class Lives implements AutoCloseable {
       } catch (Throwable e) {
         obstacle = e;
       }
+      try {
+        tellOfStopped();
+      } catch (Throwable _) {
+        // It is told on the next look.
+      }
+    }
+  }
+
+  /** A life that has stopped tells of nothing itself, though its table ages. */
+  private synchronized void tellOfStopped() {
+    synchronized (telling) {
+      if (!closed && shown.equals(stopped)) {
+        Health health = status().health();
+        if (told == null
+            || told.state() != health.state()
+            || !told.reason().equals(health.reason())) {
+          audience.onHealth(health);
+          told = health;
+        }
+      }
     }
   }
 
@@ -144,20 +203,22 @@ final class Lives implements AutoCloseable {
     } else if (life == null) {
       startIfDue(nowNanos);
     } else if (life.fuse.isBlown()) {
-      bury(life);
+      bury(life, nowNanos);
     } else if (stall.isStalled(nowNanos, life::status)) {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
     } else if (!life.equals(shown)) {
-      Health former = Objects.requireNonNull(stoppedAt);
-      long since = stoppedNanos;
       replacedNanos = nowNanos;
-      life.transport.streamEnv().loop().execute(() -> showIfPast(life, former, since));
+      life.transport.streamEnv().loop().execute(() -> showIfDue(life));
     } else if (stopped != null) {
       retire(stopped, life, nowNanos);
     }
   }
 
-  private void bury(Life life) {
+  private void bury(Life life, long nowNanos) {
+    if (!life.equals(dying)) {
+      dying = life;
+      dyingNanos = nowNanos;
+    }
     life.transport.close();
     if (!life.transport.loopsHaveEnded()) {
       return;
@@ -168,23 +229,25 @@ final class Lives implements AutoCloseable {
         stopped.free();
       }
       obstacle = null;
-      stoppedAt = life.status().health();
-      stoppedNanos = System.nanoTime();
-      audience.onStopped(status().health());
+      predecessor = life.replica.asPredecessor();
+      Health health = status().health();
+      audience.onStopped(health);
+      told = health;
       // A failure that comes from the host says nothing of how the next life will do.
-      if (failure instanceof OutOfMemoryError
-          || stoppedNanos - startedNanos > LONG_LIFE.toNanos()) {
+      if (failure instanceof OutOfMemoryError || nowNanos - startedNanos > LONG_LIFE.toNanos()) {
         pauseNanos = 0;
       }
       stopped = life;
     }
-    if (life.transport.hasEnded()) {
+    if (life.transport.hasEnded() || nowNanos - dyingNanos > DISK_PATIENCE.toNanos()) {
+      stuck.add(life.transport);
       if (!life.equals(shown)) {
         obstacle = failure;
         life.free();
       }
       log.error("stopped by a failure in one of its threads; it will reload", failure);
       pause();
+      dying = null;
       running = null;
     }
   }
@@ -208,9 +271,13 @@ final class Lives implements AutoCloseable {
     Status before = former.status();
     long formerBytes = former.table.memoryBytes();
     try {
-      var life = new Life(options, directory, fuse, observer, before);
+      var life = new Life(options, directory, disk(), fuse, observer, before, predecessor);
       running = life;
       life.table.shareCap(formerBytes, makeRoom);
+      life.subscription.report(() -> status().health());
+      if (leaving) {
+        var _ = life.subscription.announceLeaving();
+      }
     } finally {
       if (running == null) {
         pause();
@@ -237,23 +304,20 @@ final class Lives implements AutoCloseable {
   }
 
   /** On the life's loop, between two of its events. Reads never go back. */
-  private void showIfPast(Life life, Health former, long stoppedAtNanos) {
-    if (closed || life.equals(shown) || !life.isReady()) {
+  private void showIfDue(Life life) {
+    Succession succession = life.subscription.succession();
+    if (closed
+        || life.equals(shown)
+        || (succession != null && !succession.isDue())
+        || !life.isReady()) {
       return;
     }
     Health health = life.status().health();
-    boolean past =
-        former.logId() == null
-            || (former.logId().equals(health.logId())
-                && health.version() >= former.version()
-                && health.position() >= former.position());
-    long stoppedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stoppedAtNanos);
-    long staleMillis = health.logStalenessMillis();
-    if (past || (staleMillis != Health.NONE && staleMillis < stoppedMillis)) {
+    synchronized (telling) {
       shown = life;
       audience.onResumed(health);
-      log.info("reloaded, and serving again from position {}", health.position());
     }
+    log.info("reloaded, and serving again from position {}", health.position());
   }
 
   /** Views of a replaced table have their lifetime, and its scans as long as memory allows. */
@@ -267,12 +331,36 @@ final class Lives implements AutoCloseable {
     }
   }
 
+  /** Leaves the fleet's count for good, but goes on serving. */
+  synchronized void announceLeaving() {
+    leaving = true;
+    Life life = running;
+    if (life != null && !life.fuse.isBlown()) {
+      life.subscription
+          .announceLeaving()
+          .completeOnTimeout(null, LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    if (isUnheard()) {
+      Farewell.say(options, directory, status());
+    }
+  }
+
+  /** Whether a reload has left it with no parent to report to. */
+  private boolean isUnheard() {
+    Life life = running;
+    return life == null
+        || life.fuse.isBlown()
+        || (!life.equals(shown) && life.replica.upstream() == null);
+  }
+
   /** Leaves the fleet if it can, and frees every table. */
   @Override
   public synchronized void close() throws Exception {
     closed = true;
     wake();
     Life life = running;
+    boolean unheard = isUnheard();
     shown.hide();
     try {
       if (life != null && !life.fuse.isBlown()) {
@@ -286,6 +374,9 @@ final class Lives implements AutoCloseable {
         if (each != null && each.fuse.isBlown() && each.transport.loopsHaveEnded()) {
           each.free();
         }
+      }
+      if (unheard) {
+        Farewell.say(options, directory, status());
       }
     }
   }

@@ -112,6 +112,25 @@ public record Health(
     return saying("", Problem.Kind.FAILURE.of(why));
   }
 
+  /** The same table in this state, with what its successor has fetched, refused and is loading. */
+  public Health succeededBy(Health next, State now) {
+    return new Health(
+        now,
+        logId,
+        version,
+        position,
+        stalenessMillis,
+        verifiedPosition,
+        outdated,
+        next.downloaded,
+        next.rejected,
+        activity,
+        next.loadingAt,
+        logStalenessMillis,
+        leftBehind,
+        problems);
+  }
+
   private Health saying(String doing, List<Problem> all) {
     return new Health(
         state,

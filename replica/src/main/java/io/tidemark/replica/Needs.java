@@ -112,7 +112,7 @@ final class Needs {
     Served served = parts.served();
     long version = goal(catalog, target);
     if (!table.loaded()) {
-      return routes.snapshot(version);
+      return target.startsAt(catalog, version) ? routes.snapshot(version) : null;
     }
     if (served.foreign()) {
       // A catalog from disk can be older than the checkpoint, and invite it back to a log that is

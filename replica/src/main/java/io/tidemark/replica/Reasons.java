@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** Puts into words whatever keeps a replica from being simply live, the gravest first. */
 final class Reasons {
+  static final String FOREIGN =
+      "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";
+
   private static final Duration UNVERIFIED = Duration.ofSeconds(10);
 
   private Reasons() {}
@@ -55,7 +58,7 @@ final class Reasons {
       return "";
     }
     if (served.foreign()) {
-      return "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";
+      return FOREIGN;
     }
     if (served.block() == Served.Block.MEMORY_FULL) {
       return "the table has reached its memory cap, so changes are not applied";

@@ -91,7 +91,7 @@ public final class Replica {
       Chunks chunks,
       Table table,
       Disk disk,
-      String name,
+      Target target,
       ReplicaSettings settings,
       Pacer budget,
       Observer observer) {
@@ -104,7 +104,7 @@ public final class Replica {
             settings,
             budget,
             observer,
-            new Target.ByRollout(name),
+            target,
             parts -> new Checkpoints(parts, disk, feed::keepLogAfter, feed::syncLog));
     feed.keepFormerLog(replica::readsFormerLog, replica.parts.served()::freshAsOfNanos);
     return replica;
@@ -337,6 +337,12 @@ public final class Replica {
   /** Whether it has caught up once, or has given up waiting for a source. */
   public boolean ready() {
     return standing.facts().ready();
+  }
+
+  /** Once its loop has ended: what its host was last shown, or null if it has never served. */
+  public @Nullable Predecessor asPredecessor() {
+    Health health = health();
+    return readiness.ready() && health.logId() != null ? new Predecessor(parts, health) : null;
   }
 
   /** When its position was last known to be the head of the origins' own history. */

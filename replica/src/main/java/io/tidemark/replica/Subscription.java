@@ -13,6 +13,8 @@ import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A whole subscriber, short of real sockets: what the library and the simulator both run. */
 public final class Subscription {
@@ -23,6 +25,19 @@ public final class Subscription {
   private final Bulk bulk;
   private final Follower follower;
   private final Replica replica;
+  private final @Nullable Succession succession;
+
+  /** Starts the first one of a process. */
+  public Subscription(
+      Env streamEnv,
+      Env bulkEnv,
+      Disk disk,
+      Node self,
+      Directory directory,
+      Settings settings,
+      Observer observer) {
+    this(streamEnv, bulkEnv, disk, self, directory, settings, observer, null);
+  }
 
   /** Starts it. The stream's loop becomes the table's writer. */
   public Subscription(
@@ -32,7 +47,9 @@ public final class Subscription {
       Node self,
       Directory directory,
       Settings settings,
-      Observer observer) {
+      Observer observer,
+      @Nullable Predecessor former) {
+    var target = new Target.ByRollout(self.name(), former);
     var table = new Table(settings.table(), streamEnv.clock());
     var budget = new Pacer(streamEnv, settings.replica().stagingCores());
     bulk = new Bulk(budget.paced(bulkEnv), disk.folder("chunks"), self, settings.bulk());
@@ -40,16 +57,19 @@ public final class Subscription {
         new Follower(streamEnv, disk.folder("log"), self, directory, bulk, settings.stream());
     replica =
         Replica.subscribing(
-            streamEnv,
-            follower,
-            bulk,
-            table,
-            disk,
-            self.name(),
-            settings.replica(),
-            budget,
-            observer);
-    follower.report(this::health);
+            streamEnv, follower, bulk, table, disk, target, settings.replica(), budget, observer);
+    succession = former == null ? null : new Succession(former, replica.parts(), target);
+    report(this::health);
+  }
+
+  /** Sets what the origins are told, which is its own health at first. */
+  public void report(Supplier<Health> health) {
+    follower.report(health);
+  }
+
+  /** Null if it has no predecessor. */
+  public @Nullable Succession succession() {
+    return succession;
   }
 
   /** The replica's health, with the problems of the other parts. */

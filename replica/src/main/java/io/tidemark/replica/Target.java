@@ -25,8 +25,25 @@ sealed interface Target {
   /** Whether another history may be given up for this catalog's. */
   boolean adopts(Catalog catalog);
 
+  /** Whether a replica with no table may load this version. */
+  default boolean startsAt(Catalog catalog, long version) {
+    return true;
+  }
+
   /** A subscriber's: whichever version the rollout gives its name. */
-  record ByRollout(String name) implements Target {
+  record ByRollout(String name, @Nullable Predecessor former) implements Target {
+    ByRollout(String name) {
+      this(name, null);
+    }
+
+    /** A table that the host could not be shown would only take the room of the one that it has. */
+    @Override
+    public boolean startsAt(Catalog catalog, long version) {
+      return former == null
+          || former.leadsTo(catalog, version)
+          || (former.isForeignTo(catalog) && adopts(catalog));
+    }
+
     @Override
     public long wanted(Catalog catalog) {
       return catalog.versionFor(name);

@@ -44,6 +44,10 @@ final class Trail {
     return index >= 0 && points.get(index).position() == position ? points.get(index) : null;
   }
 
+  synchronized @Nullable Point last() {
+    return points.isEmpty() ? null : points.getLast();
+  }
+
   synchronized @Nullable Point after(long position) {
     int index = firstAfter(position);
     return index < points.size() ? points.get(index) : null;

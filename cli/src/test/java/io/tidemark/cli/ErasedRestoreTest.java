@@ -12,12 +12,15 @@ import io.tidemark.core.Change;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -152,6 +155,26 @@ class ErasedRestoreTest {
     }
   }
 
+  @Test
+  void anEraseThatIsSentAgainDoesNotUndoItsLifting() throws IOException {
+    Path backup = backUp();
+    send(former, "erasures-0", 0, "erase", "ann");
+    send(former, "erasures-0", 1, "erase", "bob");
+    write(former, Change.unerase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      restored.write(
+          """
+          {"source": "erasures-0", "after": -1, "through": 1,
+           "changes": [{"op": "erase", "key": "ann", "offset": 0},
+                       {"op": "erase", "key": "bob", "offset": 1}]}\
+          """);
+      assertThat(erasures(restored, restored.head()).size()).as("standing").isEqualTo(1);
+      send(restored, "erasures-0", 2, "erase", "ann");
+      assertThat(erasures(restored, restored.head()).size()).as("standing").isEqualTo(2);
+    }
+  }
+
   private void awaitFold() throws IOException {
     int all = erasures(former, former.head()).annals().occasions().size();
     await().until(() -> erasures(former, 0).annals().occasions().size() == all);
@@ -273,6 +296,30 @@ class ErasedRestoreTest {
       list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(out); // As 0.2.0's is read.
     }
     assertThat(former.run(plan).json().path("erasures_complete").asBoolean()).isFalse();
+  }
+
+  @Test
+  void aBackupOfRelease020LosesOnlyTheCopiesThatNameAnErasedKey() throws Exception {
+    write(former, Change.erase("ann"));
+    awaitFold();
+    setAside(former, 0, "ann lives in Oslo");
+    setAside(former, 1, "bob lives in Rome");
+    Path backup = backUp();
+    ErasureList list = erasures(former, former.head());
+    var old = new ByteArrayOutputStream();
+    list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(old); // As 0.2.0's is read.
+    Files.write(backup.resolve("erasures.bin"), old.toByteArray());
+    String sum =
+        HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(old.toByteArray()));
+    Path sums = backup.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replaceAll("\\w+(?=  erasures)", sum));
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup));
+      assertThat(restored.call(Call.get("/v1/set-aside")).toString())
+          .doesNotContain("Oslo")
+          .contains("Rome");
+    }
   }
 
   @Test

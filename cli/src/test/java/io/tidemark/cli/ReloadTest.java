@@ -407,6 +407,16 @@ class ReloadTest {
   }
 
   @Test
+  void aTableThatHoldsTheStandbysOwnWritesIsTakenAsOnTheWayBack() throws IOException {
+    standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
+    publish("good", 1);
+    ok(reload(link.url()));
+    publish("next", 1);
+    ok(reload(link.url()));
+    awaitRow("next", 1);
+  }
+
+  @Test
   void aRecordThatIsReplayedDuringAReloadBesideAConnectorIsAppliedOnce() throws IOException {
     primary.write(
         """

@@ -114,11 +114,6 @@ public record Cursors(
           name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, without);
     }
 
-    /** With no copy of any record that it has set aside. */
-    public Source redacted() {
-      return redacted(Unusable::hasCopy);
-    }
-
     /** With no copy of these. */
     public Source redacted(Predicate<Unusable> which) {
       List<Unusable> bare = waiting.stream().map(w -> which.test(w) ? w.redacted() : w).toList();

@@ -3,20 +3,27 @@ package io.tidemark.publish;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.TestLedger;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Log;
+import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.erasure.EarlierErasures;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +77,38 @@ class RetentionEdgeTest {
   }
 
   @Test
+  void directErasuresOfRelease020StopCountingWhileTheirLogLasts() {
+    var member = new TestLedger();
+    long seq = 0;
+    for (Change change :
+        List.of(Change.erase("a"), Change.delete("b"), Change.erase("c"), Change.unerase("c"))) {
+      var claim = new Claim.Numbered("w", ++seq, 0);
+      var save = new Proposal.Save(claim, List.of(Write.of(List.of(change))), false, List.of());
+      member.ledger.apply(seq, new Entry(new UUID(1, 2), 0, 5, List.of(save), 3));
+    }
+    var log =
+        new Log() {
+          @Override
+          public long after() {
+            return 0;
+          }
+
+          @Override
+          public Iterator<Batch> batches(long after, long through) {
+            return member.batches.stream().skip(after).iterator();
+          }
+        };
+    assertThat(EarlierErasures.skip(log, 0, 4)).isEqualTo(2);
+    assertThat(EarlierErasures.skip(log, 3, 4)).as("its log is gone").isEqualTo(3);
+    assertThat(EarlierErasures.skip(log, 0, 1)).isZero();
+
+    member.apply(new Proposal.OnlyErasures(0, 1));
+    assertThat(member.ledger.lastChanges()).as("later ones have come").containsEntry("", 4L);
+    member.apply(new Proposal.OnlyErasures(2, 4));
+    assertThat(member.ledger.lastChanges()).containsEntry("", 2L);
+  }
+
+  @Test
   void aStampIsRefusedExactlyWhenAChangeThatItLacksIsGone() {
     var random = new Random(Seed.fresh());
     int refused = 0;
@@ -100,6 +139,15 @@ class RetentionEdgeTest {
           () -> Seam.locate(stamp, log, log.after, log.head(), known, new Job());
       if (first < log.after) {
         assertThatThrownBy(locate::get).hasMessageContaining("is gone");
+        long lastGone =
+            log.changes.stream()
+                .filter(change -> change.source().isEmpty() && change.position() <= log.after)
+                .mapToLong(Logged::position)
+                .max()
+                .orElse(0);
+        if (lastGone > stamp.at()) {
+          assertThatThrownBy(locate::get).hasMessageContaining("up to position " + lastGone + ",");
+        }
         refused++;
       } else {
         assertThat(locate.get().first()).isEqualTo(first);

@@ -5,8 +5,11 @@ import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.cli.Failure;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Unusable;
+import io.tidemark.publish.erasure.HashedMentions;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,18 +160,23 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
   }
 
   /**
-   * A hash cannot be looked for in a set-aside record, so none keeps its copy if a key was erased
-   * since, or if release 0.2.0 gave the cursors and may not have looked yet.
+   * No set-aside record keeps its copy if a key was erased since. Release 0.2.0 may not yet have
+   * looked for its own erased keys in them, so that is done here.
    */
   private static Restoration with(
       String id, BackupFolder.Checked checked, ErasureList list, String caveat) {
-    Cursors cursors = checked.backup().cursors();
     ErasureList own = checked.erasures();
-    boolean unsought = own != null && own.position() > 0 && own.annals().since() == own.position();
-    if (unsought || list.entries().anyMatch(key -> key.position() == SINCE)) {
-      cursors =
-          cursors.withSources(cursors.sources().stream().map(Cursors.Source::redacted).toList());
+    Predicate<Unusable> bare;
+    if (list.entries().anyMatch(key -> key.position() == SINCE)) {
+      bare = Unusable::hasCopy;
+    } else if (own != null && own.position() > 0 && own.annals().since() == own.position()) {
+      bare = new HashedMentions(own)::mayName;
+    } else {
+      bare = _ -> false;
     }
+    Cursors cursors = checked.backup().cursors();
+    cursors =
+        cursors.withSources(cursors.sources().stream().map(one -> one.redacted(bare)).toList());
     return new Restoration(id, cursors, list, caveat);
   }
 }

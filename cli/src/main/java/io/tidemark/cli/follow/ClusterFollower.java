@@ -183,15 +183,13 @@ final class ClusterFollower {
     try {
       copying.copy(upstream.look(), state.position(), false);
       long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
-      if (!options.dropDirectWrites()) {
-        tables.requireNoDirectWrites(taken);
-      }
+      long direct = options.dropDirectWrites() ? 0 : tables.lastDirectWriteSince(taken);
       Map<String, Long> stamped = stampByOffsets(state);
       reloadingByOffsets = stamped != null;
       reloading =
           new FutureTask<>(() -> {
             try {
-              tables.publish(state, at, stamped);
+              tables.publish(state, at, stamped, direct);
               return null;
             } finally {
               release(state);

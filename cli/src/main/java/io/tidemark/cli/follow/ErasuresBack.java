@@ -12,14 +12,8 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Cursors;
-import io.tidemark.core.Limits;
 import io.tidemark.core.Tags;
-import io.tidemark.formats.JsonStreams;
-import io.tidemark.formats.Lines;
-import io.tidemark.formats.RowBuilder;
-import io.tidemark.formats.RowJson;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,8 +28,6 @@ import java.util.stream.Collectors;
  * for in this cluster's log and in both tables.
  */
 record ErasuresBack(Upstream upstream, Origins origins) {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
-
   /**
    * @param sent how many keys were changed there
    * @param unknown how many may still differ, as only their hashes are left
@@ -131,19 +123,13 @@ record ErasuresBack(Upstream upstream, Origins origins) {
 
   private static Map<Key, Tags> rows(Origins cluster, long at, Predicate<byte[]> wanted)
       throws IOException {
-    Call export = WholeLines.counted(Call.get("/v1/export")).query("at", at).patience(PATIENCE);
     var rows = new HashMap<Key, Tags>();
-    var row = new RowBuilder(Limits.OVERFULL_ROW_BYTES);
-    try (Reply reply = cluster.open(export)) {
-      Lines.forEach(
-          WholeLines.of(cluster, export, reply),
-          (_, bytes, offset, length) -> {
-            byte[] key = JsonStreams.whole(bytes, offset, length, in -> RowJson.readRow(in, row));
-            if (wanted.test(key)) {
-              rows.put(Key.of(key), row.tags());
-            }
-          });
-    }
+    ExportedRows.at(cluster, at)
+        .forEach((key, tags) -> {
+          if (wanted.test(key)) {
+            rows.put(Key.of(key), tags);
+          }
+        });
     return rows;
   }
 }

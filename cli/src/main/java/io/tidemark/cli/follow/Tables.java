@@ -88,8 +88,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
    *
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
+   * @param direct the position of the last write made here that it must not drop; or 0
    */
-  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets) throws IOException {
+  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets, long direct)
+      throws IOException {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
     Long published = upstream.publishedMillis(upstream.look(), state.version());
@@ -97,6 +99,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     try (var file = new NamelessFile()) {
       if (published == null || !download(state, file.path())) {
         return;
+      }
+      if (direct > 0) {
+        requireSameRows(file.path(), at, direct);
       }
       Upstream.Look look = upstream.look();
       Upstream.requireLog(state.log(), look.log());
@@ -174,13 +179,19 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     }
   }
 
-  /** Fails if the next table would drop changes that only this cluster has. */
-  void requireNoDirectWrites(Taken taken) {
+  /** The position of the last write with no source that was made here since that table; or 0. */
+  long lastDirectWriteSince(Taken taken) {
     long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
-    if (last > taken.at()) {
+    return last > taken.at() ? last : 0;
+  }
+
+  /** A table that equals this cluster's drops nothing, as on the way back from an upgrade. */
+  private void requireSameRows(Path table, long at, long direct) throws IOException {
+    if (Taken.read(origins).served() == 0
+        || !ExportedRows.in(table).digest().equals(ExportedRows.at(origins, at).digest())) {
       throw new Failure(
-          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table lacks them, unless release 0.2.0 copied them from there. Send them there too, or give them up: run this once with --reload --drop-direct-writes --until-end"
-              .formatted(last));
+          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table differs from its own, so it may lack them. Send there any that it lacks, or give them up. Then run this once with --reload --drop-direct-writes --until-end"
+              .formatted(direct));
     }
   }
 

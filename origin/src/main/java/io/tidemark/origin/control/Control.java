@@ -57,6 +57,10 @@ public record Control(
         if (next.equals(releases)) {
           yield this;
         }
+        // Not for an earlier release's commits: its snapshots of them have every stamp whole.
+        if (c.premises() != null) {
+          next = new Releases(next.history().folded(), next.wave());
+        }
         Control added = adding(c.version().snapshot(), next, now);
         // Last, as the ledger then changes.
         new Entrance(history(), context.gate()).pass(c);

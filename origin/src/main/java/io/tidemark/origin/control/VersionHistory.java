@@ -78,7 +78,6 @@ public record VersionHistory(List<Published> all) {
           .findFirst()
           .ifPresent(versions::remove);
     }
-    foldStamps(versions);
     return new VersionHistory(List.copyOf(versions));
   }
 
@@ -86,7 +85,8 @@ public record VersionHistory(List<Published> all) {
    * A thousand stamps of ten thousand sources would fill the heap. One stays whole only while its
    * build can be served, itself or through rollbacks.
    */
-  private static void foldStamps(List<Published> versions) {
+  VersionHistory folded() {
+    var versions = new ArrayList<>(all);
     var restored = new HashSet<Long>();
     var later = new HashMap<String, Long>();
     for (int i = versions.size() - 1; i >= 0; i--) {
@@ -103,6 +103,7 @@ public record VersionHistory(List<Published> all) {
         basis.offsets().forEach((source, offset) -> later.merge(source, offset, Math::max));
       }
     }
+    return new VersionHistory(List.copyOf(versions));
   }
 
   VersionHistory map(UnaryOperator<Published> change) {

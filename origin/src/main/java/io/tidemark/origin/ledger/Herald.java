@@ -111,7 +111,9 @@ final class Herald {
   }
 
   void encode(Encoder out) {
-    told.cursors().encode(out);
+    // The rest of the book depends on whether this member began from an earlier release's snapshot.
+    Cursors book = told.cursors();
+    new Cursors(book.position(), book.sources(), List.of()).encode(out);
     for (Moved moved : List.of(sources, writers, bookmarks)) {
       out.list(moved.quiet, (name, to) -> to.string(name));
     }

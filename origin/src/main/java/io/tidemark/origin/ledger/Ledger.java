@@ -101,7 +101,9 @@ public final class Ledger {
     for (int i = 0; i < outcomes.length; i++) {
       if (proposals.get(i) instanceof Proposal.Save save) {
         Outcome settled = settle(save.claim(), entry);
-        if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
+        if (settled == null && save.unscreened() && seed != null) {
+          settled = Seed.UNFINISHED;
+        } else if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
           settled = new Replays(sources, control).settle(resolve, save.parts());
         } else if (settled == null && save.claim() instanceof Claim.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
@@ -142,6 +144,7 @@ public final class Ledger {
             case Proposal.Ticketed _ -> Proposal.Ticketed.LATE;
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());
+            case Proposal.OnlyErasures only -> discount(only);
             case Proposal.Sow sow -> sow(sow);
             case Proposal.FinishSeed finish -> finishSeed(finish.id());
             case Proposal.Proof proof -> prove(proof);
@@ -254,6 +257,11 @@ public final class Ledger {
 
   private Outcome redact(List<Long> ids) {
     sources.redact(Set.copyOf(ids));
+    return new Outcome.Answered(index, new byte[0]);
+  }
+
+  private Outcome discount(Proposal.OnlyErasures only) {
+    sources.discount(only.after(), only.through());
     return new Outcome.Answered(index, new byte[0]);
   }
 

@@ -19,9 +19,20 @@ public sealed interface Proposal {
    *
    * @param separate whether a part at fault is left out, rather than refusing them all
    * @param faults the parts that the leader has taken out
+   * @param unscreened whether its origin knew of no finished seed, and so of nothing that a restore
+   *     withholds. A log that has a seed refuses it
    */
-  record Save(Claim claim, List<Write> parts, boolean separate, List<Receipt.Fault> faults)
-      implements Proposal {}
+  record Save(
+      Claim claim,
+      List<Write> parts,
+      boolean separate,
+      List<Receipt.Fault> faults,
+      boolean unscreened)
+      implements Proposal {
+    public Save(Claim claim, List<Write> parts, boolean separate, List<Receipt.Fault> faults) {
+      this(claim, parts, separate, faults, false);
+    }
+  }
 
   /**
    * A write that the leader turned down. It still goes through the ledger, which alone knows
@@ -65,6 +76,12 @@ public sealed interface Proposal {
 
   /** Drops the copies of the set-aside records with these ids, which go on waiting without. */
   record Redact(List<Long> ids) implements Proposal {}
+
+  /**
+   * Says that the changes with no source in this stretch, which release 0.2.0 saved, are all
+   * erasures.
+   */
+  record OnlyErasures(long after, long through) implements Proposal {}
 
   /** Starts a {@link Seed} in an empty log, or adds more of its cursors. */
   record Sow(String id, UUID formerLog, Cursors cursors, long version) implements Proposal {
@@ -117,7 +134,7 @@ public sealed interface Proposal {
   default void encode(Encoder out) {
     switch (this) {
       case Save p -> {
-        p.claim.encode(out.u8(0));
+        p.claim.encode(out.u8(p.unscreened ? 91 : 0));
         out.list(p.parts, Write::encode).bool(p.separate).list(p.faults, Receipt.Fault::encode);
       }
       case Decline p -> {
@@ -136,6 +153,7 @@ public sealed interface Proposal {
       }
       case Retire p -> out.u8(5).string(p.source);
       case Redact p -> out.u8(70).list(p.ids, (id, to) -> to.varint(id));
+      case OnlyErasures p -> out.u8(71).varint(p.after).varint(p.through);
       case Sow p -> {
         p.cursors.encode(out.u8(32).string(p.id).uuid(p.formerLog));
         out.varint(p.version);
@@ -147,10 +165,15 @@ public sealed interface Proposal {
   }
 
   static Proposal decode(Decoder in) {
-    return switch (in.u8()) {
-      case 0 ->
+    int kind = in.u8();
+    return switch (kind) {
+      case 0, 91 ->
           new Save(
-              Claim.decode(in), in.list(Write::decode), in.bool(), in.list(Receipt.Fault::decode));
+              Claim.decode(in),
+              in.list(Write::decode),
+              in.bool(),
+              in.list(Receipt.Fault::decode),
+              kind == 91);
       case 1 -> new Decline(Claim.decode(in), Outcome.Refused.decodeWithoutFaults(in));
       case 90 -> new Decline(Claim.decode(in), Outcome.Refused.decodeFields(in));
       case 2 -> new OpenWriter(0);
@@ -161,6 +184,7 @@ public sealed interface Proposal {
       case 60 -> new Ticketed(in.string(), decode(in));
       case 5 -> new Retire(in.string());
       case 70 -> new Redact(in.list(Decoder::varint));
+      case 71 -> new OnlyErasures(in.varint(), in.varint());
       case 30 -> new Sow(in.string(), in.uuid(), Cursors.decode(in));
       case 32 -> new Sow(in.string(), in.uuid(), Cursors.decode(in), in.varint());
       case 31 -> new FinishSeed(in.string());

@@ -66,6 +66,8 @@ final class Sources {
       return false;
     }
     upgraded = true;
+    // An earlier release's snapshot has none, so a member that has replayed its entries keeps none.
+    coverages.clear();
     byName.values().forEach(source -> guessFloor(source, control));
     return true;
   }
@@ -331,6 +333,13 @@ final class Sources {
     boolean replay = !earlier && !plain && write.offsets().getFirst() <= offset(write.source());
     return new Write(
         write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
+  }
+
+  /** Stops counting a stretch of changes with no source, unless a later one has come. */
+  void discount(long after, long through) {
+    if (lastChanges.remove("", through) && after > 0) {
+      lastChanges.put("", after);
+    }
   }
 
   /** The highest offset at which a source has had a change; -1 if there is none. */

@@ -154,7 +154,9 @@ final class RowCheck implements AutoCloseable {
         return decline(fault, List.of());
       }
     }
-    return faults.isEmpty() ? save : new Proposal.Save(save.claim(), kept, true, faults);
+    return faults.isEmpty()
+        ? save
+        : new Proposal.Save(save.claim(), kept, true, faults, save.unscreened());
   }
 
   /** Names each record at fault, so that the feed can set them all aside at once. */

@@ -37,13 +37,14 @@ class BasisTest {
     VersionHistory history = VersionHistory.EMPTY;
     for (long number = 1; number <= 50; number++) {
       var terms = new Terms("", 0, false, false, new Basis(0, stamp(number), 0, ""));
-      history = history.add(version(number, terms, Published.Status.RETIRED));
+      history = history.add(version(number, terms, Published.Status.RETIRED)).folded();
       if (number == 10) {
         history = history.replace(version(number, terms, Published.Status.LIVE));
       }
     }
     history = history.replace(history.get(10).orElseThrow().with(Published.Status.RETIRED, 0, ""));
-    history = history.add(version(51, new Terms("", 10, false, false), Published.Status.LIVE));
+    history =
+        history.add(version(51, new Terms("", 10, false, false), Published.Status.LIVE)).folded();
 
     for (Published version : history.all().subList(0, 49)) {
       Basis basis = version.terms().basis();

@@ -172,6 +172,20 @@ class CursorsTest {
   }
 
   @Test
+  void aSeededLogRefusesAWriteThatWasScreenedBeforeItsSeed() {
+    var screened = (Proposal.Save) numbered("w", 1, 1, ONE);
+    var early = new Proposal.Save(screened.claim(), screened.parts(), false, List.of(), true);
+    assertThat(new TestLedger().refusal(early)).isNull();
+
+    var log = new TestLedger();
+    log.apply(new Proposal.Sow("a", FORMER, Cursors.none(9)), new Proposal.FinishSeed("a"));
+    assertThat(log.refusal(early)).isEqualTo(Reason.SEEDING);
+    assertThat(log.refusal(screened)).isNull();
+    assertThat(log.refusal(early)).as("a retry of what is saved").isNull();
+    assertThat(log.ledger.head()).isEqualTo(1);
+  }
+
+  @Test
   void aLogWithAChangeTakesNoSeed() {
     var log = new TestLedger();
     log.apply(numbered("w", 1, 1, ONE));

@@ -9,6 +9,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.origin.control.ControlState;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -48,6 +49,29 @@ class ReleasedLedgerTest {
   void itsSnapshotOpensWhole() throws IOException {
     ledger.restore(released("snapshot"));
     assertSameState();
+  }
+
+  @Test
+  void itsEntriesAndItsSnapshotOfThemLeadToOneState() throws IOException {
+    for (Entry entry : Decoder.whole(released("entries"), in -> in.list(Entry::decode))) {
+      ledger.apply(ledger.index() + 1, entry);
+    }
+    var loaded = new Ledger(1, new ControlState(), new TestLedger());
+    loaded.restore(released("snapshot"));
+    for (Ledger each : List.of(ledger, loaded)) {
+      each.apply(each.index() + 1, new Entry(null, 0, 5, List.of()));
+    }
+    assertThat(ledger.snapshot()).isEqualTo(loaded.snapshot());
+  }
+
+  @Test
+  void theHolesOfItsSeedAreForgottenAsInItsSnapshot() {
+    var source = new Cursors.Source("t-0", "", 9, 3, 0, false, "", "", List.of());
+    var sources = new Sources();
+    sources.beginEntry(Entry.FORMAT_3, false, new ControlState());
+    sources.seed(Cursors.none(7).withSources(List.of(source)), 0);
+    sources.beginEntry(Entry.FORMAT_3 + 1, true, new ControlState());
+    assertThat(sources.coverage("t-0").isHole(5)).isFalse();
   }
 
   @Test

@@ -40,7 +40,7 @@ public record Seam(Stamp stamp, long first, long last) {
           "position %d is in the future: the log's head is %d".formatted(stamp.at(), head));
     }
     if (stamp.offsets() == null && stamp.at() < logAfter) {
-      throw gone("position " + stamp.at(), logAfter);
+      throw gone("position " + stamp.at(), logAfter, "");
     }
     Map<String, Long> offsets = stamp.offsets();
     if (offsets == null) {
@@ -86,7 +86,11 @@ public record Seam(Stamp stamp, long first, long last) {
           axis.equals(Stamp.POSITIONS)
               ? "position %d (--at, for the changes that have no source)".formatted(stamp.at())
               : "offset %d of the source %s".formatted(stamp.end(axis), quote(axis)),
-          logAfter);
+          logAfter,
+          axis.equals(Stamp.POSITIONS)
+              ? ". If this build has those up to position %d, or they were only erasures that release 0.2.0 saved, give that as --at"
+                  .formatted(search.lastGone)
+              : "");
     }
     return new Seam(stamp, search.first, Math.max(search.first, search.last));
   }
@@ -102,11 +106,17 @@ public record Seam(Stamp stamp, long first, long last) {
     private long first;
     private long last;
 
+    /**
+     * Once all is seen, the position of the last change with no source that the log has dropped.
+     */
+    private long lastGone;
+
     Search(Stamp stamp, long logAfter, long head, Map<String, Long> lastChanges) {
       this.stamp = stamp;
       this.logAfter = logAfter;
       this.head = head;
       first = head;
+      lastGone = lastChanges.getOrDefault(Stamp.POSITIONS, 0L);
       lastChanges.forEach((axis, place) -> {
         if (place > stamp.end(axis)) {
           open.add(axis);
@@ -130,6 +140,9 @@ public record Seam(Stamp stamp, long first, long last) {
       for (Write write : batch.writes()) {
         if (after >= logAfter && !write.changes().isEmpty()) {
           long previous = write.firstPlace(after) - 1 - write.gap();
+          if (write.source().isEmpty()) {
+            lastGone = Math.min(lastGone, previous);
+          }
           if (previous <= stamp.end(write.source())) {
             open.remove(write.source());
           }
@@ -139,15 +152,16 @@ public record Seam(Stamp stamp, long first, long last) {
     }
   }
 
-  private static RefusedException gone(String what, long logAfter) {
+  private static RefusedException gone(String what, long logAfter, String otherwise) {
     return new RefusedException(
         "log_gone",
-        "the log after %s is gone: %s. Build again from a newer cut"
+        "the log after %s is gone: %s. Build again from a newer cut%s"
             .formatted(
                 what,
                 logAfter > 0
                     ? "it is kept only after position " + logAfter
-                    : "this log starts from a later state of a former one"));
+                    : "this log starts from a later state of a former one",
+                otherwise));
   }
 
   public static String quote(String source) {

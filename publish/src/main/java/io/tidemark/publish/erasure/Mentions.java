@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,11 +42,15 @@ final class Mentions {
   }
 
   boolean names(Unusable record) {
+    return anyText(record, this::hasWord);
+  }
+
+  static boolean anyText(Unusable record, Predicate<String> test) {
     return record.hasCopy()
         && Stream.of(record.key(), record.value(), record.message().getBytes(UTF_8))
             .filter(Objects::nonNull)
             .flatMap(bytes -> Stream.of(latin(bytes), unescaped(bytes)).distinct())
-            .anyMatch(this::hasWord);
+            .anyMatch(test);
   }
 
   private boolean hasWord(String text) {
@@ -64,7 +69,7 @@ final class Mentions {
     return false;
   }
 
-  private static boolean isEdge(String text, int at) {
+  static boolean isEdge(String text, int at) {
     return at == 0
         || at == text.length()
         || !isWord(text.charAt(at - 1))

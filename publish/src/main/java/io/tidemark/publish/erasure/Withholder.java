@@ -17,6 +17,7 @@ import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,8 +33,13 @@ public final class Withholder {
   private final LateReplays replays;
   private final Supplier<@Nullable Seed> seed;
 
-  /** With no entries, as only its secret and what it withholds are needed. */
-  private volatile @Nullable ErasureList list;
+  private volatile @Nullable Known known;
+
+  /**
+   * @param list with no entries, as only its secret and what it withholds are needed
+   * @param lifted the withheld keys whose erasure was lifted
+   */
+  private record Known(ErasureList list, Set<KeyHash> lifted) {}
 
   public Withholder(BuildSite site, Supplier<@Nullable Seed> seed) {
     this.site = site;
@@ -44,8 +50,14 @@ public final class Withholder {
   /** Reads the stored list, once there is a finished seed. Blocks, and is safe to repeat. */
   public void load() {
     Seed started = seed.get();
-    if (list == null && started != null && started.finished()) {
-      list = new StoredErasures(site, new Job()).at(0).withoutKeys();
+    if (known == null && started != null && started.finished()) {
+      ErasureList list = new StoredErasures(site, new Job()).at(0);
+      Set<KeyHash> lifted =
+          list.annals().withheld().screens().stream()
+              .flatMap(screen -> screen.keys().keySet().stream())
+              .filter(key -> list.erasedAt(key) == ErasureList.NOT_ERASED)
+              .collect(Collectors.toUnmodifiableSet());
+      known = new Known(list.withoutKeys(), lifted);
     }
   }
 
@@ -73,13 +85,16 @@ public final class Withholder {
 
   /** A change keeps its place, by which the sender is told of faults, but does nothing. */
   private @Nullable Proposal filter(Proposal.Save save, String sender, long first) {
-    if (seed.get() == null) {
-      return save;
+    Seed started = seed.get();
+    if (started == null || !started.finished()) {
+      // This origin may be behind a restore, or one may end before the write is saved.
+      return new Proposal.Save(save.claim(), save.parts(), save.separate(), save.faults(), true);
     }
-    ErasureList loaded = list;
-    if (loaded == null) {
+    Known read = known;
+    if (read == null) {
       return site.erasures().state().list() == null ? save : null;
     }
+    ErasureList loaded = read.list();
     Withheld withheld = loaded.annals().withheld();
     if (!withheld.reaches(sender, first)) {
       return save;
@@ -98,6 +113,9 @@ public final class Withholder {
           if (!withheld.isSure(key, sender, offset)) {
             doubtful.add(offset);
           }
+        } else if (read.lifted().contains(key) && withheld.isSure(key, sender, offset)) {
+          // An erase that was lifted later, perhaps by a write that nobody sends again.
+          changes.set(i, Change.delete(change.key()));
         }
       }
       parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));

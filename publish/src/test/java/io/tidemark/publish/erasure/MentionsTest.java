@@ -3,7 +3,10 @@ package io.tidemark.publish.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.Unusable;
+import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +15,11 @@ class MentionsTest {
     var record = new Unusable(0, 0, 1, "malformed", "", null, value.getBytes(UTF_8));
     var mentions = new Mentions(Stream.of(record));
     mentions.seek(key.getBytes(UTF_8));
+    ErasureList none = ErasureList.empty(new UUID(1, 2));
+    var erased = new ErasureList.Entry(none.hasher().of(key.getBytes(UTF_8)), 1);
+    assertThat(new HashedMentions(none.with(List.of(erased), 1)).mayName(record))
+        .as("by its hash")
+        .isEqualTo(mentions.names(record));
     return mentions.names(record);
   }
 

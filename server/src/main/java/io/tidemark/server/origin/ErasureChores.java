@@ -9,6 +9,8 @@ import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.erasure.EarlierErasures;
 import io.tidemark.publish.erasure.ListKeeper;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ final class ErasureChores {
   private final Path imported;
   private List<?> seen = mark(Erasures.NONE);
   private int renewalsLeft;
+  private volatile boolean discounted;
 
   /** {@code imported} is where release 0.1 kept its Raft log. */
   ErasureChores(BuildSite site, Consensus consensus, Disk journal, Path imported) {
@@ -59,7 +62,23 @@ final class ErasureChores {
             keeper.foldIfDue();
           }
         });
+    chores.every(LOOK_EVERY, "look for erasures of release 0.2.0", this::discountEarlier);
     chores.every(pace.plus(LOOK_EVERY), "clear erased rows from Raft's files", this::clear);
+  }
+
+  private void discountEarlier() {
+    if (discounted || !consensus.isLeader() || !consensus.caughtUp()) {
+      return;
+    }
+    long last = consensus.lastChanges().getOrDefault(Stamp.POSITIONS, 0L);
+    long before = last;
+    if (last > 0 && site.erasures().state().last() > 0) {
+      before = EarlierErasures.skip(site.log(), site.catalog().logAfter(), last);
+    }
+    discounted = before == last;
+    if (!discounted) {
+      consensus.submit(new Proposal.OnlyErasures(before, last), DEADLINE);
+    }
   }
 
   /** A new list counts too, as set-aside records lose their copies just before it. */

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -42,6 +46,28 @@ class RetentionTest {
     story.runUntil(() -> story.catalog().logAfter() > first.position());
     assertThat(story.catalog().logAfter()).isEqualTo(story.head - 10 * Story.RETENTION.toSeconds());
     assertThat(story.control().retainedManifests()).doesNotContain(first.manifest());
+  }
+
+  @Test
+  void onlyACommitOfThisReleaseFoldsOldStamps() {
+    var basis = new Basis(0, Map.of("t", 5L), 0, "");
+    story.publish(new Terms("", 0, false, true, basis));
+    story.refresh();
+    story.run(AGED);
+    story.refresh();
+    story.run(AGED);
+    story.refresh();
+    assertThat(story.version(1).snapshot()).isNull();
+    assertThat(story.version(1).terms().basis()).as("as in 0.2.0's snapshot").isEqualTo(basis);
+
+    var delta = new Transfer(new ChunkId(1, 0, 0, 0), 4, story.head, 100);
+    var next =
+        new NewVersion(
+            5, story.replicated(0), List.of(delta), 5, 500, new Terms("", 0, false, true));
+    story.apply(
+        new Command.Commit(
+            next, new Premises(story.head, 4, Set.of(), false, Set.of(), false, null)));
+    assertThat(story.version(1).terms().basis()).isEqualTo(basis.folded(Map.of()));
   }
 
   private void closeGap(long end) {

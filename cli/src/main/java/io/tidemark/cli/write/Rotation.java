@@ -116,6 +116,12 @@ final class Rotation {
     }
     if (mark.offset() == 0) {
       requireNoCopyOfFinished(copy);
+      // A rotation that leaves a plain copy leaves the original too.
+      if (self == null && !copy.isPacked() && nothingShowsWhatCameLast()) {
+        throw new Doubt(
+            "the file that was followed as %s is gone, and none of it was saved, so its lines may be missing before %s. Put it back. Or save the rotated files with `tidemark write`, oldest first, and then %s"
+                .formatted(folder.path, copy, ANEW));
+      }
     }
     if (self != null && feeds.of(self).startsWithAllOf(feed)) {
       var doubt =
@@ -163,11 +169,14 @@ final class Rotation {
 
   /** Whether nothing shows that the oldest file left is the current one, and not a later one. */
   private boolean mayHaveMissedFiles(FeedFile oldest, List<FeedFile> chain) {
-    return !survey.isWatched()
+    return nothingShowsWhatCameLast()
         && !mark.telling()
         && !survey.finished.isEmpty()
-        && survey.finished.stream().allMatch(spot -> spot.file() == null)
         && chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
+  }
+
+  private boolean nothingShowsWhatCameLast() {
+    return !survey.isWatched() && survey.finished.stream().allMatch(spot -> spot.file() == null);
   }
 
   private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {

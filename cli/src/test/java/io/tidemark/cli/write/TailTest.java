@@ -426,6 +426,20 @@ class TailTest extends FeedStory {
     assertAllSavedOnce();
   }
 
+  @Test
+  void aFileThatWasRemovedBeforeItsFirstLineWasSavedIsAskedAbout() throws IOException {
+    followFor(10);
+    stop();
+    append(feed, "lost");
+    Files.move(feed, rotated(2));
+    append(rotated(1), "a");
+    append(feed, "b");
+    Files.delete(rotated(2));
+
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+    assertThat(saved).isEmpty();
+  }
+
   /** The print is the one that release 0.2.0 noted for these two lines. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

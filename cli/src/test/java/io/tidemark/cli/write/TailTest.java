@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TailTest extends FeedStory {
   static LongStream seeds() {
@@ -428,6 +429,20 @@ class TailTest extends FeedStory {
 
   @Test
   void aFileThatWasRemovedBeforeItsFirstLineWasSavedIsAskedAbout() throws IOException {
+    removeUnsavedFile();
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the folder looks just as after one rotation with gzip")
+  void soIsOneThatLeavesOnlyACompressedFile() throws IOException {
+    removeUnsavedFile();
+    pack(rotated(1));
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+  }
+
+  private void removeUnsavedFile() throws IOException {
     followFor(10);
     stop();
     append(feed, "lost");
@@ -435,9 +450,6 @@ class TailTest extends FeedStory {
     append(rotated(1), "a");
     append(feed, "b");
     Files.delete(rotated(2));
-
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
-    assertThat(saved).isEmpty();
   }
 
   /** The print is the one that release 0.2.0 noted for these two lines. */

@@ -74,6 +74,7 @@ final class Checkpoints implements Keeper {
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
   private @Nullable ChunkId manifest;
   private long position = Health.NONE;
+  private long keptVersion;
 
   /** What {@link Served#appliedBytes} was at that position, or would have been. */
   private long appliedBytes;
@@ -144,6 +145,13 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
+  public Catalog.@Nullable Transfer checkpointOf(long version) {
+    return manifest == null || position == Health.NONE || keptVersion != version
+        ? null
+        : new Catalog.Transfer(manifest, 0, position, 0);
+  }
+
+  @Override
   public void fetching(Download download) {
     lastDownload = download.stored();
     retain();
@@ -162,6 +170,7 @@ final class Checkpoints implements Keeper {
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loadedAt;
+      keptVersion = table.version();
       appliedBytes = bytesAt;
       keepLogFor(position);
     } else if (step.kind() == Step.Kind.SNAPSHOT && !busy) {
@@ -279,6 +288,7 @@ final class Checkpoints implements Keeper {
               } else if (error == null) {
                 manifest = id;
                 position = at;
+                keptVersion = version;
                 appliedBytes = bytesAt;
                 problem = "";
                 lastServed.checkpointed(logId, version);

@@ -1,11 +1,13 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Problem;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Hears what a replica loads, so as to keep what a restart or a peer will need. */
 interface Keeper {
@@ -19,6 +21,11 @@ interface Keeper {
 
   default LastServed lastServed() {
     return LastServed.NONE;
+  }
+
+  /** The checkpoint, if it is of this version of the served history. */
+  default @Nullable Transfer checkpointOf(long version) {
+    return null;
   }
 
   default void fetching(Download download) {}

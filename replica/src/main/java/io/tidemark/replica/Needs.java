@@ -22,15 +22,17 @@ final class Needs {
   private final Table table;
   private final Outcomes outcomes;
   private final Admission admission;
+  private final Keeper keeper;
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
 
-  Needs(ReplicaParts parts, Outcomes outcomes, Admission admission, LastServed lastServed) {
+  Needs(ReplicaParts parts, Outcomes outcomes, Admission admission, Keeper keeper) {
     this.admission = admission;
     this.parts = parts;
     this.table = parts.table();
     this.outcomes = outcomes;
-    this.lastServed = lastServed;
+    this.keeper = keeper;
+    this.lastServed = keeper.lastServed();
     this.leftovers = new DeltasOnDisk(parts);
   }
 
@@ -148,11 +150,20 @@ final class Needs {
     Step own = routes.snapshot(table.version());
     BitSet damaged = parts.integrity().damaged();
     if (own == null || parts.served().logIsGone(catalog) || damaged.cardinality() == Shards.COUNT) {
-      return routes.snapshot(wanted);
+      Step whole = routes.snapshot(wanted);
+      return whole != null || own != null ? whole : fromCheckpoint(damaged);
     }
     return parts.integrity().searching()
         ? null
         : Step.repair(table.version(), own.transfer(), damaged);
+  }
+
+  /** The origins keep no snapshot of a retired version, so a host that stays on one has its own. */
+  private @Nullable Step fromCheckpoint(BitSet damaged) {
+    Catalog.Transfer kept = keeper.checkpointOf(table.version());
+    return kept != null && outcomes.usable(kept) && parts.integrity().digestsHold()
+        ? Step.repair(table.version(), kept, damaged)
+        : null;
   }
 
   /** What can be done now for a version whose turn has not come. */

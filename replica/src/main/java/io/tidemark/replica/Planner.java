@@ -54,7 +54,7 @@ final class Planner {
     this.keeper = keeper;
     this.outcomes = new Outcomes(parts);
     this.admission = new Admission(parts);
-    this.needs = new Needs(parts, outcomes, admission, keeper.lastServed());
+    this.needs = new Needs(parts, outcomes, admission, keeper);
   }
 
   /** Loads the checkpoint before anything else is planned. */

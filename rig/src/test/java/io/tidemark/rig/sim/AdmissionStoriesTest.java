@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -8,6 +9,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
@@ -93,6 +95,34 @@ class AdmissionStoriesTest {
     until(() -> ready() && host().health().version() == 3);
     assertThat(reviewed).containsExactly(1L, 2L, 3L);
     assertThat(host().subscription().replica().counts().snapshotLoads()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHostThatIsLeftOnARetiredVersionRepairsRotFromItsCheckpoint(int kept) {
+    start();
+    if (kept == 2) {
+      refresh();
+      sim.runFor(ofSeconds(30));
+    }
+    fleet.isolate(List.of(host()));
+    bad.add(kept + 1L);
+    refresh();
+    fleet.healNetwork();
+    until(() -> host().health().reason().contains("vetoed"));
+    sim.runFor(ofSeconds(30));
+    assertThat(fleet.catalog().version(kept).map(Catalog.Version::snapshot)).isEmpty();
+
+    for (int repairs = 1; repairs <= 2; repairs++) {
+      var rows = fleet.truth().rows(kept);
+      var keys = rows.keySet().stream().filter(key -> rows.get(key).size() > 1).toList();
+      host().reader().rot(keys.get(keys.size() - repairs)); // It rots no key twice.
+      until(() -> host().health().state() == DIVERGED);
+      until(() -> host().health().state() == LIVE);
+      assertThat(host().subscription().replica().counts().repairs()).isEqualTo(repairs);
+      sim.runFor(ofSeconds(30));
+    }
+    assertThat(host().health().version()).isEqualTo(kept);
   }
 
   /** With so little log between them that the deltas are the cheaper way. */

@@ -8,7 +8,7 @@
 
 **Fix:** In a row that lacks an earlier change, an overwrite that is a replay or has a reused offset goes by the log.
 
-**Tried and dropped:** Leaving such records out was weighed. If the job did read one, the earlier write would then be applied over it.
+**Tried and dropped:** Leaving such records out was weighed. If the job did read one, the earlier write would then be applied over it. The first fix doubted every change of a write that began with a reused offset; an independent test showed that this cost the corrections of up to a whole poll.
 
 **Test:** `UnreadRecordsTest`, on a lost record and on a replay through two builds.
 

@@ -93,6 +93,22 @@ class UnreadRecordsTest {
   }
 
   @Test
+  void aRecordPastTheReusedOffsetsKeepsItsCorrectionThoughOneWriteHoldsBoth() throws IOException {
+    optOutDirectly();
+    feed(1, "other", "lost");
+    move(1, 0, "\"rewind\": true, \"generation\": 0, \"changes\": []");
+    String reused = set("user", "consent", "no", ", \"offset\": 1");
+    move(
+        0,
+        2,
+        "\"changes\": [%s, %s]".formatted(reused, set("user", "own", "2", ", \"offset\": 2")));
+
+    Outcome published = publish(row("no", "corrected"), 3, "--wait");
+    assertThat(published.code()).as(published.err()).isZero();
+    assertThat(origin.rows()).singleElement().asString().contains("\"own\":\"corrected\"");
+  }
+
+  @Test
   void aReplayThatTheJobSkipsDoesNotEndAnEarlierWrite() throws IOException {
     optOutDirectly();
     move(0, 1, "\"changes\": [], \"unusable\": [{\"offset\": 1, \"error\": \"bad_change\"}]");

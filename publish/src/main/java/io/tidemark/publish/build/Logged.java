@@ -20,7 +20,8 @@ public record Logged(long position, String source, long offset, boolean late, Ch
       for (int i = 0; i < write.changes().size(); i++) {
         if (++position > after && position <= through) {
           long offset = write.source().isEmpty() ? position : write.offsets().get(i);
-          boolean late = !write.source().isEmpty() && write.gap() < 0;
+          boolean late =
+              !write.source().isEmpty() && offset < write.offsets().getFirst() - write.gap();
           visitor.accept(
               new Logged(position, write.source(), offset, late, write.changes().get(i)));
         }

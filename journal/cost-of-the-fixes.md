@@ -1,0 +1,9 @@
+# What the fixes of 0.3.0 cost
+
+81529f17 against 9d193e5a, in turn on one idle 32-core machine, three runs each. docs/benchmarks.md has the command and the figures.
+
+- Freshness did not move, with relay faults or with the leader killed. The one run of 68 ms waited 58 s in all for its host's processors, against 3 to 39 s in the others.
+- A 10% refresh of 300 MB went from 3.5-4.4 s to 5.1-5.9 s. The likely cause is the hashing of kept rows, which alone was measured at 0.45 s for 400 MB unpaced; a subscriber does it on half a core.
+  It was not isolated.
+- A subscriber went from 6.3-7.5% of a core to 7.9-8.6%. A write is now drafted before it is linked. That was not isolated either.
+- The `Writer`'s throughput was not timed: the command for it was given a wrong flag, and printed its usage.

@@ -101,6 +101,11 @@ public final class Bulk implements Chunks, AutoCloseable {
     return site.traffic.received(from);
   }
 
+  /** Whether the disk is known to lack part of this manifest, which it may once have had whole. */
+  public boolean isIncomplete(ChunkId manifest) {
+    return site.incomplete.contains(manifest);
+  }
+
   /** What is wrong with the disk; null if nothing is. */
   public @Nullable String problem() {
     return site.disk.problem();

@@ -234,6 +234,11 @@ final class Holdings {
       waiting.forEach((index, bytes) -> receive(index, bytes, () -> {}));
     }
     if (loaded) {
+      if (manifest == null || stored.cardinality() < size()) {
+        site.incomplete.add(id);
+      } else {
+        site.incomplete.remove(id);
+      }
       List.copyOf(downloads).forEach(download -> download.advance(manifest));
     }
     trimUnstored();
@@ -247,6 +252,7 @@ final class Holdings {
   void close() {
     List.copyOf(downloads).forEach(OpenDownload::abandon);
     shelf.close();
+    site.incomplete.remove(id);
   }
 
   private void hold(Manifest found, byte[] bytes) {

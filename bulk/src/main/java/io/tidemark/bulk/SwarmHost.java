@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
@@ -7,7 +8,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** What all swarms of one node share. */
@@ -24,6 +27,10 @@ final class SwarmHost {
   final DownloadLimits intake;
   final Uploader uploader;
   final Admission admission;
+
+  /** The manifests of which the disk is known to lack something. Safe on any thread. */
+  final Set<ChunkId> incomplete = ConcurrentHashMap.newKeySet();
+
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;
   private List<Node> tree = List.of();

@@ -133,7 +133,7 @@ class SicknessTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FAILING_DISK", "LOSSY_LINK"})
+  @EnumSource(names = {"FAILING_DISK", "STALLING_DISK", "LOSSY_LINK"})
   void aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp(Sickness sickness) {
     strikeTheThirdLeader(seed, sickness);
   }
@@ -240,6 +240,20 @@ class SicknessTest {
     for (int size : new int[] {3, 5}) {
       var fleet = new Fleet(174, size).settle();
       endure(fleet, fleet.leader(), Sickness.LOSSY_LINK);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a link is judged by its late pulses, whether or not writes wait")
+  void aSlightlyLossyLeaderStaysWhileWritesArePrompt() {
+    var fleet = new Fleet(1, 3).settle();
+    long term = fleet.term();
+    fleet.leader().loss = 0.02;
+    for (int tenth = 0; tenth < 300; tenth++) {
+      if (fleet.worstMillisOver(ofMillis(100)) >= 2 * HEALTHY_MILLIS) {
+        return;
+      }
+      assertThat(fleet.term()).as("the term, with no slow write yet").isEqualTo(term);
     }
   }
 

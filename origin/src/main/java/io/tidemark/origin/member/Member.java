@@ -127,7 +127,7 @@ public final class Member implements Peers.Local {
         feed.children(),
         problem(),
         consensus.sick(),
-        keeper.stored(),
+        keeper.intact(),
         consensus.spareBytes());
   }
 

@@ -114,7 +114,7 @@ public final class Origin {
             loops.control.clock(), Roster.MAX_NODES, () -> state.control().roster().nodes());
     peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
-    versions = new OriginVersions(state, proposer, tables, peers, loops.control);
+    versions = new OriginVersions(state, proposer, tables, bulk, peers, loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::spareBytes);
     cutter =

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ public final class ChunkKeeper {
   private static final Duration RETRY = Duration.ofSeconds(2);
 
   private final Env env;
-  private final Chunks chunks;
+  private final Bulk chunks;
   private final Headstarts headstarts;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
@@ -113,5 +114,10 @@ public final class ChunkKeeper {
   /** The manifests whose chunks are all durable here. Safe on any thread. */
   public Set<ChunkId> stored() {
     return Set.copyOf(stored);
+  }
+
+  /** Those of them that are not known to have been damaged since. Safe on any thread. */
+  public Set<ChunkId> intact() {
+    return stored.stream().filter(id -> !chunks.isIncomplete(id)).collect(Collectors.toSet());
   }
 }

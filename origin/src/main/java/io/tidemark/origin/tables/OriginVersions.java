@@ -2,6 +2,7 @@ package io.tidemark.origin.tables;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
@@ -22,6 +23,8 @@ import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.replica.ExactState;
 import io.tidemark.store.Scan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Versions} on a real origin. */
 public record OriginVersions(
-    ControlState state, CommandSender proposer, OriginTables tables, Peers peers, Env env)
+    ControlState state,
+    CommandSender proposer,
+    OriginTables tables,
+    Bulk bulk,
+    Peers peers,
+    Env env)
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
@@ -44,6 +52,9 @@ public record OriginVersions(
 
   /** The longest that a commit waits for the first table to load: well inside its chunks' hold. */
   private static final Duration FIRST_LOAD = REPLICATION_LIFETIME.dividedBy(2);
+
+  /** How long a damaged copy is given to be made good, by a peer or by a disk that recovers. */
+  private static final Duration REPAIR = Duration.ofSeconds(20);
 
   /** Time enough to load or copy the largest table. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
@@ -170,9 +181,17 @@ public record OriginVersions(
   public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests) {
     Command take = carrying(shipment.name(), manifests);
     var renewAt = new AtomicLong();
+    var intactAt = new AtomicLong(nanos());
     return poll(
             "a majority of the origins to store the chunks",
             () -> {
+              if (manifests.stream().noneMatch(bulk::isIncomplete)) {
+                intactAt.set(nanos());
+              } else if (nanos() - intactAt.get() > REPAIR.toNanos()) {
+                throw new UncheckedIOException(
+                    new IOException(
+                        "this origin's disk damaged the table before a majority had it: try again"));
+              }
               CompletableFuture<?> held = completedFuture(null);
               if (nanos() >= renewAt.get()) {
                 renewAt.set(nanos() + REPLICATION_LIFETIME.toNanos() / 10);

@@ -10,6 +10,6 @@ its full 30 minutes for a majority. The builder also went on saying that it had 
 **Fix.** An origin no longer claims a manifest while it knows that part of it is missing. A copy to a majority fails once the builder's own has been
 incomplete for 20 s. Nothing is committed by then. Fresh snapshots and erasure lists are copied by the same code.
 
-**Test.** `DamagedBuildStoriesTest`. Its first case fails without the fix. No test shows the withdrawn claim alone.
+**Test.** `DamagedBuildStoriesTest`. Its first case fails without the fix. Seed 169 passes at bc1b56aa with the fix applied. No test shows the withdrawn claim alone.
 
 **Cost.** A publish also fails, and must be run again, if the builder's disk cannot read the build for 20 s while it is copied.

@@ -10,7 +10,9 @@
 
 **Tried and dropped.** The same exception for choked links sent the lead round when all links were choked, since a member seems well while it only follows: 3 more terms in 40 s, where the test allows 1.
 One extra try alone still failed that test in 11 of 20 seeds. To tell the two apart, a follower would have to measure what its link could carry.
+Forgetting vain changes after 1.5 s of calm, not 5, replaced the third choked leader, but failed that test for both kinds of choked link.
 
 **Test.** `SicknessTest.aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp`. `soIsAChokedOne` is expected to fail. The first fails with the fix taken out.
+Its stalling disk was dropped when the story was made harder. It is back, and passes.
 
 **Cost.** None.

@@ -24,16 +24,20 @@ public final class Losses {
   private Losses() {}
 
   /**
-   * The lost hosts for which the next wave waits; none if they are too few to blame the version.
+   * The lost hosts for which the next wave waits; none if they are too few to blame the version. A
+   * rollback waits for none, since the version that it undoes may be what harms them.
    *
    * @param answered those that were seen to answer reads during this rollout, which are lost if
    *     they report and no longer answer
    */
-  public static List<String> of(Wave wave, Roster roster, Survey survey, Set<String> answered) {
+  public static List<String> of(Control control, Wave wave, Survey survey, Set<String> answered) {
+    if (control.releases().rolling().orElseThrow().terms().rollbackOf() != 0) {
+      return List.of();
+    }
     Rollout rollout = wave.rollout();
     Set<String> canaries = Set.copyOf(wave.canaries());
     List<String> hosts =
-        roster.nodes(Role.SUBSCRIBER).stream()
+        control.roster().nodes(Role.SUBSCRIBER).stream()
             .map(Node::name)
             .filter(name -> !canaries.contains(name) && !wasGone(name, wave, survey))
             .toList();
@@ -53,12 +57,11 @@ public final class Losses {
     return lost.size() > (usual + MARGIN) * reached.size() ? lost : List.of();
   }
 
-  /** Whether it has left, or fell silent before it had the version. */
+  /** Whether it has left, or was not heard to have the version before it fell silent. */
   private static boolean wasGone(String name, Wave wave, Survey survey) {
     Sighting last = survey.sightings().get(name);
-    return last != null
-        && (last.report().leaving()
-            || (last.silent(survey.nowNanos())
-                && last.report().health().downloaded() < wave.version()));
+    return last == null
+        || last.report().leaving()
+        || (last.silent(survey.nowNanos()) && last.report().health().downloaded() < wave.version());
   }
 }

@@ -70,7 +70,7 @@ final class RolloutPilot implements Decider {
     } else {
       done =
           (impatient || wavePassed(wave, audience, elapsed))
-              && Losses.of(wave, control.roster(), survey, answered).isEmpty();
+              && Losses.of(control, wave, survey, answered).isEmpty();
     }
     return done && !wave.held()
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))

@@ -55,7 +55,7 @@ public final class Rollouts {
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
       rollout = wave.rollout();
-      lost = survey.settled(counted) ? Losses.of(wave, control.roster(), survey, Set.of()) : lost;
+      lost = survey.settled(counted) ? Losses.of(control, wave, survey, Set.of()) : lost;
       Audience canaries = audience.reachedBy(rollout);
       held =
           wave.held()

@@ -166,6 +166,27 @@ class RolloutTest {
   }
 
   @Test
+  void hostsThatDiedBeforeTheOriginsRestartedHoldNothingUp() {
+    Story story = serving(6);
+    List.of("sub-1", "sub-2").forEach(name -> story.actors.get(name).silent = true);
+    story.newLeader();
+    for (int night = 0; night < 10; night++) {
+      story.refresh();
+    }
+  }
+
+  @Test
+  void aRollbackGoesOnThoughItsWavesLoseHosts() {
+    Story story = serving(200);
+    story.refresh();
+    story.rollback(1);
+    story.runUntil(() -> story.catalog().rollout().share() > 0);
+    story.run(Duration.ofSeconds(1));
+    story.everServed(3).forEach(name -> story.actors.get(name).silent = true);
+    story.runUntil(() -> story.catalog().live() == 3);
+  }
+
+  @Test
   void canariesThatHaveNoRoomAreReplacedUntilOneHas() {
     Story story = serving(20);
     story.publish();

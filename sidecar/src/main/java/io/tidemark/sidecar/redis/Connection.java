@@ -4,10 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.tidemark.client.Subscriber;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.MemoryBudget;
@@ -30,6 +31,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** A client that takes no reply for this long, while it cannot send, is waiting to send. */
   private static final int STUCK_SECONDS = 3;
+
+  private static final int LINGER_SECONDS = 3;
 
   private final ReplyBuffer replies;
   private final MemoryBudget.Share requests;
@@ -125,7 +128,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     dropInput();
     requests.release();
     readOn(context, true);
-    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> linger(context));
+  }
+
+  /** Closing with input unread resets the connection, and the client may lose the last reply. */
+  private static void linger(ChannelHandlerContext context) {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.closeOutbound();
+    } else if (context.channel() instanceof DuplexChannel socket) {
+      socket.shutdownOutput();
+    }
+    Future<?> last = context.executor().schedule(() -> context.close(), LINGER_SECONDS, SECONDS);
+    context.channel().closeFuture().addListener(_ -> last.cancel(false));
   }
 
   private void dropInput() {

@@ -259,6 +259,21 @@ class RedisServerTest {
   }
 
   @Test
+  @Timeout(30)
+  void aClientThatGoesOnSendingAfterARefusalStillReadsIt(@TempDir Path dir) throws IOException {
+    publish();
+    Path socket = dir.resolve("redis.sock");
+    try (var _ = new RedisServer(table, socket.toString(), null, false);
+        var link = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
+      Channels.newOutputStream(link)
+          .write(("*1\r\n$999999999999\r\n" + "PING\r\n".repeat(500_000)).getBytes(UTF_8));
+      assertThat(Channels.newInputStream(link).readAllBytes())
+          .asString(UTF_8)
+          .startsWith("-ERR Protocol error");
+    }
+  }
+
+  @Test
   void aUnixSocketIsTakenOnlyFromTheDead(@TempDir Path dir) throws Exception {
     Path socket = dir.resolve("redis.sock");
     var address = UnixDomainSocketAddress.of(socket);

@@ -89,7 +89,7 @@ public final class OneOrigin implements AutoCloseable {
     http.call(Call.post("/v1/changes").json(json.getBytes(UTF_8)));
   }
 
-  long head() {
+  public long head() {
     return call(Call.get("/v1/status")).get("head").asLong();
   }
 

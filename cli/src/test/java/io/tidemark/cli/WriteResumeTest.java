@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +135,59 @@ class WriteResumeTest extends WriteStory {
     assertThat(saved()).isEqualTo(3);
     assertThat(origin.run("write", feed, "--resume").code()).isOne();
     assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  void aResumeGoesOnAfterTheLongestRunAtAnyPath() throws Exception {
+    origin.run("write", append(feed, 2));
+    Path copy = Files.copy(append(feed, 3), dir.resolve("copy"));
+    assertThat(origin.run("write", copy, "--resume").code()).isZero();
+    assertThat(origin.run("write", append(feed, 4), "--resume").code()).isZero();
+    assertThat(saved()).isEqualTo(9);
+
+    assertThat(origin.run("write", append(copy, 1), "--resume").code()).isOne();
+    assertThat(saved()).isEqualTo(9);
+  }
+
+  @Test
+  void theFirstBytesOfAResumedFileAreRepeatedOnlyOnRequestAndLeaveItsPlace() throws Exception {
+    origin.run("write", append(feed, 2));
+    Path first = Files.copy(feed, dir.resolve("first"));
+    origin.run("write", append(feed, 3), "--resume");
+    assertThat(origin.run("write", first).err()).contains("--again");
+    assertThat(origin.run("write", first, "--again").code()).isZero();
+    assertThat(saved()).isEqualTo(7);
+
+    assertThat(origin.run("write", append(feed, 1), "--resume").code()).isZero();
+    assertThat(saved()).isEqualTo(8);
+  }
+
+  @Test
+  void resumesOfSeveralLengthsAtOnceSaveEachLineOnce() throws Exception {
+    origin.run("write", append(feed, 2));
+    var copies = new ArrayList<Path>();
+    for (int i = 0; i < 4; i++) {
+      copies.add(Files.copy(append(feed, 1), dir.resolve("copy" + i)));
+    }
+    copies.stream()
+        .map(copy ->
+            CompletableFuture.supplyAsync(
+                () -> origin.run("write", copy, "--resume"), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(saved()).isEqualTo(6);
+  }
+
+  @Test
+  void filesThatShareOnlyTheirFirstLineAreAllSaved() throws Exception {
+    for (int day = 0; day < 8; day++) {
+      Path file =
+          Files.write(
+              append(dir.resolve("day" + day), 1), increments(19, day), StandardOpenOption.APPEND);
+      assertThat(origin.run("write", file).code()).isZero();
+    }
+    assertThat(saved()).isEqualTo(160);
   }
 
   private List<String> increments(int count, int seed) {

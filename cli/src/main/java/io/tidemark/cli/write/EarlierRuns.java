@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last run with increments at each path, and with each first change. A finished run's own
@@ -20,12 +21,16 @@ final class EarlierRuns {
   private static final int BOOKMARKS = 256;
 
   /**
-   * @param bookmark the run's own, which says how much of it was saved
-   * @param whole the progress at its end
+   * @param bookmark the one that the run moves, which says how much of it was saved
+   * @param whole see {@link Forerunner#whole}
    */
-  record Earlier(long key, String bookmark, Progress whole, Sketch sketch) {
+  record Earlier(long key, String bookmark, @Nullable Progress whole, Sketch sketch) {
     String toText() {
-      var out = new Encoder().i64(key).string(bookmark).string(whole.toNote());
+      var out =
+          new Encoder()
+              .i64(key)
+              .string(bookmark)
+              .optional(whole, (end, to) -> to.string(end.toNote()));
       sketch.encode(out);
       return Base64.getEncoder().encodeToString(out.toBytes());
     }
@@ -35,7 +40,10 @@ final class EarlierRuns {
           Base64.getDecoder().decode(text),
           in ->
               new Earlier(
-                  in.i64(), in.string(), Progress.fromNote(in.string()), Sketch.decode(in)));
+                  in.i64(),
+                  in.string(),
+                  in.optional(end -> Progress.fromNote(end.string())),
+                  Sketch.decode(in)));
     }
   }
 
@@ -60,11 +68,9 @@ final class EarlierRuns {
   }
 
   /** Call it before the run saves anything, as it may be killed just after. */
-  void add(String bookmark, Spool input) throws IOException {
-    var tally = new Progress.Tally();
-    input.replay(tally);
+  void add(String bookmark, @Nullable Progress whole, Spool input) throws IOException {
     Sketch sketch = Sketch.of(input);
-    keys.forEach(key -> add(new Earlier(key, bookmark, tally.progress(), sketch)));
+    keys.forEach(key -> add(new Earlier(key, bookmark, whole, sketch)));
   }
 
   private void add(Earlier run) {

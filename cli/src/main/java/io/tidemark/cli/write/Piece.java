@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param end the mark after them
  * @param bad what is wrong with the line at that mark
  * @param torn whether that line is the last, and has no line feed yet
+ * @param reach the offset before which no whole line is left after these, unless one is bad
  */
-record Piece(List<Sender.Line> lines, Mark end, @Nullable FormatException bad, boolean torn) {
+record Piece(
+    List<Sender.Line> lines, Mark end, @Nullable FormatException bad, boolean torn, long reach) {
   /**
    * @param ended whether the producer has gone on to another file
    */
@@ -37,6 +39,11 @@ record Piece(List<Sender.Line> lines, Mark end, @Nullable FormatException bad, b
       line += block.bytes()[taken++] == '\n' ? 1 : 0;
     }
     Mark end = taken == 0 ? mark : feed.moved(mark, mark.offset() + taken, line);
-    return new Piece(lines, end, bad, bad != null && block.bytes()[block.length() - 1] != '\n');
+    return new Piece(
+        lines,
+        end,
+        bad,
+        bad != null && block.bytes()[block.length() - 1] != '\n',
+        mark.offset() + block.bytes().length);
   }
 }

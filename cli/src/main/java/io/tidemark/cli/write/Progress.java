@@ -5,15 +5,18 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import java.io.IOException;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The note of a run that has not finished.
+ * The note of a run that has not finished, or that has resumed a {@link Forerunner}.
  *
  * @param line the last that is saved
  * @param hash of the changes up to there; empty in a note of release 0.2.0
  * @param increments whether those changes may hold one, and so cannot safely be saved again
  */
 record Progress(long line, OptionalLong hash, boolean increments) {
+  private static final String ENDED = " ended";
+
   /** Hashes an input's changes as they pass. */
   static final class Tally implements Spool.Visitor {
     private final Encoder encoded = new Encoder();
@@ -47,6 +50,15 @@ record Progress(long line, OptionalLong hash, boolean increments) {
 
   String toNote() {
     return line + " " + hash.orElseThrow() + " " + increments;
+  }
+
+  /** For a resumed run that has saved all of its input. */
+  String toEndedNote() {
+    return toNote() + ENDED;
+  }
+
+  static boolean hasEnded(@Nullable String note) {
+    return note != null && note.endsWith(ENDED);
   }
 
   static Progress fromNote(String note) {

@@ -31,22 +31,19 @@ final class Run {
   }
 
   private final Spool input;
-  private final String own;
   private final Function<String, Marker> markers;
   private final Relatives relatives;
   private final @Nullable EarlierRuns earlier;
   private final Repeat repeat;
   private final Consumer<String> progress;
 
-  /** Of its own bookmark, or that of the run which it resumes. */
-  private String name;
-
-  private Marker marker;
   private final Survival survival = new Survival();
+  private String own;
 
-  /** Whether its first lines were saved by a run that has finished. */
-  private boolean grown;
+  /** Of its own bookmark, or that of the run which it resumes. */
+  private Marker marker;
 
+  private @Nullable Forerunner resumed;
   private Progress.Tally tally = new Progress.Tally();
 
   /**
@@ -68,7 +65,6 @@ final class Run {
     this.earlier = earlier;
     this.repeat = repeat;
     this.progress = progress;
-    name = own;
     marker = markers.apply(own);
   }
 
@@ -88,6 +84,13 @@ final class Run {
 
   private Bookmark first() throws IOException {
     Bookmark bookmark = marker.read();
+    // A bookmark in which a resumed run has ended stays with that input, which may grow again.
+    String plain = own;
+    for (int next = 1; Progress.hasEnded(bookmark.place()); next++) {
+      own = plain + "/" + next;
+      marker = markers.apply(own);
+      bookmark = marker.read();
+    }
     String place = bookmark.place();
     if (place != null) {
       if (repeat == Repeat.AGAIN
@@ -97,104 +100,49 @@ final class Run {
             "nothing was saved: the backup holds a run of the same input, and does not show whether that had finished. If this is its retry, run it with --resume alone. If it is meant anew, do that first, and then run it again");
       }
       return bookmark;
-    } else if (bookmark.note() != null && isRefusedAgain()) {
+    } else if ((bookmark.note() != null || !own.equals(plain)) && isRefusedAgain()) {
       throw savedBefore();
     }
-    Bookmark relative = null;
-    if (isRefusedAgain()) {
-      relative = joinRelative();
-      relative = relative != null ? relative : joinEarlier();
-      if (relative == null && repeat == Repeat.RESUME) {
-        throw new Failure(
-            "nothing was saved: no earlier run has saved the start of this input. Leave out any lines that are saved, and --resume");
+    Forerunner before = isRefusedAgain() ? forerunner() : null;
+    if (before != null) {
+      resumed = before;
+      marker = before.marker();
+      if (earlier != null) {
+        earlier.add(before.name(), before.whole(), input);
       }
+      return before.bookmark();
     }
-    if (name.equals(own) && input.hasIncrements() && !input.fitsOneWrite()) {
+    if (input.hasIncrements() && !input.fitsOneWrite()) {
       relatives.add(own);
     }
     if (earlier != null && input.hasIncrements()) {
-      earlier.add(name, input);
+      var whole = new Progress.Tally();
+      input.replay(whole);
+      earlier.add(own, whole.progress(), input);
     }
-    return relative == null ? bookmark : relative;
+    return bookmark;
   }
 
-  /** Takes over the bookmark of an unfinished run that has saved the start of this input. */
-  private @Nullable Bookmark joinRelative() throws IOException {
-    long unlikeLine = 0;
-    for (String other : relatives.list()) {
-      Marker theirs = markers.apply(other);
-      Bookmark bookmark = theirs.read();
-      String place = other.equals(own) ? null : bookmark.place();
-      if (place != null && Progress.fromNote(place).isStartOf(input)) {
-        if (repeat == Repeat.ASK) {
-          throw new Failure(
-              ("nothing was saved: the lines up to %d are those that an unfinished run of another"
-                      + " input has saved. If this is that input, mended, add --resume to go on after"
-                      + " them. To save all of it, add --again")
-                  .formatted(Progress.fromNote(place).line()));
-        }
-        name = other;
-        marker = theirs;
-        return bookmark;
-      } else if (place != null && Progress.fromNote(place).increments()) {
-        unlikeLine = Progress.fromNote(place).line();
-      }
-    }
-    if (unlikeLine > 0) {
+  private @Nullable Forerunner forerunner() throws IOException {
+    Forerunner found =
+        Forerunner.find(
+            input,
+            relatives.list().stream().filter(name -> !name.equals(own)).toList(),
+            earlier == null
+                ? List.of()
+                : earlier.list().stream().filter(run -> !run.bookmark().equals(own)).toList(),
+            markers);
+    if (found == null && repeat == Repeat.RESUME) {
       throw new Failure(
-          ("nothing was saved: an unfinished run has saved %d lines of an input that starts with the"
-                  + " same change, and differs later. If this is that input, mended, remove the lines"
-                  + " that were saved. To save all of it, add --again")
-              .formatted(unlikeLine));
-    }
-    return null;
-  }
-
-  /**
-   * Goes on after an earlier run of which this input is a grown copy, and refuses an edited one.
-   */
-  private @Nullable Bookmark joinEarlier() throws IOException {
-    boolean edited = false;
-    for (EarlierRuns.Earlier run :
-        earlier == null ? List.<EarlierRuns.Earlier>of() : earlier.list()) {
-      Marker theirs = markers.apply(run.bookmark());
-      Bookmark bookmark = theirs.read();
-      if (run.bookmark().equals(own) || bookmark.note() == null) {
-        continue;
-      }
-      String place = bookmark.place();
-      Progress saved = place == null ? run.whole() : Progress.fromNote(place);
-      if (!saved.increments()) {
-        continue;
-      }
-      if (!saved.isStartOf(input)) {
-        edited |= run.sketch().resembles(input);
-      } else if (repeat == Repeat.ASK) {
-        throw new Failure(
-            ("nothing was saved: the lines up to %d are those that an earlier run has saved. If this"
-                    + " is that input, grown, add --resume to go on after them. To save all of it,"
-                    + " add --again")
-                .formatted(saved.line()));
-      } else if (place != null) {
-        name = run.bookmark();
-        marker = theirs;
-        return bookmark;
-      } else {
-        try {
-          marker.move(saved.toNote(), List.of());
-          grown = true;
-          return marker.read();
-        } catch (Marker.Moved moved) {
-          throw new Failure(
-              "nothing was saved: another run of the same input has just begun", moved);
-        }
-      }
-    }
-    if (edited) {
+          "nothing was saved: no earlier run has saved the start of this input. Leave out any lines that are saved, and --resume");
+    } else if (found != null && repeat == Repeat.ASK) {
       throw new Failure(
-          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited, write only the lines that are new, with --again. To save all of it, add --again");
+          ("nothing was saved: the lines up to %d are those that an earlier run has saved. If this"
+                  + " is that input, mended or grown, add --resume to go on after them. To save all"
+                  + " of it, add --again")
+              .formatted(found.saved().line()));
     }
-    return null;
+    return found;
   }
 
   private void saveFrom(Bookmark first, Consumer<Sender> report)
@@ -206,6 +154,7 @@ final class Run {
       contested |= bookmark.place() != null;
       bookmark = awaitQuiet(bookmark);
       String place = bookmark.place();
+      long done = 0;
       if (marker.isGone() && reported && survival.verdict() == Survival.Verdict.ALL) {
         return;
       } else if (marker.isGone()) {
@@ -213,7 +162,11 @@ final class Run {
         sender = sender();
         contested = false;
         reported = false;
-      } else if (place == null && contested) {
+      } else if (place != null) {
+        done = savedLine(place);
+      } else if (resumed != null) {
+        done = resumed.finishedLine(input);
+      } else if (contested) {
         // Equal small writes at once may each be meant; a large load started twice is not.
         if (reported || !input.fitsOneWrite()) {
           progress.accept("another run of the same input overlapped: it was saved once, for both");
@@ -226,7 +179,7 @@ final class Run {
         }
       }
       try {
-        send(sender, place == null ? 0 : savedLine(place));
+        send(sender, done);
         if (!reported) {
           report.accept(sender);
           reported = true;
@@ -249,7 +202,10 @@ final class Run {
 
   private void send(Sender sender, long done) throws IOException {
     if (done > 0) {
-      progress.accept("a run of the same input did not finish: going on after line " + done);
+      progress.accept(
+          (resumed == null ? "a run of the same input did not finish: " : "")
+              + "going on after line "
+              + done);
     }
     sender.skipThrough(done);
     tally = new Progress.Tally();
@@ -264,7 +220,7 @@ final class Run {
     Progress saved = Progress.fromNote(note);
     if (saved.hash().isPresent() && !saved.isStartOf(input)) {
       throw new Failure(
-          "a mended copy of this input has been saved up to line %d: go on with that one"
+          "a mended or grown copy of this input has been saved up to line %d: go on with that one"
               .formatted(saved.line()));
     }
     return saved.line();
@@ -272,7 +228,7 @@ final class Run {
 
   private void requireLost(Bookmark unknown) {
     Survival.Verdict verdict = survival.verdict();
-    if (grown || verdict == Survival.Verdict.ALL || verdict == Survival.Verdict.UNKNOWN) {
+    if (resumed != null || verdict == Survival.Verdict.ALL || verdict == Survival.Verdict.UNKNOWN) {
       throw new Failure(
           "the origins were restored, and no longer know this run: the backup is from before it began, or after it was finished. See which lines the table holds, and write the others with --again");
     } else if (!marker.wentBack(unknown)) {
@@ -281,7 +237,7 @@ final class Run {
     }
     progress.accept("the origins have lost all that was saved of this input: saving it again");
     if (input.hasIncrements() && !input.fitsOneWrite()) {
-      relatives.add(name);
+      relatives.add(own);
     }
   }
 
@@ -298,7 +254,9 @@ final class Run {
   private Bookmark awaitQuiet(Bookmark first) throws InterruptedException {
     Bookmark last = first;
     long sinceNanos = System.nanoTime();
-    while (last.place() != null && System.nanoTime() - sinceNanos < QUIET.toNanos()) {
+    while (last.place() != null
+        && !Progress.hasEnded(last.place())
+        && System.nanoTime() - sinceNanos < QUIET.toNanos()) {
       Thread.sleep(POLL);
       long askedNanos = System.nanoTime();
       Bookmark now = marker.read();
@@ -314,15 +272,18 @@ final class Run {
   /** Throws {@link Marker.Moved} if another run has taken over, or a restore has lost lines. */
   private void finish() {
     try {
-      marker.move(Bookmark.FINISHED, List.of());
-      if (!name.equals(own)) {
+      if (resumed != null) {
+        marker.move(tally.progress().toEndedNote(), List.of());
         finishOwn();
+        relatives.remove(resumed.name());
+        return;
       }
+      marker.move(Bookmark.FINISHED, List.of());
       if (input.hasIncrements() && !input.fitsOneWrite() && repeat == Repeat.AGAIN) {
         relatives
             .clear(); // The user has answered for them, and a run that was given up never ends.
-      } else if (input.hasIncrements() && (!input.fitsOneWrite() || !name.equals(own))) {
-        relatives.remove(name);
+      } else if (input.hasIncrements() && !input.fitsOneWrite()) {
+        relatives.remove(own);
       }
     } catch (UnavailableException | RefusedException e) {
       progress.accept(

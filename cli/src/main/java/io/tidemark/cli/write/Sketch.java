@@ -10,7 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /**
  * A sample of an input's increments, by which an edited copy is known. Each is hashed with the
@@ -23,13 +24,16 @@ record Sketch(int width, List<Integer> samples) {
   private static final int WIDEST = 8;
   private static final int SAMPLES = 12;
 
+  /** This many changes in a row do not match by chance. */
+  private static final int TELLING = 4;
+
   static Sketch of(Spool input) throws IOException {
     int width = Math.clamp(input.count() / 4, 1, WIDEST);
     var lowest = new TreeSet<Integer>();
     hash(
         input,
         width,
-        hash -> {
+        (hash, _) -> {
           if (lowest.add(hash) && lowest.size() > SAMPLES) {
             lowest.pollLast();
           }
@@ -39,22 +43,36 @@ record Sketch(int width, List<Integer> samples) {
 
   /** Whether the input holds much of what was sampled. */
   boolean resembles(Spool input) throws IOException {
-    Set<Integer> missing = new HashSet<>(samples);
-    hash(input, width, missing::remove);
-    int found = samples.size() - missing.size();
-    // One edit spoils as many samples as they are wide, and wide ones do not match by chance.
-    return found * (width < 4 ? 2 : SAMPLES) >= samples.size();
+    Set<Integer> found = new HashSet<>();
+    Set<Integer> telling = new HashSet<>();
+    hash(
+        input,
+        width,
+        (hash, covered) -> {
+          if (samples.contains(hash)) {
+            found.add(hash);
+            if (covered >= TELLING) {
+              telling.add(hash);
+            }
+          }
+        });
+    // One edit spoils as many samples as they are wide, so a single wide one must do.
+    return !telling.isEmpty() || found.size() * 2 >= samples.size();
   }
 
-  private static void hash(Spool input, int width, IntConsumer hashes) throws IOException {
+  /** Gives each hash with how many changes it covers, which is fewer at the input's start. */
+  private static void hash(Spool input, int width, BiConsumer<Integer, Integer> hashes)
+      throws IOException {
     var encoded = new Encoder();
     var window = new long[width];
+    var covered = new AtomicInteger();
     input.replay((_, change) -> {
       change.encode(encoded.length(0));
       System.arraycopy(window, 1, window, 0, width - 1);
       window[width - 1] = ChunkId.of(encoded.toBytes()).a();
+      covered.set(Math.min(width, covered.get() + 1));
       if (change.op() == Change.Op.INCREMENT) {
-        hashes.accept(Arrays.hashCode(window));
+        hashes.accept(Arrays.hashCode(window), covered.get());
       }
     });
   }

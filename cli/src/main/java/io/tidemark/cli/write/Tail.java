@@ -164,7 +164,7 @@ final class Tail implements Closeable {
     return false;
   }
 
-  /** Whether the last step left no line unsaved that the files had when it began. */
+  /** Whether the last step left no whole line unsaved that the files had when it began. */
   boolean isLevel() {
     return level;
   }
@@ -212,7 +212,8 @@ final class Tail implements Closeable {
     }
     awaitTruncation(look);
     boolean found = settle(look);
-    boolean last = look.plan.next() == null && !look.plan.unsure();
+    FeedFile next = look.plan.next();
+    boolean last = next == null || (next.equals(look.survey.listing.live()) && next.size() == 0);
     if (piece != null) {
       save(
           place.with(
@@ -224,7 +225,7 @@ final class Tail implements Closeable {
           index,
           look);
       rewatch(look);
-      level = last && index == look.spots.size() - 1 && piece.end().offset() >= size;
+      level = last && piece.reach() >= size && areSaved(look, index + 1);
       return true;
     } else if (tornPiece == null) {
       torn.end();
@@ -238,6 +239,17 @@ final class Tail implements Closeable {
     }
     level = last;
     return upgrade(look) || goOn(look) || release(look);
+  }
+
+  /** Whether the files from this one on hold no more than is saved. */
+  private boolean areSaved(Look look, int from) throws IOException {
+    for (int i = from; i < look.spots.size(); i++) {
+      OpenFeed feed = look.spots.get(i).feed();
+      if (feed != null && feed.size() > place.marks().get(i).offset()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void awaitTruncation(Look look) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +40,45 @@ class TailTest extends FeedStory {
       assertThat(kept).isEqualTo(4);
       assertThat(saved).isEqualTo(written.subList(0, saved.size()));
     }
+  }
+
+  /** Whether one step, with more lines coming right after it, would prove the feed. */
+  private boolean isLevelAfterOneStep() throws IOException {
+    Objects.requireNonNull(tail).step();
+    return tail.isLevel();
+  }
+
+  @Test
+  void aBusyFileIsLevelThoughItEndsInsideALine() throws IOException {
+    follow();
+    append(feed, "a");
+    Files.write(feed, Arrays.copyOf(line("b"), 9), APPEND);
+    assertThat(isLevelAfterOneStep()).isTrue();
+  }
+
+  @Test
+  void aFileWithMoreThanOnePieceLeftIsNotLevel() throws IOException {
+    follow();
+    Files.writeString(feed, new String(line("a"), UTF_8).repeat(15_000));
+    assertThat(isLevelAfterOneStep()).isFalse();
+    assertThat(isLevelAfterOneStep()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBusyRenamedFileIsLevelWhileTheNewOneIsEmpty(boolean goneOn) throws IOException {
+    append(feed, "a");
+    follow();
+    Path old = rename(rotated(1));
+    if (goneOn) {
+      follow();
+    }
+    append(old, "b");
+    assertThat(isLevelAfterOneStep()).isTrue();
+
+    append(old, "c");
+    append(feed, "d");
+    assertThat(isLevelAfterOneStep()).isFalse();
   }
 
   private void rotateForDays(long seed, Random random, int kept) throws IOException {

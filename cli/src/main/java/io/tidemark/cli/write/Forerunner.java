@@ -1,0 +1,81 @@
+package io.tidemark.cli.write;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.cli.Failure;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of other bytes that has saved the start of an input. All runs that resume it, or each
+ * other, move its one bookmark, so no two save the same line. Only its own bytes finish that
+ * bookmark, so a finished one always stands for the same lines.
+ *
+ * @param name of its bookmark
+ * @param saved what that stood for when it was read
+ * @param whole what it stands for once it is finished, if that is known
+ */
+record Forerunner(
+    String name, Marker marker, Bookmark bookmark, Progress saved, @Nullable Progress whole) {
+  /** The one that has saved the most. Throws if another may have saved more of this input. */
+  static @Nullable Forerunner find(
+      Spool input,
+      List<String> relatives,
+      List<EarlierRuns.Earlier> earlier,
+      Function<String, Marker> markers)
+      throws IOException {
+    var names = new LinkedHashSet<>(relatives);
+    earlier.forEach(run -> names.add(run.bookmark()));
+    Forerunner longest = null;
+    long unlikeLine = 0;
+    long editedLine = 0;
+    for (String name : names) {
+      var listed = earlier.stream().filter(run -> run.bookmark().equals(name)).toList();
+      Progress whole = null;
+      for (EarlierRuns.Earlier run : listed) {
+        whole = whole == null ? run.whole() : whole;
+      }
+      Marker marker = markers.apply(name);
+      Bookmark bookmark = marker.read();
+      String place = bookmark.place();
+      Progress saved = place == null ? whole : Progress.fromNote(place);
+      boolean unfinished = place != null && relatives.contains(name);
+      if (bookmark.note() == null || (saved != null && !saved.increments() && !unfinished)) {
+        continue;
+      }
+      if (saved != null && saved.isStartOf(input)) {
+        if (longest == null || saved.line() > longest.saved.line()) {
+          longest = new Forerunner(name, marker, bookmark, saved, whole);
+        }
+      } else if (saved == null || saved.increments()) {
+        long line = saved == null ? Long.MAX_VALUE : saved.line();
+        unlikeLine = unfinished ? line : unlikeLine;
+        for (EarlierRuns.Earlier run : listed) {
+          editedLine = run.sketch().resembles(input) ? Math.max(editedLine, line) : editedLine;
+        }
+      }
+    }
+    if (longest == null && unlikeLine > 0) {
+      throw new Failure(
+          ("nothing was saved: an unfinished run has saved %d lines of an input that starts with the"
+                  + " same change, and differs later. If this is that input, mended, remove the lines"
+                  + " that were saved. To save all of it, add --again")
+              .formatted(unlikeLine));
+    } else if (editedLine > (longest == null ? 0 : longest.saved.line())) {
+      throw new Failure(
+          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited, write only the lines that are new, with --again. To save all of it, add --again");
+    }
+    return longest;
+  }
+
+  /** How far the input is saved, now that this run's own bytes have finished the bookmark. */
+  long finishedLine(Spool input) throws IOException {
+    if (whole == null || !whole.isStartOf(input)) {
+      throw new Failure(
+          "the run that this one resumes has finished meanwhile, with lines that this input may not have. See which lines the table holds, and write the others with --again");
+    }
+    return whole.line();
+  }
+}

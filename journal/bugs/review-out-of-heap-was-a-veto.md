@@ -10,4 +10,4 @@
 
 **Test.** `HostCodeTest.aReviewThatRunsOutOfHeapIsAskedAgain` failed, and passes.
 
-**Cost.** A build that makes every review run out of memory is never served there, but is not rolled back by itself either.
+**Cost.** A build that made every review run out of memory was never rolled back by itself, [until that was mended](review-always-out-of-heap-never-halted.md).

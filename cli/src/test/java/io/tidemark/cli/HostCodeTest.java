@@ -123,6 +123,27 @@ class HostCodeTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "long", matches = "true")
+  void aVersionWhoseReviewAlwaysRunsOutOfHeapIsVetoed() throws Exception {
+    var bad = new AtomicLong(Long.MAX_VALUE);
+    Review review =
+        view -> {
+          if (bad.compareAndSet(0, view.version()) || bad.get() == view.version()) {
+            throw new OutOfMemoryError("injected");
+          }
+          return Optional.empty();
+        };
+    try (Subscriber subscriber = ready(builder().review(review))) {
+      bad.set(0);
+      long version = publish();
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> subscriber.status().health().version() > version);
+      assertThat(subscriber.status().health().rejected()).isEqualTo(version);
+    }
+  }
+
+  @Test
   void aReviewOutlastsTheLifetimeOfViews() throws Exception {
     Review slow =
         view -> {

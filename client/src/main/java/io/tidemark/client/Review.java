@@ -11,7 +11,8 @@ import java.util.Optional;
  *
  * <p>It runs on a thread of its own while any old version is served. Throwing or returning null is
  * a veto. So is taking longer than a minute, after which the thread is interrupted. One that runs
- * out of memory has said nothing, and is asked again.
+ * out of memory has said nothing, and is asked again, until it has done so for a minute and at
+ * least three times.
  */
 @FunctionalInterface
 public interface Review {

@@ -24,17 +24,19 @@ final class ReviewThreads implements AutoCloseable {
 
   private final Review review;
   private final Clock clock;
+  private final HeapShortage shortage;
   private final Set<Thread> running = ConcurrentHashMap.newKeySet();
 
   ReviewThreads(Review review, Clock clock) {
     this.review = review;
     this.clock = clock;
+    this.shortage = new HeapShortage(clock);
   }
 
   /**
    * Completes within the limit, and a review that overruns is interrupted. Fails only if the heap
-   * ran out, or the view was taken from a review that then objected. Neither says anything about
-   * the version.
+   * has lately run out, or the view was taken from a review that then objected. Neither says
+   * anything about the version.
    */
   CompletableFuture<Optional<String>> verdict(TableView staged) {
     var verdict = new CompletableFuture<Optional<String>>();
@@ -56,7 +58,8 @@ final class ReviewThreads implements AutoCloseable {
 
   private void judge(TableView staged, CompletableFuture<Optional<String>> verdict) {
     try (var view = new View(staged.open(), clock)) {
-      Optional<String> veto = ask(view);
+      Optional<String> veto = ask(view, view.version());
+      shortage.end();
       if (veto.isPresent() && staged.expired()) {
         throw new ViewExpiredException("memory ran short during the host's review");
       }
@@ -66,14 +69,17 @@ final class ReviewThreads implements AutoCloseable {
     }
   }
 
-  private Optional<String> ask(View view) {
+  private Optional<String> ask(View view, long version) {
     try {
       return checked(review.veto(view));
     } catch (Throwable e) {
-      if (lackedMemory(e)) {
-        throw new IllegalStateException("the host ran out of memory during its review");
+      if (!lackedMemory(e)) {
+        return Optional.of("the review failed: " + describe(e));
       }
-      return Optional.of("the review failed: " + describe(e));
+      if (shortage.lastsAfterFailing(version)) {
+        return Optional.of("the review kept running out of memory: " + describe(e));
+      }
+      throw new IllegalStateException("the host ran out of memory during its review");
     }
   }
 

@@ -12,4 +12,4 @@
 
 **Test.** `LargeWriteTest.aRelayHoldsNoCopyForEachChild`: without the fix 80 MB wait in a relay's links, and the limit is 8. On real processes the three cases that first showed the bug hold, with a heap of up to 150 MB in the two that measure it. A relay of 1 GB also brought two such writes to 300 stream clients, in 105 s. Just before the fix two of them killed the relay, and the third took its heap to 532 MB.
 
-**Cost.** New messages on the stream and history planes. A large batch takes a round trip for each slice of history. Catching up across a batch of over 4 MiB uses no swarm, so a crowd shares each relay's 32 MiB/s for that stretch.
+**Cost.** New messages on the stream and history planes. A large batch took a round trip for each slice of history, [until that was mended](far-node-fetched-a-slice-a-round-trip.md). Catching up across a batch of over 4 MiB uses no swarm, so a crowd shares each relay's 32 MiB/s for that stretch.

@@ -94,6 +94,59 @@ class LargeWriteTest {
     awaitHead(tree);
   }
 
+  @ParameterizedTest(name = "its disk is broken: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFarChildFetchesLargeWritesAtThePaceOfItsLink(boolean broken) {
+    Tree tree = farChildThatMissed(5, 1);
+    SimHost child = tree.sim.host("sub-0");
+    child.disk().broken(broken);
+    long before = child.bytesReceived();
+
+    long head = tree.origins.head();
+    tree.await(() -> child.bytesReceived() > before + MEGABYTE, seconds(30));
+    // The link needs 1.6 s, and a round trip for each of 105 slices would add 16 s.
+    tree.await(() -> haveRead(tree, head), seconds(4));
+    assertThat(child.bytesReceived() - before).isLessThan(22 * MEGABYTE);
+  }
+
+  @Test
+  void aParentThatFreezesAmidItsSlicesIsLeftAndSendsLittleMore() {
+    Tree tree = farChildThatMissed(2, 2);
+    SimHost child = tree.sim.host("sub-0");
+    long before = child.bytesReceived();
+    tree.await(() -> child.bytesReceived() > before + MEGABYTE, seconds(30));
+    SimHost parent = tree.sim.host(tree.running().getFirst().feed.upstream());
+
+    parent.pause();
+    awaitHead(tree);
+    parent.resume();
+    tree.sim.runFor(seconds(5));
+
+    assertThat(child.bytesReceived() - before).isLessThan(11 * MEGABYTE);
+  }
+
+  /** Its link carries 100 Mbit/s with a round trip of 150 ms, and each write has 4 MB. */
+  private static Tree farChildThatMissed(int writes, int relays) {
+    var tree = new Tree(1, relays, 1, StreamSettings.defaults());
+    tree.origins.changesPerStep = 1;
+    SimHost child = tree.sim.host("sub-0").linkRate(100_000_000);
+    tree.sim
+        .network()
+        .delay(
+            (from, to) -> seconds(from.equals(child) || to.equals(child) ? 0.075 : 0.001),
+            seconds(0));
+    tree.sim.network().longPaths((from, to) -> from.equals(child) || to.equals(child), 0);
+    tree.sim.network().partition(List.of(child), parents(tree));
+    tree.sim.runFor(seconds(6));
+    child.cutLinks();
+    for (int i = 0; i < writes; i++) {
+      tree.origins.save(4, MEGABYTE);
+      tree.sim.runFor(seconds(2));
+    }
+    tree.sim.network().heal();
+    return tree;
+  }
+
   @Test
   void aLinkThatNeverLastsForAWholeWriteStillBringsIt() {
     var tree = new Tree(1, 2, 1, StreamSettings.defaults());

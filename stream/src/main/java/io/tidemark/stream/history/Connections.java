@@ -16,11 +16,18 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node's outgoing history connections, opened on first use and closed when idle or stuck. */
+/**
+ * A node's outgoing history connections, opened on first use and closed when idle or stuck.
+ *
+ * <p>The slices of a flow come with no round trip between them. Each is still the answer to one
+ * question, which whoever is given a slice asks at once. If nobody does, the flow is stopped.
+ */
 final class Connections {
   private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
 
-  private record Open(HistoryRequest.Question question, Consumer<HistoryResponse.Answer> then) {}
+  /** A question that is implied was never sent, as a flow answers it. */
+  private record Open(
+      HistoryRequest.Question question, Consumer<HistoryResponse.Answer> then, boolean implied) {}
 
   private final Env env;
   private final Role role;
@@ -43,7 +50,15 @@ final class Connections {
     if (connection.open.isEmpty()) {
       connection.quietSinceNanos = env.clock().nanos();
     }
-    connection.open.put(nextId, new Open(question, then));
+    if (question.equals(connection.flowNext)) {
+      connection.flowNext = null;
+      connection.open.put(connection.flowId, new Open(question, then, true));
+      return;
+    }
+    if (question instanceof HistoryRequest.Log log && log.flows()) {
+      connection.replaceFlow(nextId);
+    }
+    connection.open.put(nextId, new Open(question, then, false));
     connection.link.send(new HistoryRequest(nextId++, role, logId, question).toBytes());
   }
 
@@ -72,6 +87,10 @@ final class Connections {
     long quietSinceNanos;
     long heardNanos = Long.MIN_VALUE;
     boolean closed;
+    long flowId = -1;
+
+    /** What the flow answers next. Set only while a slice is being handed over. */
+    HistoryRequest.@Nullable Log flowNext;
 
     Connection(Node node) {
       this.node = node;
@@ -88,6 +107,10 @@ final class Connections {
         Decoder.require(link.peerMayBe(node), "its credentials are for another node");
         response = HistoryResponse.fromBytes(frame);
         asked = open.get(response.id());
+        if (asked == null && response.id() <= flowId) {
+          onProgress(); // It was on its way when its flow ended.
+          return;
+        }
         if (asked == null || !response.fits(asked.question())) {
           throw new MalformedException("it answered something else");
         }
@@ -98,7 +121,25 @@ final class Connections {
       open.remove(response.id());
       quietSinceNanos = env.clock().nanos();
       heardNanos = quietSinceNanos;
+      if (response.id() == flowId && asked.question() instanceof HistoryRequest.Log log) {
+        flowNext = log.following(response.answer());
+      }
       asked.then().accept(response.answer());
+      if (flowNext != null) {
+        flowNext = null;
+        link.send(new HistoryRequest(flowId, role, null, new HistoryRequest.Stop()).toBytes());
+      }
+    }
+
+    void replaceFlow(long id) {
+      Open waiting = open.get(flowId);
+      if (waiting != null && waiting.implied()) {
+        open.remove(flowId);
+        var ended = new HistoryResponse.Unavailable("another batch was asked for");
+        env.loop().execute(() -> waiting.then().accept(ended));
+      }
+      flowId = id;
+      flowNext = null;
     }
 
     @Override

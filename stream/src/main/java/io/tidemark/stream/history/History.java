@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -168,7 +169,7 @@ public final class History {
     CompletableFuture<ShardDigests> fetch = digestFetches.get(version);
     if (fetch == null) {
       fetch =
-          ask(new HistoryRequest.Digests(version))
+          ask(_ -> new HistoryRequest.Digests(version))
               .thenApply(reply -> ((HistoryResponse.Digests) reply.answer()).digests());
       digestFetches.put(version, fetch);
       return fetch.whenComplete((_, _) -> digestFetches.remove(version));
@@ -269,7 +270,7 @@ public final class History {
 
   private CompletableFuture<List<Batch>> fetch(long after, long through, boolean takesSealed) {
     int askedIn = era;
-    return askLog(after, through, takesSealed)
+    return askLog(after, through, takesSealed, assembling.isDone())
         .thenCompose(reply -> {
           if (!(reply.answer() instanceof HistoryResponse.Sliced)) {
             return completedFuture(reply);
@@ -277,7 +278,7 @@ public final class History {
           CompletableFuture<HistoryFetch.Reply> whole =
               assembling.thenCompose(_ -> assemble(reply, after, askedIn));
           assembling = whole.handle((_, _) -> null);
-          return whole;
+          return assembling.thenCompose(_ -> whole);
         })
         .thenCompose(reply -> {
           if (era != askedIn) {
@@ -301,10 +302,17 @@ public final class History {
         });
   }
 
+  /** Only the best source lets slices flow, so that asking a second one costs one slice. */
   private CompletableFuture<HistoryFetch.Reply> askLog(
-      long after, long through, boolean takesSealed) {
+      long after, long through, boolean takesSealed, boolean mayFlow) {
     int offset = unfinished.filled(after);
-    return ask(new HistoryRequest.Log(after, through, takesSealed && offset == 0, offset));
+    return ask(node ->
+        new HistoryRequest.Log(
+            after,
+            through,
+            takesSealed && offset == 0,
+            offset,
+            mayFlow && bestFirst().indexOf(node) == 0));
   }
 
   /** Asks for slice after slice, and gives their batch as if it had come in one answer. */
@@ -324,7 +332,8 @@ public final class History {
       return failedFuture(new IOException(reply.from().name() + ": " + e.getMessage(), e));
     }
     if (whole == null) {
-      return askLog(after, after + 1, false).thenCompose(next -> assemble(next, after, askedIn));
+      return askLog(after, after + 1, false, true)
+          .thenCompose(next -> assemble(next, after, askedIn));
     }
     suspects.clear();
     return completedFuture(
@@ -384,13 +393,14 @@ public final class History {
     return result;
   }
 
-  private CompletableFuture<HistoryFetch.Reply> ask(HistoryRequest.Question question) {
+  private CompletableFuture<HistoryFetch.Reply> ask(
+      Function<Node, HistoryRequest.Question> question) {
     Catalog catalog = live.catalog();
     UUID logId = catalog == null ? null : catalog.logId();
     return HistoryFetch.run(
             env,
             this::bestFirst,
-            (node, then) -> connections.ask(node, logId, question, then),
+            (node, then) -> connections.ask(node, logId, question.apply(node), then),
             connections)
         .thenApply(reply -> {
           lastToAnswer = reply.from();

@@ -4,6 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
+import io.tidemark.stream.log.Slice;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,23 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
    * Asks for batches from the one that contains the position after {@code after}.
    *
    * @param offset how much of that batch has come already, in slices
+   * @param flows whether a slice is to be followed by the next, under the same id, until the batch
+   *     is whole or another kind of answer is given. A link has one such flow, the latest.
    */
-  record Log(long after, long through, boolean takesSealed, int offset) implements Question {}
+  record Log(long after, long through, boolean takesSealed, int offset, boolean flows)
+      implements Question {
+    /** What the flow answers after this, or null if that was its last answer. */
+    @Nullable Log following(HistoryResponse.Answer answer) {
+      return flows
+              && answer instanceof HistoryResponse.Sliced(Slice slice)
+              && slice.end() < slice.length()
+          ? new Log(after, after + 1, false, slice.end(), true)
+          : null;
+    }
+  }
+
+  /** Ends the flow of this id. It has no answer. */
+  record Stop() implements Question {}
 
   record Digests(long version) implements Question {}
 
@@ -41,8 +57,10 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
                   .varint(log.after)
                   .varint(log.through)
                   .bool(log.takesSealed)
-                  .varint(log.offset);
+                  .varint(log.offset)
+                  .bool(log.flows);
           case Digests digests -> out.u8(1).varint(digests.version);
+          case Stop _ -> out.u8(2);
         })
         .toBytes();
   }
@@ -61,11 +79,13 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
   private static Question question(Decoder in) {
     return switch (in.u8()) {
       case 0 -> {
-        var log = new Log(in.varint(), in.varint(), in.bool(), in.upTo(Integer.MAX_VALUE));
+        var log =
+            new Log(in.varint(), in.varint(), in.bool(), in.upTo(Integer.MAX_VALUE), in.bool());
         Decoder.require(log.after >= 0 && log.through > log.after, "empty range");
         yield log;
       }
       case 1 -> new Digests(in.varint());
+      case 2 -> new Stop();
       default -> throw new MalformedException("unknown question");
     };
   }

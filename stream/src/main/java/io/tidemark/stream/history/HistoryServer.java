@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Answers children's requests for old log and shard digests. Large answers are paced within a
  * budget that leaves the link to the live stream, and past it a child is told when to come back.
  * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
- * frames. No answer is larger than a child's share of the memory: a batch that is goes in slices.
+ * frames. No answer is larger than a child's share of the memory: a batch that is goes in slices,
+ * each cut once the last has left.
  */
 public final class HistoryServer {
   private static final long SMALL_CHANGES = 4096;
@@ -54,6 +55,7 @@ public final class HistoryServer {
   private static final long MOST_QUEUED_BYTES = 4 << 20;
   private static final int MOST_REQUEST_BYTES = 128;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
+  private static final long NO_FLOW = -1;
   private static final HistoryResponse.Busy BUSY = new HistoryResponse.Busy(400);
 
   private final Env env;
@@ -109,6 +111,7 @@ public final class HistoryServer {
       return completedFuture(new HistoryResponse.Unavailable("it does not follow that log"));
     }
     return switch (request.question()) {
+      case HistoryRequest.Stop _ -> throw new IllegalArgumentException("a stop has no answer");
       case HistoryRequest.Digests asked ->
           isSpent()
               ? completedFuture(BUSY)
@@ -217,6 +220,10 @@ public final class HistoryServer {
     int open;
     boolean active;
     long queuedBefore;
+    long flowId = NO_FLOW;
+
+    /** What the flow answers once its last slice has left. */
+    @Nullable HistoryRequest flowNext;
 
     Client(Link link) {
       this.link = link;
@@ -232,6 +239,34 @@ public final class HistoryServer {
       Decoder.require(
           link.queuedBytes() < 2 * MOST_QUEUED_BYTES + (long) MOST_OPEN_PER_LINK * ANSWER_BYTES,
           "it does not read its answers");
+      if (request.question() instanceof HistoryRequest.Stop) {
+        flowId = flowId == request.id() ? NO_FLOW : flowId;
+        return;
+      }
+      if (request.question() instanceof HistoryRequest.Log asked && asked.flows()) {
+        flowId = request.id();
+      }
+      serve(request);
+    }
+
+    @Override
+    public void onDrained() {
+      HistoryRequest next = flowNext;
+      if (next != null) {
+        flowNext = null;
+        // Small slices too wait for the budget, as nothing else holds a flow back.
+        env.loop()
+            .schedule(
+                Duration.ofNanos(Math.min(backlogNanos(), MOST_WAIT_NANOS)),
+                () -> {
+                  if (next.id() == flowId) {
+                    serve(next);
+                  }
+                });
+      }
+    }
+
+    private void serve(HistoryRequest request) {
       active = true;
       if (open >= MOST_OPEN_PER_LINK || link.queuedBytes() > MOST_QUEUED_BYTES) {
         link.send(new HistoryResponse(request.id(), BUSY).toBytes());
@@ -247,18 +282,30 @@ public final class HistoryServer {
                             ? answer
                             : new HistoryResponse.Unavailable(Failures.describe(failure)))
                     .toBytes();
+            HistoryRequest.Log next =
+                failure == null && request.question() instanceof HistoryRequest.Log asked
+                    ? asked.following(answer)
+                    : null;
             env.loop()
                 .schedule(
                     charge(bytes.length),
                     () -> {
                       open--;
+                      if (next != null && request.id() == flowId) {
+                        flowNext =
+                            new HistoryRequest(flowId, request.role(), request.logId(), next);
+                      }
                       link.send(bytes);
+                      if (link.queuedBytes() == 0) {
+                        onDrained();
+                      }
                     });
           });
     }
 
     @Override
     public void onClose(String reason) {
+      flowId = NO_FLOW;
       link.close();
       clients.remove(this);
     }

@@ -22,7 +22,9 @@ class QuestionsTest {
     Fuzz.decoder(
         random,
         Stream.<HistoryRequest.Question>of(
-                new HistoryRequest.Log(1, 9, true, 7), new HistoryRequest.Digests(1))
+                new HistoryRequest.Log(1, 9, true, 7, true),
+                new HistoryRequest.Stop(),
+                new HistoryRequest.Digests(1))
             .map(question -> new HistoryRequest(1, Role.RELAY, new UUID(1, 2), question).toBytes())
             .toList(),
         HistoryRequest::fromBytes);
@@ -45,7 +47,7 @@ class QuestionsTest {
   @Test
   void anAnswerThatSkipsWhatWasAskedForDoesNotFit() {
     List<Batch> batches = Fuzz.batches(Fuzz.random(), 3);
-    var question = new HistoryRequest.Log(batches.get(1).after(), Long.MAX_VALUE, false, 0);
+    var question = new HistoryRequest.Log(batches.get(1).after(), Long.MAX_VALUE, false, 0, false);
 
     assertThat(
             new HistoryResponse(1, new HistoryResponse.Log(batches.subList(1, 3))).fits(question))

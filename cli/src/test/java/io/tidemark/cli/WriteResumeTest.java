@@ -249,6 +249,12 @@ class WriteResumeTest extends WriteStory {
     assertThat(lag("lively").isMissingNode()).isTrue();
   }
 
+  @Test
+  void aMistypedPathDeclaresNoFeed() {
+    assertThat(origin.run("write", "--follow", dir.resolve("typo.jsonl")).code()).isOne();
+    assertThat(lag("typo").isMissingNode()).isTrue();
+  }
+
   private static JsonNode lag(String file) {
     return origin
         .call(Call.get("/v1/feeds"))

@@ -12,11 +12,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The feeds that have declared themselves continuous, and how far each has proved to be saved. */
 public final class Feeds {
+  /** Followed files and other feeds each have this many, so that neither crowds out the other. */
   static final int CAP = 100;
+
+  /** How {@code write --follow} ends the name of its feed. */
+  private static final Pattern OF_FILE = Pattern.compile("@[0-9a-f]{8}$");
 
   /**
    * One continuous feed.
@@ -51,13 +56,19 @@ public final class Feeds {
       more.addAll(proof.newSources());
       sources = Collections.unmodifiableSet(more);
     }
-    if (sources.size() > Sources.CAP || (byName.size() >= CAP && !byName.containsKey(old.name))) {
+    if (sources.size() > Sources.CAP
+        || (!byName.containsKey(old.name) && countLike(old.name) >= CAP)) {
       return new Outcome.Refused(
           Outcome.Reason.TOO_MANY_SOURCES,
           "the cap is %d feeds, each of %d sources".formatted(CAP, Sources.CAP));
     }
     byName.put(old.name, new Feed(old.name, sources, old.proved.orLater(proof.moment())));
     return null;
+  }
+
+  private long countLike(String name) {
+    boolean file = OF_FILE.matcher(name).find();
+    return byName.keySet().stream().filter(each -> OF_FILE.matcher(each).find() == file).count();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tidemark.core.Tick;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedsTest {
   private static final long CLOCK = 7;
@@ -32,6 +33,27 @@ class FeedsTest {
     prove("a", 5_000);
     assertThat(lag(member, CLOCK, 20_000)).isBetween(10_010L, 10_020L);
     assertThat(lag(member, CLOCK + 1, 20_000)).isEqualTo(Tick.UNPROVED);
+  }
+
+  private void proveAll(String pattern) {
+    for (int i = 0; i < Feeds.CAP; i++) {
+      prove(pattern.formatted(i), 150, pattern.formatted(i));
+    }
+  }
+
+  @Test
+  void followedFilesLeaveRoomForAConnector() {
+    proveAll("feed.jsonl@%08x");
+    prove("a", 100, "a-0");
+    assertThat(lag(member, CLOCK, 150)).isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedToFail("a feed past the cap is refused, and its changes are still saved")
+  void theLagOfAFeedPastTheCapCounts() {
+    proveAll("topic-%d");
+    prove("a", 100, "a-0");
+    assertThat(lag(member, CLOCK, 150)).isGreaterThanOrEqualTo(50);
   }
 
   @Test

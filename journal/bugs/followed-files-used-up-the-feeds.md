@@ -1,0 +1,15 @@
+# Followed files used up the cap on feeds
+
+**Found by.** An independent test of the changes to `write`, by reading.
+
+**How it showed.** In a test of the ledger: after 100 followed files, a new connector's lag was not counted.
+
+**Cause.** Followed files became feeds, under the one cap of 100.
+
+**Fix.** Feeds that are named like a followed file's have 100 of their own. Still open, as in 0.2.0: a feed past its cap saves its changes, and reads do not count its lag.
+
+**Tried and dropped.** Only weighed: refusing to follow, which stops a deployment of 0.2.0 that follows more files. And no cap: every tick goes through all feeds, and there was no time to measure that.
+
+**Test.** `FeedsTest.followedFilesLeaveRoomForAConnector` failed without the fix. `.theLagOfAFeedPastTheCapCounts` is expected to fail.
+
+**Cost.** A cluster can have 200 feeds.

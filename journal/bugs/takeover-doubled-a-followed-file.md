@@ -6,10 +6,14 @@
 
 **Cause.** Bookmarks were not carried.
 
-**Fix.** The log's export gives the bookmarks that each batch moves. The follower cuts its copies where batches end, and a copy moves the bookmarks of followed files together with its changes. The seed has those from before. The log of release 0.2.0 names no bookmarks, so there the follower asks for the head's cursors, and carries them once it has copied that far.
+**Fix.** The log's export gives the bookmarks that each batch moves. The follower cuts its copies where batches end, and a copy moves the bookmarks of followed files together with its changes. The seed has those from before. The log of release 0.2.0 names no bookmarks, so there the follower asks for the head's cursors in every round, and ends the round where they stand. At first it asked every 10 s, and a takeover doubled the lines since.
+
+A later independent test upgraded both clusters in place, and a takeover then saved an idle file again: 2,000 for 1,000 lines. The standby had its lines from release 0.2.0, and no move in the log brought the bookmark. The follower now starts with the head's cursors behind every release.
 
 **Tried and dropped**, on paper. Carrying the bookmarks of runs too: the log hears of a run's end only with a later change, so the same small input would pass for a retry at the standby, and be lost.
 
-**Test.** `ReloadTest.aFollowedFileGoesOn…` (two) and `StretchTest.isCutWhereABatchEnds…`. The script counted 200 before the fix, and 100 with it.
+**Test.** `ReloadTest.aFollowedFileGoesOn…` (two) and `StretchTest.isCutWhereABatchEnds…`. The script counted 200 before the fix, and 100 with it. For the later fixes, `ReloadTest.aFileThatWasIdle…` and `aCopyFromReleaseTwo…`. That script now counts 1,000.
 
-**Cost.** The export decodes each batch once more. Behind release 0.2.0 the place is up to 10 s old until `follow --until-end` has run. A batch that is larger than one write (16 MB) is copied in two steps, and a takeover between them saves the first step's lines again.
+**Cost.** The export decodes each batch once more. Release 0.2.0 lists its cursors once a round, for at most about a quarter of the time. That was not measured with many named writers.
+
+**Still open.** A batch that is larger than one write (16 MB), or a backlog of over 512 KB behind release 0.2.0, is copied in steps. A takeover between them saves those steps' lines again, as the log does not say which write moved which bookmark. Two cases of `StretchTest` are expected to fail. They show the cuts, and run no takeover. Not tried: marking the bookmarks as unsure until the last step, so that the writer refuses.

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.write.BookmarkedWrite;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -285,6 +287,85 @@ class ReloadTest {
     }
   }
 
+  @Test
+  void aFileThatWasIdleSinceReleaseTwoCopiedItsLinesGoesOnAtTheStandby() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    try (var old = new HttpProxy(primary.url());
+        var next = new OneOrigin(dir.resolve("next"))) {
+      hideFiles(old);
+      ok(next.run("follow", "--from", old.asRelease2().url(), "--until-end"));
+      assertThat(next.call(Call.get("/v1/cursors")).toString()).doesNotContain("follow/");
+      ok(next.run("follow", "--from", primary.url(), "--until-end"));
+      assertTakeoverCountsOnce(feed, next, 4);
+    }
+  }
+
+  private void assertTakeoverCountsOnce(Path feed, OneOrigin origin, int lines) throws Exception {
+    ok(origin.run("sources", "retire", "tidemark.followed"));
+    followFile(feed, origin, lines);
+    assertThat(origin.rows()).containsExactly(row("good", lines));
+  }
+
+  private static void hideFiles(HttpProxy proxy) {
+    proxy.edit(
+        "/v1/cursors",
+        cursors -> {
+          hideFiles(proxy);
+          return new String(cursors, UTF_8).replace("follow/", "other/").getBytes(UTF_8);
+        });
+  }
+
+  @Test
+  void aCopyFromReleaseTwoEndsWhereItsFilesPlacesAreKnown() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    try (var old = new HttpProxy(primary.url());
+        var next = new OneOrigin(dir.resolve("next"))) {
+      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
+      ok(next.run(follow));
+      String early = primary.call(Call.get("/v1/cursors")).toString();
+      followFile(feed, primary, 5);
+      old.edit("/v1/cursors", _ -> early.replaceAll(",\"chain\":\"\\w+\"", "").getBytes(UTF_8));
+      ok(next.run(follow));
+      assertTakeoverCountsOnce(feed, next, 6);
+    }
+  }
+
+  @Test
+  void aFollowedFileGoesBackAndForthFromWhereItWasSaved() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    ok(reload(link.url()));
+    for (int lines = 4; lines <= 6; lines++) {
+      followFile(feed, standby, lines);
+    }
+    Object[] back = {"follow", "--from", link.url(), "--send-erasures-back"};
+    ok(standby.run(back));
+    publish("good", 6);
+    followFile(feed, primary, 7);
+    ok(reload(link.url()));
+    ok(standby.run(back));
+    followFile(feed, primary, 8);
+    ok(reload(link.url()));
+    awaitRow("good", 8);
+    assertTakeoverCountsOnce(feed, standby, 9);
+  }
+
+  @Test
+  void theWayBackStopsIfAFileWentOnThereTooEarly() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    ok(reload(link.url()));
+    followFile(feed, standby, 4);
+    followFile(feed, standby, 5);
+    followFile(feed, primary, 6);
+    Outcome back = standby.run("follow", "--from", link.url(), "--send-erasures-back");
+    assertThat(back.code()).isOne();
+    assertThat(back.err()).contains("do not publish it there");
+    assertThat(primary.rows()).containsExactly(row("good", 6));
+  }
+
   /** Fills the file up to so many lines, and follows it until they are saved, as one write. */
   private void followFile(Path feed, OneOrigin origin, int lines) throws Exception {
     int had = Files.exists(feed) ? Files.readAllLines(feed).size() : 0;
@@ -314,7 +395,7 @@ class ReloadTest {
         erase.formatted("unerase", "lifted"),
         add.formatted("returning"));
     link.before("/v1/export", () -> write(primary, 2, add.formatted("returning")));
-    link.before("/v1/changes", () -> write(primary, 3, add.formatted("returning")));
+    beforeRewrite(() -> write(primary, 3, add.formatted("returning")));
     Object[] back = {"follow", "--from", link.url(), "--send-erasures-back"};
     assertThat(ok(standby.run(back)).out()).contains("4 keys");
     assertThat(ok(standby.run(back)).out()).contains("0 keys");
@@ -329,6 +410,65 @@ class ReloadTest {
     assertThat(primary.rows())
         .containsExactlyInAnyOrder(
             counted.formatted("returning", 3), counted.formatted("lifted", 9));
+  }
+
+  /** The bookmark is read twice before that. */
+  private void beforeRewrite(Runnable action) {
+    link.before(BookmarkedWrite.PATH, () -> {});
+    link.before(BookmarkedWrite.PATH, () -> {});
+    link.before(BookmarkedWrite.PATH, action);
+  }
+
+  @Test
+  void theWayBackPutsBackWhatARunThatWasCutShortHadWipedOut() {
+    write(standby, 1, "{\"op\": \"erase\", \"key\": \"u\"}", "{" + ADD + "}");
+    beforeRewrite(() -> {
+      count(primary, 0);
+      link.edit(BookmarkedWrite.PATH, _ -> new byte[0]);
+    });
+    Object[] back = {"follow", "--from", link.url(), "--send-erasures-back"};
+    assertThat(standby.run(back).code()).isNotZero();
+    assertThat(primary.rows()).containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"1\"}}");
+    count(primary, 1);
+
+    ok(standby.run(back));
+    for (OneOrigin each : List.of(primary, standby)) {
+      assertThat(each.rows()).containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"3\"}}");
+    }
+  }
+
+  @Test
+  void aCounterIsExactAfterTheWholeWayBack() throws IOException {
+    count(primary, 0);
+    ok(reload(link.url()));
+    count(standby, 1);
+    count(standby, 2);
+    write(standby, 1, "{" + ADD + "}", "{\"op\": \"erase\", \"key\": \"gone\"}");
+    takeOver();
+
+    ok(reload(link.url()));
+    for (long offset = 1; offset <= 3; offset++) {
+      count(primary, offset);
+    }
+    ok(standby.run("sources", "retire", "t-0"));
+    ok(standby.run("follow", "--from", link.url(), "--send-erasures-back"));
+    Path backup = dir.resolve("backup");
+    ok(standby.run("backup", "--to", backup));
+    count(primary, 4);
+    JsonNode sources =
+        Replies.tree(Files.readAllBytes(backup.resolve("backup.json"))).at("/cursors/sources");
+    var offsets = new HashMap<String, Long>();
+    sources.forEach(
+        each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
+    Path stamp =
+        Files.writeString(
+            dir.resolve("offsets.json"), "{\"t-0\": %d}".formatted(offsets.get("t-0")));
+    Path rows = backup.resolve("rows.jsonl.zst");
+    Long at = offsets.get("tidemark.followed");
+    ok(primary.run("publish", rows, "--at", at, "--at-offsets", stamp, "--wait"));
+    assertThat(primary.rows()).containsExactly(row("good", 6));
+    ok(reload(link.url()));
+    awaitRow("good", 6);
   }
 
   private static void write(OneOrigin origin, int seq, String... changes) {

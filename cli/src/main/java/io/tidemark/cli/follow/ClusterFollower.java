@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -54,6 +55,7 @@ final class ClusterFollower {
   private @Nullable Copier copier;
   private @Nullable FutureTask<?> reloading;
   private boolean reloadingByOffsets;
+  private List<Cursors.Bookmark> sentBack = List.of();
   private Duration pause = FIRST_PAUSE;
   private long pausedUntilNanos = System.nanoTime();
 
@@ -96,6 +98,11 @@ final class ClusterFollower {
     if (why != null) {
       throw new Failure(why);
     }
+  }
+
+  /** Has the next round bring these bookmarks, which {@link PlacesBack} gave. */
+  void bring(List<Cursors.Bookmark> bookmarks) {
+    sentBack = bookmarks;
   }
 
   /** Copies for ever, or until it has once been level. Returns the followed position reached. */
@@ -151,12 +158,13 @@ final class ClusterFollower {
   }
 
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
-  private boolean round(Taken taken) throws IOException {
+  private boolean round(Taken taken) throws IOException, InterruptedException {
     if (copier == null) {
       copier =
           new Copier(upstream, origins, savedPlace(), offsets().keySet(), options.splitWrites());
     }
-    copier.bookmarks().askIfDue(log);
+    OptionalLong end = copier.bookmarks().ask(log);
+    copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();
     if (newer && !options.reload() && taken.version() != 0) {
@@ -167,8 +175,9 @@ final class ClusterFollower {
     if (newer && reloading == null && System.nanoTime() - pausedUntilNanos >= 0) {
       beginReload(copier, taken);
     } else {
-      copier.copy(look, look.head(), reloading != null && reloadingByOffsets);
+      copier.copy(look, end.orElse(look.head()), reloading != null && reloadingByOffsets);
     }
+    sentBack = List.of();
     reached = copier.place();
     return look.version() == taken.version() && reloading == null;
   }
@@ -181,6 +190,7 @@ final class ClusterFollower {
   private void beginReload(Copier copying, Taken taken) throws IOException {
     Baseline state = Baseline.take(upstream);
     try {
+      copying.bookmarks().list(state.position(), state.bookmarks());
       copying.copy(upstream.look(), state.position(), false);
       long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
       long direct = options.dropDirectWrites() ? 0 : tables.lastDirectWriteSince(taken);

@@ -59,6 +59,7 @@ record ErasuresBack(Upstream upstream, Origins origins) {
     keys.addAll(there.keySet());
 
     var rewrites = new Rewrites(upstream, copied);
+    rewrites.resume(); // Another run may have begun since this one.
     var found = new HashSet<KeyHash>();
     for (Key key : keys) {
       KeyHash hash = ourHasher.of(key.bytes());
@@ -104,10 +105,8 @@ record ErasuresBack(Upstream upstream, Origins origins) {
 
   /** The keys of the erasures, and of their liftings, that this cluster's log still has. */
   private Set<Key> logged(long through) throws IOException {
-    long after =
-        Math.min(
-            through, Replies.tree(origins.call(Call.get("/v1/status"))).path("log_after").asLong());
     var own = new Upstream(origins);
+    long after = Math.min(through, own.logAfter());
     var keys = new HashSet<Key>();
     try (Reply log = own.log(own.look(), after, through)) {
       LoggedChange.forEach(

@@ -67,7 +67,7 @@ public final class FollowCommand extends Action {
   @Option(
       names = "--send-erasures-back",
       description =
-          "For the way back from an upgrade: give the followed cluster this one's erasures, and exit once level.")
+          "For the way back from an upgrade: give the followed cluster this one's erasures and its places in followed files, and exit once level.")
   boolean erasuresBack;
 
   @Override
@@ -79,7 +79,7 @@ public final class FollowCommand extends Action {
       var options = new ClusterFollower.Options(reload, splitWrites, dropDirectWrites);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
       if (erasuresBack) {
-        return sendErasuresBack(follower, new ErasuresBack(new Upstream(followed), origins));
+        return sendBack(follower, new Upstream(followed), origins);
       }
       try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
         long position = follower.run(untilEnd);
@@ -90,10 +90,12 @@ public final class FollowCommand extends Action {
     }
   }
 
-  private int sendErasuresBack(ClusterFollower follower, ErasuresBack back)
+  private int sendBack(ClusterFollower follower, Upstream upstream, Origins origins)
       throws IOException, InterruptedException, ExecutionException {
+    Rewrites.resume(upstream);
     follower.run(/* untilEnd= */ true);
-    ErasuresBack.Result done = back.send();
+    follower.bring(new PlacesBack(upstream, origins).send());
+    ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
     long position = follower.run(/* untilEnd= */ true);
     String rest =
         done.unknown() == 0

@@ -165,6 +165,11 @@ final class Upstream {
         origins.callAt(origin, Call.get(path).patience(PATIENCE).retryFor(Duration.ZERO)));
   }
 
+  /** Its log has the changes after this position. */
+  long logAfter() {
+    return status(look().origin()).path("log_after").asLong();
+  }
+
   /** Whether this position was seen as the head, which is always the end of a write. */
   boolean wasHead(long position) {
     return heads.contains(position);

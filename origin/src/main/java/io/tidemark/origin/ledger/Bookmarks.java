@@ -93,9 +93,19 @@ final class Bookmarks {
     return unfinished.keySet().stream().sorted().map(this::cursor).toList();
   }
 
-  /** Takes another log's, unless this one has come further. Returns a name forgotten for it. */
+  /**
+   * Takes another log's, unless writes in this one have moved it further. After the way back from
+   * an upgrade the other log's numbers are the lower ones. Returns a name forgotten for it.
+   */
   Optional<String> copy(Cursors.Bookmark cursor) {
-    return cursor.seq() > cursor(cursor.name()).seq() ? seed(cursor) : Optional.empty();
+    Cursors.Bookmark own = cursor(cursor.name());
+    Kept kept = unfinished.get(cursor.name());
+    boolean copied = kept != null && kept.last.fingerprint() == SEEDED;
+    if (cursor.seq() <= own.seq() && (!copied || cursor.note().equals(own.note()))) {
+      return Optional.empty();
+    }
+    long seq = Math.max(cursor.seq(), own.seq() + 1);
+    return seed(new Cursors.Bookmark(cursor.name(), seq, cursor.note()));
   }
 
   Optional<String> seed(Cursors.Bookmark cursor) {

@@ -1,0 +1,55 @@
+package io.tidemark.cli.follow;
+
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.Copy;
+import io.tidemark.cli.Failure;
+import io.tidemark.cli.Replies;
+import io.tidemark.cli.write.FileNotes;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Cursors;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Tells the followed cluster how far files have been followed here. Their lines come to it with a
+ * table, so a writer that goes on there must not save them again.
+ */
+record PlacesBack(Upstream upstream, Origins origins) {
+  /**
+   * Returns bookmarks for a copy to bring here. They make the files the followed cluster's again,
+   * so that no place is sent twice.
+   */
+  List<Cursors.Bookmark> send() {
+    JsonNode theirs = upstream.getIfKnown("/v1/cursors");
+    var sent = new ArrayList<Cursors.Bookmark>();
+    if (theirs == null) {
+      return sent; // Release 0.1 keeps none.
+    }
+    LogCursors head =
+        Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
+    for (Cursors.Bookmark listed : head.cursors().bookmarks()) {
+      if (Copy.isCarried(listed)) {
+        Bookmark here = Bookmark.decode(FarBookmark.read(origins, listed.name()));
+        String note = here.place();
+        if (note != null && !here.restored()) {
+          move(listed.name(), note, theirs.hasNonNull("chain"));
+          sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 1, note));
+        }
+      }
+    }
+    return sent;
+  }
+
+  private void move(String name, String note, boolean sameRelease) {
+    var there = new FarBookmark(upstream, name);
+    if (!there.note().isEmpty() && FileNotes.isPast(there.note(), note)) {
+      throw new Failure(
+          "the followed cluster has gone on with a file (bookmark %s) before it knew which lines were saved here. This cluster's table can hold those twice: do not publish it there"
+              .formatted(name));
+    }
+    there.move(sameRelease ? note : FileNotes.forRelease2(note), List.of());
+  }
+}

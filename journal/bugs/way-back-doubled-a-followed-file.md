@@ -1,0 +1,15 @@
+# The way back doubled a followed file
+
+**Found by** an independent test of standbys and `write`.
+
+**How it showed.** A `write --follow` moved to the new cluster, saved 1,000 lines, and moved back. After the backup's publish they counted 2,000.
+
+**Cause.** Bookmarks were carried only forward, so the writer went on from where it had left the old cluster.
+
+**Fix.** `follow --send-erasures-back` moves the old cluster's bookmark of each file that has gone on in the new one, in the form that release 0.2.0 reads if need be. The writers now reopen after that command. The bookmark then counts as copied again, so a repeat sends nothing. A copy moves such a bookmark whatever its number, as the old cluster's numbers are now the lower ones, and a second move forward would find a stale place.
+
+**Tried and dropped**, on paper. Sending the places from the running follower: it has no `write` role there, and would race with the writer's start.
+
+**Test.** `ReloadTest.aFollowedFileGoesBackAndForth…` and `theWayBackStopsIf…`. With its third step in the new order, the script counts 1,000 with either release as the old cluster, also after a second move forward.
+
+**Cost.** Writers stay closed while the command reads both tables. A writer that is reopened before the command still saves its lines again. The command then refuses to go on, unless that writer has already made more writes there than it had on the new cluster.

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * }
  *
  * <p>Any number of threads may share one writer. Writes that succeed are saved in the order of
- * their calls. Every future completes, each on a virtual thread of its own, in one of three ways:
+ * their calls. Every future completes on a virtual thread, in one of three ways:
  *
  * <ul>
  *   <li>{@link Saved}: the write is synced on a majority of origins.

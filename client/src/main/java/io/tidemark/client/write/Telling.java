@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Completes the futures of one request, each on a thread of its own, so that its callbacks hold up
- * no other. A step that fails goes on where it stopped when it is run again.
+ * Completes the futures of one request in order, on one thread. While callbacks hold that up, the
+ * threads are doubled, so that no future waits long for another's. A step that fails goes on where
+ * it stopped when it is run again.
  */
 final class Telling {
   /** A future whose thread has not come by then is completed without one. */
@@ -19,20 +20,25 @@ final class Telling {
 
   private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** The threads are too few if the rest would take more than this many pauses at their pace. */
+  private static final int PAUSES_LEFT = 10;
+
   final Flight flight;
   private final List<Pending> writes;
   private final Flight.Outcome[] outcomes;
-  private final AtomicIntegerArray claimed;
+  private final AtomicInteger claimed = new AtomicInteger();
   private final CountDownLatch left;
   private final long sinceNanos = System.nanoTime();
   private int noted;
   private int started;
+  private int wanted = 1;
+  private int claimedAtLook;
+  private long lookedNanos = sinceNanos;
 
   Telling(Flight flight, Flight.Outcome[] outcomes) {
     this.flight = flight;
     this.writes = flight.writes;
     this.outcomes = outcomes;
-    claimed = new AtomicIntegerArray(outcomes.length);
     left = new CountDownLatch(outcomes.length);
   }
 
@@ -46,10 +52,19 @@ final class Telling {
   }
 
   void advance(Executor threads) {
+    long now = System.nanoTime();
+    int done = claimed.get();
+    if (now - lookedNanos >= PAUSE_NANOS) {
+      int rest = outcomes.length - done;
+      if (rest > (long) PAUSES_LEFT * (done - claimedAtLook)) {
+        wanted = started + Math.clamp(started, 1, rest);
+      }
+      claimedAtLook = done;
+      lookedNanos = now;
+    }
     try {
-      for (; started < outcomes.length; started++) {
-        int part = started;
-        threads.execute(() -> tell(part));
+      for (; started < wanted; started++) {
+        threads.execute(this::work);
       }
     } catch (RuntimeException | Error e) {
       // The host is out of threads or of heap, perhaps only for a moment.
@@ -57,21 +72,30 @@ final class Telling {
     tellIfOverdue();
   }
 
-  private void tellIfOverdue() {
-    if (System.nanoTime() - sinceNanos > THREAD_WAIT_NANOS) {
-      for (int part = 0; part < outcomes.length; part++) {
-        tell(part);
-      }
+  private void work() {
+    while (tellNext()) {
+      Thread.interrupted();
     }
   }
 
-  private void tell(int part) {
-    if (claimed.compareAndSet(part, 0, 1)) {
-      while (!complete(writes.get(part).result(), outcomes[part])) {
-        LockSupport.parkNanos(PAUSE_NANOS);
+  private void tellIfOverdue() {
+    while (System.nanoTime() - sinceNanos > THREAD_WAIT_NANOS && tellNext()) {}
+  }
+
+  /** Returns false if every future has been taken up. */
+  private boolean tellNext() {
+    int part;
+    do {
+      part = claimed.get();
+      if (part == outcomes.length) {
+        return false;
       }
-      left.countDown();
+    } while (!claimed.compareAndSet(part, part + 1));
+    while (!complete(writes.get(part).result(), outcomes[part])) {
+      LockSupport.parkNanos(PAUSE_NANOS);
     }
+    left.countDown();
+    return true;
   }
 
   /** A second try also runs the callbacks that the first did not reach. */

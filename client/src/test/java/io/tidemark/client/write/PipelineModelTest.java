@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,33 @@ class PipelineModelTest {
     assertThat(own.get(20, TimeUnit.SECONDS).last()).isEqualTo(101);
     blocker.complete(null);
     pipeline.close();
+  }
+
+  @Test
+  void quickCallbacksTakeFewThreadsAndHaveAllRunWhenItCloses() {
+    var gate = new CompletableFuture<Void>();
+    var origins = new UnreliableOrigins(1, Set.of());
+    Carrier held =
+        (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    var threads = new AtomicInteger();
+    var called = new AtomicInteger();
+    var pipeline =
+        new Pipeline(
+            held,
+            16 << 20,
+            TIMEOUT,
+            task -> {
+              threads.incrementAndGet();
+              task.run();
+            });
+    for (int i = 0; i < 20_000; i++) {
+      var _ = pipeline.submit(List.of(Change.delete("k")), 1).thenRun(called::incrementAndGet);
+    }
+    gate.complete(null);
+    pipeline.close();
+
+    assertThat(called).hasValue(20_000);
+    assertThat(threads).hasValueLessThan(1000);
   }
 
   @Test

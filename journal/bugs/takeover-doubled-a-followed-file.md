@@ -12,7 +12,7 @@ A later independent test upgraded both clusters in place, and a takeover then sa
 
 **Tried and dropped**, on paper. Carrying the bookmarks of runs too: the log hears of a run's end only with a later change, so the same small input would pass for a retry at the standby, and be lost.
 
-**Test.** `ReloadTest.aFollowedFileGoesOn…` (two) and `StretchTest.isCutWhereABatchEnds…`. The script counted 200 before the fix, and 100 with it. For the later fixes, `ReloadTest.aFileThatWasIdle…` and `aCopyFromReleaseTwo…`. That script now counts 1,000.
+**Test.** `ReloadTest.aFollowedFileGoesOn…` (two) and `StretchTest.isCutWhereABatchEnds…`. The script counted 200 before the fix, and 100 with it. For the later fixes, `ReloadTest.aFileThatWasIdle…` and `aCopyFromReleaseTwo…`, which fail without them. That script now counts 1,000.
 
 **Cost.** The export decodes each batch once more. Release 0.2.0 lists its cursors once a round, for at most about a quarter of the time. That was not measured with many named writers.
 

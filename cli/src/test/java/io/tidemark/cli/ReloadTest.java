@@ -557,6 +557,24 @@ class ReloadTest {
   }
 
   @Test
+  void aRollbackOfTheTableThatHeldTheStandbysOwnWritesDoesNotDropThem() throws IOException {
+    standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
+    publish("good", 1);
+    ok(reload(link.url()));
+    publish("next", 1);
+    ok(reload(link.url()));
+    ok(primary.run("rollback", "--to", 2, "--wait"));
+    ok(reload(link.url()));
+    awaitRow("good", 1);
+
+    ok(primary.run("rollback", "--to", 1, "--wait"));
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    awaitRow("good", 1);
+    ok(reload(link.url(), "--drop-direct-writes"));
+    awaitRow("good", 0);
+  }
+
+  @Test
   void aRecordThatIsReplayedDuringAReloadBesideAConnectorIsAppliedOnce() throws IOException {
     primary.write(
         """

@@ -193,7 +193,7 @@ final class ClusterFollower {
       copying.bookmarks().list(state.position(), state.bookmarks());
       copying.copy(upstream.look(), state.position(), false);
       long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
-      long direct = options.dropDirectWrites() ? 0 : tables.lastDirectWriteSince(taken);
+      long direct = options.dropDirectWrites() ? 0 : tables.lastDirectWrite(state, taken);
       Map<String, Long> stamped = stampByOffsets(state);
       reloadingByOffsets = stamped != null;
       reloading =

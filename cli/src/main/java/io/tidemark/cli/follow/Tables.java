@@ -179,10 +179,14 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     }
   }
 
-  /** The position of the last write with no source that was made here since that table; or 0. */
-  long lastDirectWriteSince(Taken taken) {
+  /**
+   * The position of the last write with no source that was made here and that this state may lack;
+   * or 0. Such a write reaches the followed cluster only in a build, which a rollback takes away.
+   */
+  long lastDirectWrite(Baseline state, Taken taken) {
     long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
-    return last > taken.at() ? last : 0;
+    long restored = upstream.rollbackOf(upstream.look(), state.version());
+    return last > taken.at(restored == 0 ? taken.version() : restored) ? last : 0;
   }
 
   /** A table that equals this cluster's drops nothing, as on the way back from an upgrade. */

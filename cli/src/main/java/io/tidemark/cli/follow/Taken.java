@@ -6,7 +6,9 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,17 @@ import tools.jackson.databind.JsonNode;
  * @param version the last that was published here; 0 before the first
  * @param publishedMillis when that was published there, which tells it from another with its
  *     number; null if release 0.2.0 took it
- * @param at the position here that its table stood at
+ * @param ats for followed versions, the position here that the table stood at
  * @param served the one that subscribers here are given, which is an older one after a halt or a
  *     rollback here; 0 if there is none
  * @param numbers for followed versions that were not stopped here, their latest numbers here
  */
 record Taken(
-    long version, @Nullable Long publishedMillis, long at, long served, Map<Long, Long> numbers) {
+    long version,
+    @Nullable Long publishedMillis,
+    NavigableMap<Long, Long> ats,
+    long served,
+    Map<Long, Long> numbers) {
   /** As a rule this many of a cluster's newest versions say all. */
   static final int RECENT = 16;
 
@@ -47,7 +53,8 @@ record Taken(
     JsonNode list = Replies.tree(origins.call(Call.get("/v1/versions").query("last", last)));
     var standsFor = new HashMap<Long, Long>();
     var numbers = new HashMap<Long, Long>();
-    var newest = new Taken(0, null, 0, 0, Map.of());
+    var ats = new TreeMap<Long, Long>();
+    var newest = new Taken(0, null, ats, 0, Map.of());
     long served = 0;
     for (JsonNode own : list.path("versions")) {
       Matcher id = ID.matcher(own.path("id").asString(""));
@@ -59,8 +66,8 @@ record Taken(
         followed = Long.parseLong(id.group(1));
         if (followed >= newest.version) {
           Long published = id.group(2) == null ? null : Long.valueOf(id.group(2));
-          long at = Long.parseLong(Objects.requireNonNullElse(id.group(3), "0"));
-          newest = new Taken(followed, published, at, 0, Map.of());
+          ats.put(followed, Long.valueOf(Objects.requireNonNullElse(id.group(3), "0")));
+          newest = new Taken(followed, published, ats, 0, Map.of());
         }
       }
       standsFor.put(own.path("version").asLong(), followed);
@@ -70,7 +77,13 @@ record Taken(
         numbers.put(followed, own.path("version").asLong());
       }
     }
-    return new Taken(newest.version, newest.publishedMillis, newest.at, served, numbers);
+    return new Taken(newest.version, newest.publishedMillis, ats, served, numbers);
+  }
+
+  /** The position here of the last table that was taken up to that followed version; or 0. */
+  long at(long followed) {
+    Map.Entry<Long, Long> table = ats.floorEntry(followed);
+    return table == null ? 0 : table.getValue();
   }
 
   /** In words, why this cluster does not serve that version, which it has taken; or null. */

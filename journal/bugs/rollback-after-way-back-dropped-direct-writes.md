@@ -1,0 +1,13 @@
+# A rollback after the way back dropped direct writes
+
+**Found by** an independent test of the latest fixes.
+
+**How it showed.** The way back's publish was rolled back on the old cluster, with bidders still on the new one. The follower published that table, and confirmed writes were gone without `--drop-direct-writes`.
+
+**Cause.** The follower looked only for direct writes since the last table that it took. The old cluster has them in that one build, and not in its log.
+
+**Fix.** For a rollback it looks for those since the table that is restored, and stops if the rows differ.
+
+**Test.** `ReloadTest.aRollbackOfTheTableThatHeld…`, which also rolls back to a table that holds the writes.
+
+**Cost.** Writes that were given up with `--drop-direct-writes` are asked about again after a rollback to a table from before them.

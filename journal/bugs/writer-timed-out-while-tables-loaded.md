@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Keeping the write at the leader until the table is there was weighed and not built: the `Writer` would time out all the same. The test that asked for it is replaced by one of the `Writer`.
 
-**Test.** `WriterTest.waitingForATable…`, `DeadlineClockTest` and `RouterTest`.
+**Test.** `WriterTest.waitingForATable…`, `DeadlineClockTest` and `RouterTest`. The long `LoadingOriginNightsTest` has the public `Writer` wait 35 s for a real origin whose table's files are withheld.
 
 **Cost.** In that time a full queue blocks `write`, and `close` waits, for longer than 30 s.

@@ -37,20 +37,22 @@ public final class OneOrigin implements AutoCloseable {
 
   /** Starts another at the addresses that this one had until it was closed. */
   public OneOrigin replacedBy(Path dir) throws IOException {
+    return new OneOrigin(sameAddresses(dir), Duration.ofHours(1));
+  }
+
+  NodeOptions sameAddresses(Path dir) {
     Node former = node.node();
-    return new OneOrigin(
-        new NodeOptions(
-            dir.resolve("origin"),
-            former.name(),
-            former.region(),
-            former.zone(),
-            Address.parse(former.address()),
-            Address.parse(URI.create(url()).getAuthority()),
-            null,
-            List.of(),
-            null,
-            false),
-        Duration.ofHours(1));
+    return new NodeOptions(
+        dir.resolve("origin"),
+        former.name(),
+        former.region(),
+        former.zone(),
+        Address.parse(former.address()),
+        Address.parse(URI.create(url()).getAuthority()),
+        null,
+        List.of(),
+        null,
+        false);
   }
 
   private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {

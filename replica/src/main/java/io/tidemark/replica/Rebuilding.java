@@ -9,6 +9,9 @@ import java.time.Duration;
  * the rebuilding.
  */
 final class Rebuilding {
+  /** It is told four times a second, so a longer gap means that the process did not run. */
+  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** Longer than a step that was taken before waits to be sure that no origin is in reach. */
   private final long stallNanos;
 
@@ -16,19 +19,25 @@ final class Rebuilding {
   private boolean over;
   private long progress;
   private long progressAtNanos;
+  private long notedAtNanos;
 
   Rebuilding(Clock clock, Duration behindAfter) {
     this.clock = clock;
     this.stallNanos = behindAfter.plusSeconds(2).toNanos();
     this.progressAtNanos = clock.nanos();
+    this.notedAtNanos = progressAtNanos;
   }
 
   /** Takes a number that changes whenever the table or its stage has moved on. */
   void note(long newProgress) {
+    long now = clock.nanos();
     if (newProgress != progress) {
       progress = newProgress;
-      progressAtNanos = clock.nanos();
+      progressAtNanos = now;
+    } else {
+      progressAtNanos += Math.max(0, now - notedAtNanos - PAUSE_NANOS);
     }
+    notedAtNanos = now;
   }
 
   /** There was nothing on the disk, or the table has been served. */

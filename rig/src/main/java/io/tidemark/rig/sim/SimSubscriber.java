@@ -16,10 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The production subscriber on a simulated host, with a {@link Reader} beside it. */
 final class SimSubscriber extends Member {
+  static final long CHECKPOINT_AFTER_BYTES = 40_000;
+
   /** Reaches checkpoints and reloads within seconds. */
   private static final ReplicaSettings REPLICA =
       new ReplicaSettings(
-          Duration.ofSeconds(5), Duration.ofSeconds(30), 0.5, 16L << 20, 40_000, 256L << 20);
+          Duration.ofSeconds(5),
+          Duration.ofSeconds(30),
+          0.5,
+          16L << 20,
+          CHECKPOINT_AFTER_BYTES,
+          256L << 20);
 
   /** What its next process starts with. */
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
 import io.tidemark.origin.control.Command;
+import io.tidemark.replica.AppliedLog;
 import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.TableView;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -170,6 +172,41 @@ class RestartStoriesTest {
         () -> canary.health().version() == 2 && canary.health().state() == LIVE, ofSeconds(60));
   }
 
+  @ParameterizedTest(name = "{0} ms after its checkpoint has loaded")
+  @ValueSource(ints = {0, 1000})
+  void pausedWhileItRebuildsItStillServesItsLastVersion(int millis) {
+    restartUntilTheCheckpointOfTheVersionBeforeIsLoaded();
+    sim.runFor(ofMillis(millis));
+    canary.host.pause();
+    sim.runFor(ofSeconds(35));
+    canary.host.resume();
+    assertFirstServes(2);
+  }
+
+  @Test
+  @ExpectedToFail("a disk that stands still is taken for one that lacks what is needed")
+  void withItsDiskStalledWhileItRebuildsItStillServesItsLastVersion() {
+    restartUntilTheCheckpointOfTheVersionBeforeIsLoaded();
+    canary.host.disk().rate(100);
+    sim.runFor(ofSeconds(35));
+    canary.host.disk().rate(100_000_000);
+    assertFirstServes(2);
+  }
+
+  private void restartUntilTheCheckpointOfTheVersionBeforeIsLoaded() {
+    takeVersion(2);
+    canary.host.kill();
+    fleet.isolate(List.of(canary));
+    canary.start();
+    sim.runUntil(() -> canary.health() != null && canary.health().version() == 1, ofSeconds(20));
+  }
+
+  private void assertFirstServes(long version) {
+    sim.runUntil(this::ready, ofSeconds(60));
+    assertThat(canary.health().version()).isEqualTo(version);
+    canary.reader().requireExact();
+  }
+
   @ParameterizedTest(name = "it had gone live: {0}")
   @ValueSource(booleans = {true, false})
   void withItsRollbackBeyondRebuildingItDoesNotServeTheUndoneBuild(boolean wentLive) {
@@ -272,22 +309,43 @@ class RestartStoriesTest {
   @Test
   void aVersionThatIsAboutToBeReplacedIsCheckpointedLateButWithinTheAllowance() throws IOException {
     SimSubscriber last = fleet.subscribers().getLast();
-    int usual = checkpointsInAMinute(last);
+    long usual = SimSubscriber.CHECKPOINT_AFTER_BYTES;
+    assertThat(last.subscription().replica().counts().rowBytes() / 10).isLessThan(usual);
+    long most = usual * 3 / 2;
+    // It looks four times a second, so a stretch ends a little after it is due.
+    long late = usual / 20;
+    assertThat(logBetweenCheckpoints(last))
+        .allMatch(bytes -> bytes >= usual / 2 && bytes < most - late);
+
     canary.host.pause();
     fleet.refresh(0.1);
     sim.runUntil(() -> fleet.catalog().rollout() != null, ofSeconds(60));
     fleet.command(new Command.Steer(2, true));
-    assertThat(checkpointsInAMinute(last)).isBetween(usual / 3, usual);
+    assertThat(logBetweenCheckpoints(last))
+        .allMatch(bytes -> bytes > most - late && bytes < most + late);
     assertThat(last.health().version()).isOne();
   }
 
-  private int checkpointsInAMinute(SimSubscriber subscriber) throws IOException {
-    var seen = new HashSet<ByteBuffer>();
-    for (int second = 0; second < 60; second++) {
-      seen.add(ByteBuffer.wrap(subscriber.host.disk().load("checkpoint")));
-      sim.runFor(ofSeconds(1));
+  /** The bytes of log from each of the next checkpoints to the one after it. */
+  private List<Long> logBetweenCheckpoints(SimSubscriber subscriber) throws IOException {
+    var stretches = new ArrayList<Long>();
+    long before = logAtNextCheckpoint(subscriber);
+    while (stretches.size() < 6) {
+      long now = logAtNextCheckpoint(subscriber);
+      stretches.add(now - before);
+      before = now;
     }
-    return seen.size() - 1;
+    return stretches;
+  }
+
+  private long logAtNextCheckpoint(SimSubscriber subscriber) throws IOException {
+    byte[] former = subscriber.host.disk().load("checkpoint");
+    long deadline = sim.nanos() + ofSeconds(60).toNanos();
+    while (Arrays.equals(former, subscriber.host.disk().load("checkpoint"))) {
+      assertThat(sim.nanos()).as("a checkpoint is written").isLessThan(deadline);
+      sim.runFor(ofMillis(20));
+    }
+    return AppliedLog.bytes(subscriber.subscription().replica());
   }
 
   private void takeVersion(long version) {

@@ -8,6 +8,6 @@
 
 **Fix.** For a rollback it looks for those since the table that is restored, and stops if the rows differ.
 
-**Test.** `ReloadTest.aRollbackOfTheTableThatHeld…`, which also rolls back to a table that holds the writes.
+**Test.** `ReloadTest.aRollbackOfTheTableThatHeld…`. `aTableThatHolds…` rolls back to a table that has the writes. The script holds with release 0.2.0 as the old cluster.
 
 **Cost.** Writes that were given up with `--drop-direct-writes` are asked about again after a rollback to a table from before them.

@@ -554,6 +554,9 @@ class ReloadTest {
     publish("next", 1);
     ok(reload(link.url()));
     awaitRow("next", 1);
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    awaitRow("good", 1);
   }
 
   @Test
@@ -561,13 +564,7 @@ class ReloadTest {
     standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
     publish("good", 1);
     ok(reload(link.url()));
-    publish("next", 1);
-    ok(reload(link.url()));
-    ok(primary.run("rollback", "--to", 2, "--wait"));
-    ok(reload(link.url()));
-    awaitRow("good", 1);
-
-    ok(primary.run("rollback", "--to", 1, "--wait"));
+    ok(primary.run("rollback", "--wait"));
     assertThat(reload(link.url()).err()).contains("has taken writes with no source");
     awaitRow("good", 1);
     ok(reload(link.url(), "--drop-direct-writes"));

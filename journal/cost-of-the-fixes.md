@@ -6,4 +6,4 @@
 - A 10% refresh of 300 MB went from 3.5-4.4 s to 5.1-5.9 s. The likely cause is the hashing of kept rows, which alone was measured at 0.45 s for 400 MB unpaced; a subscriber does it on half a core.
   It was not isolated.
 - A subscriber went from 6.3-7.5% of a core to 7.9-8.6%. A write is now drafted before it is linked. That was not isolated either.
-- The `Writer`'s throughput was not timed: the command for it was given a wrong flag, and printed its usage.
+- The `Writer` was timed on d25929b9: about 4% less in each pair, which is inside the spread. An earlier timing, on 8585cf91, showed [a real fault](bugs/callback-kept-other-futures-open.md).

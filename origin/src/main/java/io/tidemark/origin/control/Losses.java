@@ -1,18 +1,21 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Rollout;
-import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.origin.fleet.Restarts;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
-import io.tidemark.stream.Report;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Whether a version harms the hosts that it reaches. Those that it has yet to reach are the
- * control: an outage takes as many of them, and a bad build does not.
+ * control: an outage or a deploy takes as many of them, and a bad build does not. Either can fall
+ * unevenly by chance, so a loss counts only for a while, unless chance cannot explain it.
  */
 public final class Losses {
   /** By how much the share that is lost may pass the control's. */
@@ -21,7 +24,35 @@ public final class Losses {
   /** One host may fail for reasons of its own. */
   private static final int FEWEST = 2;
 
-  private Losses() {}
+  /** For how many wave intervals a restart counts, and a host that is silent or has left. */
+  private static final int RESTART_INTERVALS = 3;
+
+  private static final int ABSENCE_INTERVALS = 20;
+
+  /** The odds below which losses are not put down to chance. */
+  private static final double CHANCE = 1e-4;
+
+  private final List<Sighting> reached = new ArrayList<>();
+  private final List<Sighting> rest = new ArrayList<>();
+  private final long version;
+  private final Survey survey;
+
+  private Losses(Wave wave, Roster roster, Survey survey) {
+    this.version = wave.version();
+    this.survey = survey;
+    Rollout rollout = wave.rollout();
+    Set<String> canaries = Set.copyOf(wave.canaries());
+    survey
+        .sightings()
+        .forEach((name, host) -> {
+          if (host.report().node().role() == Role.SUBSCRIBER
+              && !canaries.contains(name)
+              && (roster.nodes().containsKey(name) || host.report().leaving())
+              && witnessed(host, version, survey)) {
+            (rollout.place(name) < rollout.share() ? reached : rest).add(host);
+          }
+        });
+  }
 
   /**
    * The lost hosts for which the next wave waits; none if they are too few to blame the version. A
@@ -30,26 +61,49 @@ public final class Losses {
    * @param answered those that were seen to answer reads during this rollout, which are lost if
    *     they report and no longer answer
    */
-  public static List<String> of(Control control, Wave wave, Survey survey, Set<String> answered) {
-    if (control.releases().rolling().orElseThrow().terms().rollbackOf() != 0) {
-      return List.of();
-    }
-    Rollout rollout = wave.rollout();
-    Set<String> canaries = Set.copyOf(wave.canaries());
-    List<String> hosts =
-        control.roster().nodes(Role.SUBSCRIBER).stream()
-            .map(Node::name)
-            .filter(name -> !canaries.contains(name) && !wasGone(name, wave, survey))
-            .toList();
-    Predicate<String> isReached = name -> rollout.place(name) < rollout.share();
-    Predicate<String> isLost =
-        name -> {
-          Report report = survey.heard(name);
-          return report == null || (answered.contains(name) && !Audience.answers(report));
-        };
-    List<String> reached = hosts.stream().filter(isReached).toList();
-    List<String> rest = hosts.stream().filter(isReached.negate()).toList();
-    List<String> lost = reached.stream().filter(isLost).toList();
+  public static List<String> of(
+      Control control, Wave wave, Survey survey, Duration interval, Set<String> answered) {
+    return control.releases().rolling().orElseThrow().terms().rollbackOf() != 0
+        ? List.of()
+        : new Losses(wave, control.roster(), survey).blamed(interval, answered);
+  }
+
+  /** Whether the host is there, or was until it had the version. */
+  static boolean witnessed(Sighting host, long version, Survey survey) {
+    return survey.present(host)
+        || host.report().health().downloaded() >= version
+        || restartsSince(host, version);
+  }
+
+  private static boolean restartsSince(Sighting host, long version) {
+    Restarts restarts = host.restarts();
+    return restarts != null && restarts.downloaded() >= version;
+  }
+
+  private List<String> blamed(Duration interval, Set<String> answered) {
+    Predicate<Sighting> lately =
+        host ->
+            survey.present(host)
+                ? restartedWithin(host, interval.multipliedBy(RESTART_INTERVALS))
+                    || (answered.contains(name(host)) && !Audience.answers(host.report()))
+                : within(host.heardNanos(), interval.multipliedBy(ABSENCE_INTERVALS));
+    // These can return or be forgotten, which ends the wait. Those that left cannot.
+    Predicate<Sighting> silent = host -> !survey.present(host) && !host.report().leaving();
+    List<String> lost = inExcess(silent);
+    return !lost.isEmpty() && odds(silent) < CHANCE ? lost : inExcess(lately);
+  }
+
+  private boolean restartedWithin(Sighting host, Duration time) {
+    Restarts restarts = host.restarts();
+    return restarts != null && restartsSince(host, version) && within(restarts.lastNanos(), time);
+  }
+
+  private boolean within(long nanos, Duration time) {
+    return survey.nowNanos() - nanos < time.toNanos();
+  }
+
+  private List<String> inExcess(Predicate<Sighting> isLost) {
+    List<String> lost = reached.stream().filter(isLost).map(Losses::name).sorted().toList();
     if (lost.size() < FEWEST || rest.isEmpty()) {
       return List.of();
     }
@@ -57,11 +111,26 @@ public final class Losses {
     return lost.size() > (usual + MARGIN) * reached.size() ? lost : List.of();
   }
 
-  /** Whether it has left, or was not heard to have the version before it fell silent. */
-  private static boolean wasGone(String name, Wave wave, Survey survey) {
-    Sighting last = survey.sightings().get(name);
-    return last == null
-        || last.report().leaving()
-        || (last.silent(survey.nowNanos()) && last.report().health().downloaded() < wave.version());
+  /** The odds that at least as many of the lost are among those reached by chance. */
+  private double odds(Predicate<Sighting> isLost) {
+    int in = (int) reached.stream().filter(isLost).count();
+    int lost = in + (int) rest.stream().filter(isLost).count();
+    double ways = logWays(reached.size() + rest.size(), lost);
+    double term = Math.exp(logWays(reached.size(), in) + logWays(rest.size(), lost - in) - ways);
+    double odds = 0;
+    for (int k = in; k <= Math.min(lost, reached.size()); k++) {
+      odds += term;
+      term *= (double) (reached.size() - k) * (lost - k) / (k + 1.0) / (rest.size() - lost + k + 1);
+    }
+    return odds;
+  }
+
+  /** The logarithm of the number of ways to choose so many. */
+  private static double logWays(int among, int chosen) {
+    return IntStream.range(0, chosen).mapToDouble(i -> Math.log((among - i) / (i + 1.0))).sum();
+  }
+
+  private static String name(Sighting host) {
+    return host.report().node().name();
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
+import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.time.Duration;
@@ -59,7 +60,7 @@ final class RolloutPilot implements Decider {
     audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
     boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
-    if (audience.size() == 0 && (counted.isEmpty() || refusesAdoption(control, survey))) {
+    if (audience.size() == 0 && (counted.isEmpty() || refusesAdoption(control, logId, survey))) {
       done = true;
     } else if (wave.step() == 0) {
       List<String> recruits = recruits(wave, control.roster(), audience, impatient);
@@ -69,8 +70,8 @@ final class RolloutPilot implements Decider {
       done = canariesPassed(wave, audience, impatient, survey.nowNanos());
     } else {
       done =
-          (impatient || wavePassed(wave, audience, elapsed))
-              && Losses.of(control, wave, survey, answered).isEmpty();
+          (impatient || wavePassed(wave, audience, survey, elapsed))
+              && Losses.of(control, wave, survey, settings.waveInterval(), answered).isEmpty();
     }
     return done && !wave.held()
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
@@ -80,12 +81,16 @@ final class RolloutPilot implements Decider {
   /**
    * Whether hosts stay on a former log because they have vetoed the live table. None can be a
    * canary before it has been adopted, so only a new live version lets them in, and they review
-   * that too.
+   * that too. A silent host that may have adopted it could be a canary once it is back.
    */
-  private static boolean refusesAdoption(Control control, Survey survey) {
+  private static boolean refusesAdoption(Control control, UUID logId, Survey survey) {
     long live = control.history().live().map(Published::number).orElse(0L);
     return survey.heard(Role.SUBSCRIBER).stream()
-        .anyMatch(report -> report.health().rejected() == live);
+            .anyMatch(report -> report.health().rejected() == live)
+        && control.roster().nodes(Role.SUBSCRIBER).stream()
+            .map(node -> survey.sightings().get(node.name()))
+            .allMatch(
+                last -> last != null && Audience.awaitsAdoption(last.report().health(), logId));
   }
 
   /** A node's last word counts even if it has since gone silent or left. */
@@ -146,12 +151,25 @@ final class RolloutPilot implements Decider {
     return soak.lasted(List.of(wave.staging(0), well), settings.waveInterval(), nowNanos) && well;
   }
 
-  private boolean wavePassed(Wave wave, Audience audience, Duration elapsed) {
+  private static boolean addsNone(Wave wave, Audience hosts) {
+    return hosts.reachedBy(wave.rollout()).size()
+        == hosts.reachedBy(wave.at(wave.step() - 1).rollout()).size();
+  }
+
+  private boolean wavePassed(Wave wave, Audience audience, Survey survey, Duration elapsed) {
     Audience reached = audience.reachedBy(wave.rollout());
     if (wave.step() == Wave.LAST_STEP) {
       return reached.lacking(wave.version()).size() == 0;
     }
-    boolean empty = reached.size() == audience.reachedBy(wave.at(wave.step() - 1).rollout()).size();
+    // A wave that has lost its hosts is not an empty one.
+    var gone =
+        new Audience(
+            survey.sightings().values().stream()
+                .filter(host -> host.report().node().role() == Role.SUBSCRIBER)
+                .filter(host -> !survey.present(host) && Losses.witnessed(host, version, survey))
+                .map(Sighting::report)
+                .toList());
+    boolean empty = addsNone(wave, audience) && addsNone(wave, gone);
     return reached.mostlyServe(wave.version())
         && (empty || elapsed.compareTo(settings.waveInterval()) >= 0);
   }

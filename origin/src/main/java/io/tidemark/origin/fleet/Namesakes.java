@@ -61,22 +61,22 @@ public final class Namesakes {
   }
 
   void hear(Report report, long now) {
-    var next = new Sighting(report, now);
     for (int i = 0; i < counted.size(); i++) {
       Report known = counted.get(i).report();
       if (known.incarnation() == report.incarnation()) {
         if (report.supersedes(known)) {
-          counted.set(i, next);
+          counted.set(i, new Sighting(report, now, counted.get(i).restarts()));
         }
         return;
       }
     }
     Replaced former = replaced.get(report.incarnation());
     if (former == null) {
-      predecessor(report, now).ifPresent(this::replace);
-      add(next);
+      Optional<Sighting> ended = predecessor(report, now);
+      ended.ifPresent(this::replace);
+      add(new Sighting(report, now, ended.map(old -> Restarts.after(old, now)).orElse(null)));
     } else if (report.sequence() > former.sequence() && !report.leaving()) {
-      hearAgain(former.echo(), next);
+      hearAgain(former.echo(), new Sighting(report, now));
     }
   }
 
@@ -146,7 +146,8 @@ public final class Namesakes {
         running > 1
             ? "%d processes use the name %s: give each its own".formatted(running, name)
             : "another process uses the name " + name;
-    return new Sighting(each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos());
+    return new Sighting(
+        each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos(), each.restarts());
   }
 
   /**

@@ -42,7 +42,8 @@ public record Survey(long nowNanos, Duration listened, Map<String, Sighting> sig
         .toList();
   }
 
-  private boolean present(Sighting sighting) {
+  /** Whether the node is neither silent nor gone. */
+  public boolean present(Sighting sighting) {
     return !sighting.silent(nowNanos) && !sighting.report().leaving();
   }
 

@@ -162,7 +162,7 @@ public final class OriginNode implements RunningNode {
             this::sources,
             new FeedRoutes(consensus)::feeds,
             seeds::awaited,
-            options.logRetention());
+            ControlSettings.of(options.logRetention(), options.waveInterval()));
     var timeline = new FreshnessHistory(observer);
     var status =
         new OriginStatus(

@@ -81,7 +81,8 @@ public record StatusRoutes(
                         : "there is no such version")),
             applied.control(),
             logId,
-            observer.watch().survey()));
+            observer.watch().survey(),
+            observer.settings().waveInterval()));
   }
 
   private ControlState.Applied synced() {

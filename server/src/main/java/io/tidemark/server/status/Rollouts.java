@@ -11,6 +11,7 @@ import io.tidemark.origin.control.Losses;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.Survey;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 public final class Rollouts {
   private static final int LAGGARDS = 5;
   private static final String LOST =
-      "silent since its wave began: roll back if the build did that, or else restart or forget it";
+      "went silent, left or restarted during the rollout: roll back if the build did that";
 
   private Rollouts() {}
 
@@ -35,7 +36,7 @@ public final class Rollouts {
   }
 
   public static RolloutStatus status(
-      Published version, Control control, UUID logId, Survey survey) {
+      Published version, Control control, UUID logId, Survey survey, Duration waveInterval) {
     long number = version.number();
     Audience audience = Audience.of(survey, logId);
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
@@ -55,7 +56,8 @@ public final class Rollouts {
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
       rollout = wave.rollout();
-      lost = survey.settled(counted) ? Losses.of(control, wave, survey, Set.of()) : lost;
+      lost =
+          survey.settled(counted) ? Losses.of(control, wave, survey, waveInterval, Set.of()) : lost;
       Audience canaries = audience.reachedBy(rollout);
       held =
           wave.held()

@@ -7,6 +7,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
@@ -40,7 +41,7 @@ public record StatusAssembler(
     Supplier<List<FleetStatus.Source>> sources,
     Supplier<List<FleetStatus.Feed>> feeds,
     Supplier<@Nullable String> awaited,
-    Duration logRetention) {
+    ControlSettings settings) {
   /**
    * What the asker wants to know.
    *
@@ -100,7 +101,7 @@ public record StatusAssembler(
     verdict.versions(control.history().inService());
     verdict.sources(FleetStatus.unproved(written, continuous), query.maxSourceSilence());
     verdict.setAside(written);
-    verdict.erasures(new ErasureDelays(control, logRetention, wallMillis.getAsLong()));
+    verdict.erasures(new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong()));
     verdict.certificates(expiring, wallMillis.getAsLong());
     if (watch.current()) {
       verdict.feeds(continuous);
@@ -121,7 +122,8 @@ public record StatusAssembler(
         inventory.firstExpiry(),
         expiring.size(),
         Rollouts.newest(control)
-            .map(version -> Rollouts.status(version, control, catalog.logId(), survey))
+            .map(version ->
+                Rollouts.status(version, control, catalog.logId(), survey, settings.waveInterval()))
             .orElse(null),
         written,
         continuous,

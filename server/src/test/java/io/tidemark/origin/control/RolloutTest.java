@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Role;
 import io.tidemark.origin.control.Published.Status;
 import io.tidemark.server.status.Rollouts;
 import java.io.IOException;
@@ -16,8 +17,12 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutTest {
   private static final Duration LONG = Duration.ofMinutes(10);
@@ -131,7 +136,12 @@ class RolloutTest {
     }
     assertThat(story.everServed(2).size()).as("hosts that were given it").isLessThan(100);
     assertThat(
-            Rollouts.status(story.version(2), story.control(), Story.LOG, story.watch.survey())
+            Rollouts.status(
+                    story.version(2),
+                    story.control(),
+                    Story.LOG,
+                    story.watch.survey(),
+                    Story.INTERVAL)
                 .waitingFor())
         .isNotEmpty()
         .allMatch(host -> host.reason().contains("silent"));
@@ -184,6 +194,109 @@ class RolloutTest {
     story.run(Duration.ofSeconds(1));
     story.everServed(3).forEach(name -> story.actors.get(name).silent = true);
     story.runUntil(() -> story.catalog().live() == 3);
+  }
+
+  /** Publishes a build that does this, every few seconds, to its hosts but for the canaries. */
+  private static double shareReached(Story story, Duration time, Consumer<Story.Actor> harm) {
+    story.publish();
+    List<String> canaries = canaries(story);
+    for (long second = 0; second < time.toSeconds() && story.catalog().live() == 1; second += 4) {
+      story.run(Duration.ofSeconds(4));
+      story.everServed(2).stream()
+          .filter(name -> !canaries.contains(name))
+          .map(story.actors::get)
+          .forEach(harm);
+    }
+    return story.catalog().live() == 1 ? story.catalog().rollout().share() : 1;
+  }
+
+  private static void leave(Story.Actor actor) {
+    actor.silent = actor.leaving;
+    actor.leaving = true;
+  }
+
+  @Test
+  void aWaveWhoseHostsCloseTheirSubscribersHoldsUpTheNext() {
+    assertThat(shareReached(serving(200), Story.INTERVAL.multipliedBy(20), RolloutTest::leave))
+        .isEqualTo(Wave.share(1));
+  }
+
+  @Test
+  @ExpectedToFail("hosts that left cannot return or be forgotten, so the wait for them must end")
+  void aBuildWhoseHostsCloseAndStayAwayNeverReachesEveryone() {
+    assertThat(shareReached(serving(200), LONG.multipliedBy(2), RolloutTest::leave)).isLessThan(1);
+  }
+
+  @Test
+  @ExpectedToFail("so few losses could be an outage, so the wait for them must end")
+  void aBuildThatKillsTheHostsOfASmallFleetNeverReachesEveryone() {
+    assertThat(shareReached(serving(8), LONG.multipliedBy(2), host -> host.silent = true))
+        .isLessThan(1);
+  }
+
+  @Test
+  void aBuildWhoseHostsKeepRestartingGoesNoFurtherUntilTheyStop() {
+    Story story = serving(200);
+    assertThat(shareReached(story, LONG, host -> host.incarnation++)).isEqualTo(Wave.share(1));
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @Test
+  void longDeadHostsDoNotMaskABadBuild() {
+    Story story = serving(200);
+    var order = new Catalog.Rollout(2, List.of(), 0.15);
+    story.actors.forEach((name, host) -> host.silent = !order.reaches(name));
+    story.newLeader();
+    assertThat(shareReached(story, LONG, host -> host.silent = true)).isEqualTo(Wave.share(1));
+  }
+
+  /** By the worst of luck it takes just the hosts that have been reached. */
+  @ParameterizedTest
+  @ValueSource(strings = {"deploy", "scale-down", "outage"})
+  void aGoodBuildOutlasts(String event) {
+    Story story = serving(12);
+    story.publish();
+    story.runUntil(() -> story.everServed(2).size() > 2);
+    List<Story.Actor> hosts = story.everServed(2).stream().map(story.actors::get).toList();
+    hosts.forEach(host -> host.leaving = !event.equals("outage"));
+    story.run(Duration.ofSeconds(1));
+    for (Story.Actor host : hosts) {
+      host.silent = !event.equals("deploy");
+      host.leaving = false;
+      host.incarnation++;
+    }
+    story.run(Story.INTERVAL.multipliedBy(event.equals("deploy") ? 7 : 24));
+    assertThat(story.catalog().live()).isEqualTo(2);
+  }
+
+  @Test
+  void hostsThatKeptRestartingBeforeThePublishHoldNothingUp() {
+    Story story = serving(12);
+    var order = new Catalog.Rollout(2, List.of(), Wave.share(2));
+    for (int round = 0; round < 30; round++) {
+      story.actors.forEach((name, host) -> host.incarnation += order.reaches(name) ? 1 : 0);
+      story.run(Duration.ofSeconds(4));
+      if (round == 0) {
+        story.publish();
+      }
+    }
+    assertThat(story.catalog().live()).isEqualTo(2);
+  }
+
+  @Test
+  void oneVetoOfTheAdoptedTableTakesNoCanariesFromHostsThatAreAway() {
+    Story story = serving(4);
+    Story.Actor vetoer = story.add("vetoer", Role.SUBSCRIBER);
+    vetoer.logId = new UUID(9, 9);
+    vetoer.vetoes = 1;
+    story.actors.values().forEach(host -> host.silent = !host.equals(vetoer));
+    story.run(Story.INTERVAL);
+    story.publish();
+    story.run(LONG);
+    assertThat(story.catalog().live()).isOne();
+
+    story.actors.values().forEach(host -> host.silent = false);
+    story.runUntil(() -> story.catalog().live() == 2);
   }
 
   @Test

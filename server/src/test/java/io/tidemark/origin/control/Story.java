@@ -155,7 +155,7 @@ public final class Story implements Clock {
         () -> sources,
         List::of,
         () -> null,
-        settings.logRetention());
+        settings);
   }
 
   public Control control() {

@@ -1,0 +1,24 @@
+package io.tidemark.origin.fleet;
+
+import java.time.Duration;
+
+/**
+ * A node's latest run of restarts, each soon after the one before.
+ *
+ * @param downloaded the newest version that it held before the first of them. No later one can have
+ *     started the run
+ * @param lastNanos when this origin heard of the last
+ */
+public record Restarts(long downloaded, long lastNanos) {
+  private static final Duration SOON = Duration.ofMinutes(2);
+
+  /** The run once a new process has taken the place of this one. */
+  static Restarts after(Sighting ended, long nowNanos) {
+    Restarts run = ended.restarts();
+    return new Restarts(
+        run != null && ended.heardNanos() - run.lastNanos < SOON.toNanos()
+            ? run.downloaded
+            : ended.report().health().downloaded(),
+        nowNanos);
+  }
+}

@@ -60,7 +60,7 @@ final class Folder {
   }
 
   Listing list() throws IOException {
-    attributes(folder);
+    learnOfBirths();
     // The path comes first: whatever has been rotated away from that file is then listed too.
     FeedFile live = describe(path);
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
@@ -80,6 +80,20 @@ final class Folder {
     var ids = new HashSet<FileId>();
     rotated.removeIf(file -> !ids.add(file.id()));
     return new Listing(rotated, live);
+  }
+
+  /** A folder and a file that are both new show no time of birth, but the folders above may. */
+  private void learnOfBirths() throws IOException {
+    attributes(folder);
+    if (keepsBirths) {
+      return;
+    }
+    Object device = Files.getAttribute(folder, "unix:dev");
+    for (Path above = folder.toRealPath().getParent();
+        above != null && !keepsBirths && device.equals(Files.getAttribute(above, "unix:dev"));
+        above = above.getParent()) {
+      attributes(above);
+    }
   }
 
   /** This file, if it has a name here that is neither the path nor that of a rotated file. */

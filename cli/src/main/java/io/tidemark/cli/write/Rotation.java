@@ -171,7 +171,8 @@ final class Rotation {
   private boolean mayHaveMissedFiles(FeedFile oldest, List<FeedFile> chain) {
     return nothingShowsWhatCameLast()
         && !mark.telling()
-        && !survey.finished.isEmpty()
+        && (!survey.finished.isEmpty()
+            || (mark.offset() == 0 && place.reach() != Place.Reach.CURRENT))
         && chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
   }
 

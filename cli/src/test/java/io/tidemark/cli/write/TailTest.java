@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.tidemark.cli.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Random;
@@ -480,6 +482,84 @@ class TailTest extends FeedStory {
     removeUnsavedFile();
     pack(rotated(1));
     assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,true", "true,true"})
+  void soIsOneThatLeavesSeveralCopies(boolean copies, boolean packs) throws IOException {
+    rotateFirstFileAway(copies, packs, 2);
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the folder looks just as after one rotation with copytruncate")
+  void soIsOneThatLeavesOneCopyOfATruncatedFile() throws IOException {
+    rotateFirstFileAway(true, false, 1);
+    assertThatThrownBy(() -> followFor(10)).isInstanceOf(Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail("a later file starts with the saved lines, and passes for the removed one")
+  void soIsAFirstFileWhoseSavedLinesAllFilesStartWith() throws IOException {
+    append(feed, "same");
+    followFor(10);
+    stop();
+    for (int day = 0; day < 3; day++) {
+      fillAndRotate("same", false, true, 2);
+    }
+    assertThatThrownBy(() -> followFor(10)).isInstanceOf(Failure.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void oneRotationBeforeAnyLineWasSavedIsNoQuestion(boolean copies, boolean packs)
+      throws IOException {
+    followFor(10);
+    stop();
+    fillAndRotate("a", copies, packs, 2);
+    append(feed, "b");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aNewFileInANewFolderIsToldFromALaterOneWithItsInode() throws IOException {
+    assumeThat(born(feed)).isNotEqualTo(Files.getLastModifiedTime(feed));
+    Path folder = Files.createDirectory(dir.resolve("new"));
+    Path file = Files.createFile(folder.resolve("feed.jsonl"));
+    Files.setLastModifiedTime(file, born(file));
+    Files.setLastModifiedTime(folder, born(folder));
+    stamp(dir);
+
+    assertThat(Tail.start(new Folder(file)).current().file().bornMicros()).isPositive();
+  }
+
+  private static FileTime born(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "creationTime");
+  }
+
+  private void rotateFirstFileAway(boolean copies, boolean packs, int kept) throws IOException {
+    followFor(10);
+    stop();
+    for (int day = 0; day <= kept; day++) {
+      fillAndRotate("day-" + day, copies, packs, kept);
+    }
+    append(feed, "last");
+  }
+
+  private void fillAndRotate(String key, boolean copies, boolean packs, int kept)
+      throws IOException {
+    append(feed, key);
+    shift(kept);
+    if (copies) {
+      copy(rotated(1));
+      truncate();
+    } else {
+      rename(rotated(1));
+    }
+    if (packs) {
+      pack(rotated(1));
+    }
   }
 
   private void removeUnsavedFile() throws IOException {

@@ -8,6 +8,8 @@ import io.tidemark.cli.Outcome;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import io.tidemark.core.io.Disk;
+import io.tidemark.net.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +117,25 @@ class SubscriberReloadTest {
       host.awaitPosition(write("later", 1), LIMIT);
       until(() -> reason(host).contains("has not returned"));
     }
+  }
+
+  @Test
+  void soDoesOneThatOnlyTheNewLifeCalls() throws Exception {
+    try (var host = ready(builder("host"))) {
+      host.lives().useDisk(hung(new FileDisk(dir.resolve("host"))));
+      fail(host, false);
+      host.awaitPosition(write("later", 1), LIMIT);
+      until(() -> reason(host).contains("has not returned"));
+    }
+  }
+
+  private Disk hung(Disk disk) {
+    return new WithheldDisk(
+        disk,
+        () -> {
+          diskAnswers.join();
+          return true;
+        });
   }
 
   @Test

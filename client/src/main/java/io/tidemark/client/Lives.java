@@ -44,7 +44,10 @@ final class Lives implements AutoCloseable {
   /** A life as long as this was no part of a run of failures. */
   private static final Duration LONG_LIFE = Duration.ofMinutes(10);
 
-  /** How long a failed life's workers may hold up the next, which then starts without the disk. */
+  /**
+   * How long a failed life's workers, or one call to the disk, may hold up a reload. The next life
+   * then starts without the disk.
+   */
   private static final Duration DISK_PATIENCE = Duration.ofSeconds(15);
 
   private static final Duration LOOKUP_TIME = Duration.ofSeconds(15);
@@ -81,6 +84,9 @@ final class Lives implements AutoCloseable {
 
   // Under the lock.
   private final List<Transport> stuck = new ArrayList<>();
+  private Disk folder;
+  private @Nullable TimedDisk timed;
+  private boolean gaveUpOnDisk;
   private @Nullable Life dying;
   private long dyingNanos;
   private boolean leaving;
@@ -98,16 +104,22 @@ final class Lives implements AutoCloseable {
     this.options = options;
     this.audience = audience;
     directory = new HttpDirectory(options.origins(), options.credentials());
+    folder = new FileDisk(options.directory());
     Observer observer = audience.observer(() -> true);
-    shown = new Life(options, directory, disk(), new Fuse(this::wake), observer, null, null);
+    shown = new Life(options, directory, folder, new Fuse(this::wake), observer, null, null);
     running = shown;
   }
 
   private Disk disk() {
     stuck.removeIf(Transport::hasEnded);
     List<Transport> writers = List.copyOf(stuck);
-    return new WithheldDisk(
-        new FileDisk(options.directory()), () -> writers.stream().allMatch(Transport::hasEnded));
+    timed = new TimedDisk(folder);
+    return new WithheldDisk(timed, () -> writers.stream().allMatch(Transport::hasEnded));
+  }
+
+  /** For tests: the disk of the lives to come. */
+  synchronized void useDisk(Disk disk) {
+    folder = disk;
   }
 
   void start() {
@@ -206,12 +218,22 @@ final class Lives implements AutoCloseable {
       bury(life, nowNanos);
     } else if (stall.isStalled(nowNanos, life::status)) {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
+    } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
+      life.fuse.blow(new IOException("a call to the disk has not returned"));
+      gaveUpOnDisk = true;
+      dying = life;
+      dyingNanos = nowNanos - DISK_PATIENCE.toNanos();
     } else if (!life.equals(shown)) {
       replacedNanos = nowNanos;
       life.transport.streamEnv().loop().execute(() -> showIfDue(life));
     } else if (stopped != null) {
       retire(stopped, life, nowNanos);
     }
+  }
+
+  /** Only once in a reload, so that a disk which is merely slow cannot keep it from ending. */
+  private boolean waitsForHungDisk(long nowNanos) {
+    return !gaveUpOnDisk && timed != null && timed.hasCallOlderThan(DISK_PATIENCE, nowNanos);
   }
 
   private void bury(Life life, long nowNanos) {
@@ -229,6 +251,7 @@ final class Lives implements AutoCloseable {
         stopped.free();
       }
       obstacle = null;
+      gaveUpOnDisk = false;
       predecessor = life.replica.asPredecessor();
       Health health = status().health();
       audience.onStopped(health);

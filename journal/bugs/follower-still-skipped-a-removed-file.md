@@ -14,4 +14,4 @@
 
 **Test.** `TailTest.soIsOneThatLeavesSeveralCopies` and `aNewFileInANewFolderIsToldFromALaterOneWithItsInode`; `oneRotationBeforeAnyLineWasSavedIsNoQuestion` for the other side. The open cases are marked `@ExpectedToFail` there.
 
-**Cost.** A follower that has saved nothing yet, and misses two rotations that copy or compress, asks even if no file was removed.
+**Cost.** A follower that has saved nothing yet, and misses two rotations that copy or compress, asks even if no file was removed. The random test of ordinary rotations does not allow for that: its default 72 seeds pass, but of 250, seed 123 fails on a needless question.

@@ -12,4 +12,4 @@
 
 **Test:** `SubscriberReloadTest.soDoesOneThatOnlyTheNewLifeCalls`.
 
-**Cost:** One call of over 15 s makes a reload start again, from the network. That happens only once in a reload, so that a slow disk cannot keep it from ending; a disk that answers and then hangs a second time can still hold it up.
+**Cost:** One call of over 15 s makes a reload start again, from the network. The limit doubles each time within one reload, so that a slow disk cannot keep it from ending. The doubling has no test.

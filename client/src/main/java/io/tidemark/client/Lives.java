@@ -86,7 +86,7 @@ final class Lives implements AutoCloseable {
   private final List<Transport> stuck = new ArrayList<>();
   private Disk folder;
   private @Nullable TimedDisk timed;
-  private boolean gaveUpOnDisk;
+  private Duration callPatience = DISK_PATIENCE;
   private @Nullable Life dying;
   private long dyingNanos;
   private boolean leaving;
@@ -220,7 +220,7 @@ final class Lives implements AutoCloseable {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
     } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
       life.fuse.blow(new IOException("a call to the disk has not returned"));
-      gaveUpOnDisk = true;
+      callPatience = callPatience.multipliedBy(2);
       dying = life;
       dyingNanos = nowNanos - DISK_PATIENCE.toNanos();
     } else if (!life.equals(shown)) {
@@ -231,9 +231,9 @@ final class Lives implements AutoCloseable {
     }
   }
 
-  /** Only once in a reload, so that a disk which is merely slow cannot keep it from ending. */
+  /** The limit doubles each time, so that a disk which is merely slow lets the reload end. */
   private boolean waitsForHungDisk(long nowNanos) {
-    return !gaveUpOnDisk && timed != null && timed.hasCallOlderThan(DISK_PATIENCE, nowNanos);
+    return timed != null && timed.hasCallOlderThan(callPatience, nowNanos);
   }
 
   private void bury(Life life, long nowNanos) {
@@ -251,7 +251,7 @@ final class Lives implements AutoCloseable {
         stopped.free();
       }
       obstacle = null;
-      gaveUpOnDisk = false;
+      callPatience = DISK_PATIENCE;
       predecessor = life.replica.asPredecessor();
       Health health = status().health();
       audience.onStopped(health);

@@ -1,6 +1,8 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.erasure.Annals;
@@ -16,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,8 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing of an erased key comes back through a restore, and nothing else is lost to it. */
 class ErasedRestoreTest {
@@ -222,7 +225,6 @@ class ErasedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("no list says where a bookmark stood at an erasure")
   void aFileThatIsWrittenAgainDoesNotBringAnErasedRowBack() throws IOException {
     Path backup = backUp();
     Path file =
@@ -233,8 +235,138 @@ class ErasedRestoreTest {
     write(former, Change.erase("ann"));
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
-      ok(restored.run("write", file));
-      assertThat(restored.rows()).doesNotContain(row("ann", 2));
+      assertThat(restored.run("write", file).err())
+          .contains("line 1: its key was erased", "--erased skip");
+      assertThat(restored.head()).isZero();
+      ok(restored.run("write", file, "--erased", "skip"));
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
+
+      Path counts = Files.writeString(dir.resolve("counts.jsonl"), add("bob") + add("ann"));
+      assertThat(restored.run("write", counts).err()).contains("line 2", "nothing was saved");
+      ok(restored.run("write", counts, "--erased", "save"));
+      ok(restored.run("write", Files.writeString(dir.resolve("other.jsonl"), add("carl"))));
+      assertThat(restored.rows())
+          .containsExactlyInAnyOrder(row("ann", 1), row("bob", 2), row("carl", 2));
+    }
+  }
+
+  private static String add(String key) {
+    return "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}\n".formatted(key);
+  }
+
+  /** Follows the file while the steps run, and returns what the command said. */
+  private String follow(Path feed, OneOrigin origin, String erased, ThrowingConsumer<Process> steps)
+      throws Throwable {
+    List<String> words =
+        List.of("write", "--follow", feed.toString(), "--origin", origin.url(), "--erased", erased);
+    Process writer = Launcher.launch(words, dir.resolve("said"));
+    try {
+      steps.accept(writer);
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+    return Files.readString(dir.resolve("said"));
+  }
+
+  private static void awaitHead(OneOrigin origin, long head) {
+    await().atMost(Duration.ofMinutes(1)).until(() -> origin.head() >= head);
+  }
+
+  @Test
+  void aFollowedFileAsksAboutAnErasedKeyOnlyUntilItHasCaughtUp() throws Throwable {
+    Path backup = backUp();
+    Path feed = Files.writeString(dir.resolve("feed.jsonl"), add("bob") + add("ann"));
+    follow(feed, former, "ask", _ -> awaitHead(former, 2));
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      assertThat(
+              follow(
+                  feed,
+                  restored,
+                  "ask",
+                  writer ->
+                      await()
+                          .atMost(Duration.ofMinutes(1))
+                          .until(() -> !writer.isAlive() || restored.head() > 0)))
+          .contains("line 2: its key was erased");
+      follow(
+          feed,
+          restored,
+          "skip",
+          _ -> {
+            awaitHead(restored, 2);
+            assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+            Files.writeString(feed, add("ann"), StandardOpenOption.APPEND);
+            awaitHead(restored, 3);
+          });
+      Files.writeString(feed, add("ann"), StandardOpenOption.APPEND);
+      follow(feed, restored, "ask", _ -> awaitHead(restored, 4));
+      assertThat(restored.rows()).contains(row("ann", 2));
+    }
+  }
+
+  private static void clerk(OneOrigin origin, int seq, String change) {
+    origin.write("{\"writer\": \"clerk\", \"seq\": %d, \"changes\": [%s]}".formatted(seq, change));
+  }
+
+  /**
+   * The list of a cluster that was restored from the former's present state, and has sent these.
+   */
+  private Path undatedList(Consumer<OneOrigin> sent) throws IOException {
+    ok(former.run("backup", "--to", dir.resolve("later")));
+    try (var second = new OneOrigin(dir.resolve("second"))) {
+      ok(second.run("restore", "--from", dir.resolve("later")));
+      sent.accept(second);
+      return list(second);
+    }
+  }
+
+  @Test
+  void aNamedWritersChangeThatMayBeOlderThanAnUndatedErasureIsRefused() throws IOException {
+    Path early = backUp();
+    clerk(former, 1, add("ann"));
+    write(former, Change.erase("ann"));
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      ok(third.run("restore", "--from", early, "--erasures", undatedList(_ -> {})));
+      assertThatThrownBy(() -> clerk(third, 1, add("ann"))).hasMessageContaining("was erased");
+      clerk(third, 1, add("bob"));
+      assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+      clerk(third, 2, add("ann"));
+      assertThat(third.rows()).contains(row("ann", 1));
+    }
+  }
+
+  @Test
+  void anUndatedEraseThatIsSentAgainDoesNotUndoItsLifting() throws IOException {
+    Path early = backUp();
+    send(former, "tags-0", 0, "increment", "ann");
+    send(former, "tags-0", 1, "erase", "ann");
+    write(former, Change.unerase("ann"));
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      ok(third.run("restore", "--from", early, "--erasures", undatedList(_ -> {})));
+      send(third, "tags-0", 0, "increment", "ann");
+      assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
+      send(third, "tags-0", 1, "erase", "ann");
+      assertThat(erasures(third, third.head()).size()).as("standing").isZero();
+      assertThat(third.run("set-aside").out()).contains("offset 1  erasure_undated");
+    }
+  }
+
+  @Test
+  void aNamedWritersLiftedEraseLeavesNoChangeWithoutASource() throws IOException {
+    Path backup = backUp();
+    String erase = "{\"op\": \"erase\", \"key\": \"ann\"}";
+    clerk(former, 1, erase);
+    write(former, Change.unerase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      clerk(restored, 1, erase);
+      assertThat(restored.call(Call.get("/v1/cursors")).at("/cursors/sourceless").asBoolean(false))
+          .isFalse();
+      assertThat(erasures(restored, restored.head()).size()).as("standing").isZero();
+      clerk(restored, 2, erase);
+      assertThat(erasures(restored, restored.head()).size()).as("standing").isOne();
     }
   }
 
@@ -283,19 +415,30 @@ class ErasedRestoreTest {
   }
 
   @Test
-  void aListThatCannotScreenWhatIsSentAgainIsNotCalledComplete() throws IOException {
+  void aListOfRelease020SetsRecordsAsideUntilTheirFeedHasCaughtUp() throws IOException {
     Path backup = backUp();
     send(former, "tags-0", 0, "increment", "ann");
     write(former, Change.erase("ann"));
-    Object[] plan = {
-      "restore", "--from", backup, "--erasures", list(former), "--dry-run", "--json"
-    };
-    assertThat(former.run(plan).json().path("erasures_complete").asBoolean()).isTrue();
+    Path folder = list(former);
     ErasureList list = erasures(former, former.head());
     try (var out = Files.newOutputStream(dir.resolve("list/erasures.bin"))) {
       list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(out); // As 0.2.0's is read.
     }
-    assertThat(former.run(plan).json().path("erasures_complete").asBoolean()).isFalse();
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", folder));
+      send(restored, "tags-0", 0, "increment", "ann");
+      send(restored, "tags-0", 1, "increment", "bob");
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+      assertThat(restored.run("set-aside").out()).contains("offset 0  erasure_undated");
+      assertThatThrownBy(() -> clerk(restored, 1, add("ann"))).hasMessageContaining("was erased");
+
+      String token = restored.call(Call.post("/v1/feeds/token")).path("token").asString();
+      String proof =
+          "{\"feed\": \"tags\", \"token\": \"%s\", \"ends\": {\"tags-0\": 1}}".formatted(token);
+      restored.call(Call.post("/v1/feeds/proof").json(proof.getBytes(UTF_8)));
+      send(restored, "tags-0", 2, "increment", "ann");
+      assertThat(restored.rows()).contains(row("ann", 1));
+    }
   }
 
   @Test
@@ -315,7 +458,8 @@ class ErasedRestoreTest {
     Files.writeString(sums, Files.readString(sums).replaceAll("\\w+(?=  erasures)", sum));
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
-      ok(restored.run("restore", "--from", backup));
+      assertThat(ok(restored.run("restore", "--from", backup)).out())
+          .contains("1 set-aside records lose their copies");
       assertThat(restored.call(Call.get("/v1/set-aside")).toString())
           .doesNotContain("Oslo")
           .contains("Rome");

@@ -366,6 +366,67 @@ class ReloadTest {
     assertThat(primary.rows()).containsExactly(row("good", 6));
   }
 
+  @Test
+  void aFileThatHasGoneOnInBothClustersStopsTheCopy() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    ok(reload(link.url()));
+    followFile(feed, standby, 4);
+    ok(reload(link.url()));
+    followFile(feed, primary, 5);
+    followFile(feed, primary, 6);
+    assertThat(reload(link.url()).err()).contains("would count twice");
+    assertThat(standby.run("follow", "--from", link.url(), "--send-erasures-back").code()).isOne();
+    assertThat(standby.rows()).containsExactly(row("good", 4));
+
+    ok(
+        standby.run(
+            "follow", "--from", link.url(), "--send-erasures-back", "--allow-doubled-lines"));
+    followFile(feed, primary, 7);
+    ok(reload(link.url()));
+    assertThat(primary.rows()).containsExactly(row("good", 7));
+    assertThat(standby.rows()).containsExactly(row("good", 8));
+  }
+
+  @Test
+  void aTakeoverInsideABacklogOfReleaseTwoAsksAboutTheFile() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    try (var old = new HttpProxy(primary.url());
+        var next = new OneOrigin(dir.resolve("next"))) {
+      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
+      ok(next.run(follow));
+      followFile(feed, primary, 5);
+      String large =
+          "\"op\": \"put\", \"key\": \"w\", \"tags\": {\"t\": \"%s\"}"
+              .formatted("x".repeat(600_000));
+      primary.write("{\"writer\": \"clerk\", \"seq\": 1, \"changes\": [{" + large + "}]}");
+      primary.write(
+          "{\"writer\": \"clerk\", \"seq\": 2, \"changes\": [{\"op\": \"delete\", \"key\": \"w\"}]}");
+      followFile(feed, primary, 6);
+      old.edit(
+          "/v1/log",
+          log ->
+              new String(log, UTF_8).replace("\"position\":8", "\"position\":9").getBytes(UTF_8));
+      assertThat(next.run(follow).err()).contains("has a gap");
+      assertThat(next.rows()).contains(row("good", 5));
+
+      List<String> words = List.of("write", "--follow", feed.toString(), "--origin", next.url());
+      Process writer = Launcher.launch(words, dir.resolve("asked"));
+      try {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> !writer.isAlive() || !next.rows().contains(row("good", 5)));
+      } finally {
+        writer.destroyForcibly().waitFor();
+      }
+      assertThat(dir.resolve("asked")).content().contains("after line 3", "--again");
+
+      ok(next.run(follow));
+      assertTakeoverCountsOnce(feed, next, 7);
+    }
+  }
+
   /** Fills the file up to so many lines, and follows it until they are saved, as one write. */
   private void followFile(Path feed, OneOrigin origin, int lines) throws Exception {
     int had = Files.exists(feed) ? Files.readAllLines(feed).size() : 0;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param occasions in order
  * @param watches in order
  * @param seeded in a standby's backup, stands for the erasures that came with its seed
- * @param offsets in a backup, where each source stood at the list's position or later
+ * @param offsets in a backup, where each source and named writer stood at the list's position or
+ *     later. That position has the empty name. Release 0.2.0 noted none
  */
 public record Annals(
     long since,

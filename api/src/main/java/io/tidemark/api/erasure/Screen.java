@@ -18,6 +18,9 @@ public record Screen(
     Map<String, Long> through, Map<KeyHash, Map<String, Long>> keys, boolean dated) {
   private static final String WRITER = "\0writer ";
 
+  /** Stands for every sender, where it is not known how far they had come. */
+  private static final String ANY = "\0any";
+
   public Screen {
     through = Map.copyOf(through);
     keys = Map.copyOf(keys);
@@ -25,6 +28,15 @@ public record Screen(
 
   public Screen(Map<String, Long> through, Map<KeyHash, Map<String, Long>> keys) {
     this(through, keys, true);
+  }
+
+  /** For keys that any record may be older than. */
+  public static Screen open(Map<KeyHash, Map<String, Long>> keys) {
+    return new Screen(Map.of(ANY, 0L), keys, /* dated= */ false);
+  }
+
+  boolean isOpen() {
+    return through.containsKey(ANY);
   }
 
   /** The name under which a named writer counts as a source, with its numbers as offsets. */
@@ -37,7 +49,7 @@ public record Screen(
   }
 
   boolean reaches(String source, long offset) {
-    return offset <= through.getOrDefault(source, -1L);
+    return isOpen() || offset <= through.getOrDefault(source, -1L);
   }
 
   boolean covers(KeyHash key, String source, long offset) {

@@ -15,8 +15,7 @@ public record Withheld(List<Screen> screens) {
   public static final Withheld NONE = new Withheld(List.of());
 
   public Withheld {
-    screens =
-        screens.stream().filter(one -> !one.keys().isEmpty() && !one.through().isEmpty()).toList();
+    screens = screens.stream().filter(one -> !one.keys().isEmpty()).toList();
   }
 
   /** Whether a source may have any such record at this offset or later. */
@@ -32,6 +31,11 @@ public record Withheld(List<Screen> screens) {
   public boolean isSure(KeyHash key, String source, long offset) {
     return screens.stream()
         .anyMatch(screen -> screen.dated() && screen.covers(key, source, offset));
+  }
+
+  /** For a source that is known to have sent again all that it will. */
+  public Withheld withoutOpen() {
+    return new Withheld(screens.stream().filter(screen -> !screen.isOpen()).toList());
   }
 
   public Withheld plus(Withheld other) {

@@ -13,13 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param forgotten the highest number of any bookmark that the origins have forgotten. An unknown
  *     name that once had a higher one was lost together with the changes that it stood for
  * @param restored whether it came from a backup, and has not moved since
+ * @param vouched whether its last write was in this log, and said {@link Erased#SAVE}
  */
-public record Bookmark(long seq, @Nullable String note, long forgotten, boolean restored) {
+public record Bookmark(
+    long seq, @Nullable String note, long forgotten, boolean restored, boolean vouched) {
   public static final String FINISHED = "";
   public static final int NOTE_BYTES = 1024;
 
   /** Starts the name of a followed file's. */
   public static final String OF_FILE = "follow/";
+
+  /** Starts the name of a whole input's. */
+  public static final String OF_RUN = "write/";
+
+  /**
+   * Starts the note of a followed file that a standby has copied past that place, and not yet as
+   * far as the next that is known.
+   */
+  public static final String UNSURE = "?";
+
+  /** The note without {@link #UNSURE}. */
+  public static String lastSure(String note) {
+    return note.startsWith(UNSURE) ? note.substring(UNSURE.length()) : note;
+  }
 
   /** The note of a client that has begun and not finished, or else null. */
   public @Nullable String place() {
@@ -29,9 +45,11 @@ public record Bookmark(long seq, @Nullable String note, long forgotten, boolean 
   /** Release 0.2.0 reads the first two fields, and passes over the rest. */
   public void encode(Encoder out) {
     out.varint(seq).optional(note, (text, to) -> to.string(text)).varint(forgotten).bool(restored);
+    out.bool(vouched);
   }
 
   public static Bookmark decode(Decoder in) {
-    return new Bookmark(in.varint(), in.optional(Decoder::string), in.varint(), in.bool());
+    return new Bookmark(
+        in.varint(), in.optional(Decoder::string), in.varint(), in.bool(), in.bool());
   }
 }

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code POST /v1/bookmarks}: changes that are saved only together with the move of a
  * bookmark. The answer is true and a {@link Receipt}, or false and the {@link Bookmark} as it
- * stands. No write has the number 0, so sending that reads a bookmark.
+ * stands. No write has the number 0, so sending that reads a bookmark, and asks whether its changes
+ * would be refused as {@link Erased}.
  *
  * @param follows what the sender takes the bookmark to hold; null in a write of release 0.2.0
  * @param sender a process's random number, which tells its retry from another's equal write
+ * @param erased a write of release 0.2.0 always asks
  */
 public record BookmarkedWrite(
     String name,
@@ -21,6 +23,7 @@ public record BookmarkedWrite(
     @Nullable Follows follows,
     String note,
     long sender,
+    Erased erased,
     List<Change> changes) {
   public static final String PATH = "/v1/bookmarks";
   private static final int OLD_FORMAT = 1;
@@ -41,7 +44,7 @@ public record BookmarkedWrite(
   public byte[] toBytes() {
     var out = new Encoder().u8(follows == null ? OLD_FORMAT : FORMAT).string(name).varint(seq);
     if (follows != null) {
-      out.i64(follows.hash);
+      out.i64(follows.hash).constant(erased);
     }
     return out.string(note).i64(sender).list(changes, Change::encode).toBytes();
   }
@@ -52,13 +55,12 @@ public record BookmarkedWrite(
         in -> {
           int format =
               in.allowing(WriteSize.MOST_ITEMS).format("bookmarked write", OLD_FORMAT, FORMAT);
+          String name = in.string();
+          long seq = in.varint();
+          Follows follows = format == OLD_FORMAT ? null : new Follows(in.i64());
+          Erased erased = format == OLD_FORMAT ? Erased.ASK : in.constant(Erased.values());
           return new BookmarkedWrite(
-              in.string(),
-              in.varint(),
-              format == OLD_FORMAT ? null : new Follows(in.i64()),
-              in.string(),
-              in.i64(),
-              in.list(Change::decode));
+              name, seq, follows, in.string(), in.i64(), erased, in.list(Change::decode));
         });
   }
 }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *     one that a write names
  * @param writes under their own sources and offsets. A negative gap says that the write is new
  *     although its offsets are not: a record was replayed, or the source had gone back
- * @param bookmarks those of followed files that the stretch moves
+ * @param bookmarks those of followed files that the stretch moves. One that is {@link
+ *     Bookmark#UNSURE} gets there only with a later stretch
+ * @param allowsDoubles whether to take it although such a file has gone on in both clusters
  * @param standings in place of all that were sent before; null if they have not changed
  */
 public record Copy(
@@ -28,6 +30,7 @@ public record Copy(
     List<Reach> sources,
     List<Write> writes,
     List<Cursors.Bookmark> bookmarks,
+    boolean allowsDoubles,
     @Nullable List<Standing> standings) {
   public static final String SOURCE = "tidemark.followed";
 
@@ -98,7 +101,8 @@ public record Copy(
     var out = new Encoder().u8(FORMAT).uuid(log).varint(after).varint(through).string(mark);
     out.list(sources, Reach::encode)
         .list(writes, Write::encode)
-        .list(bookmarks, Cursors.Bookmark::encode);
+        .list(bookmarks, Cursors.Bookmark::encode)
+        .bool(allowsDoubles);
     return out.optional(standings, (all, to) -> to.list(all, Standing::encode)).toBytes();
   }
 
@@ -114,6 +118,7 @@ public record Copy(
                 in.list(Reach::decode),
                 in.list(Write::decode),
                 in.list(Cursors.Bookmark::decode),
+                in.bool(),
                 in.optional(each -> each.list(Standing::decode))));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.backup;
 import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Occasion;
+import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
@@ -41,6 +42,11 @@ public final class ErasureTransfer {
       offsets.put(source.path("name").asString(), source.path("offset").asLong());
     }
     offsets.remove(Copy.SOURCE);
+    offsets.put("", list.position());
+    Replies.as(LogCursors.class, get(origins, "/v1/cursors"))
+        .cursors()
+        .writers()
+        .forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
     JsonNode seed = get(origins, "/v1/seed").path("seed");
     Cursors.Source copy =
         head.cursors().sources().stream()

@@ -23,9 +23,6 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
   /** In a seed's list, the position of an erasure that the backup's rows do not reflect. */
   private static final long SINCE = 1;
 
-  private static final String UNSCREENED =
-      " That list does not say which records came before its erasures, so what sources send again can bring erased rows back: erase those keys again once they have caught up.";
-
   private static final String FORKED =
       " That list and this backup are from either side of the origins' going back to old copies, so builds can bring back keys that only the backup's side erased: erase them again.";
 
@@ -35,22 +32,6 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
    *     erasures
    */
   static Restoration of(
-      BackupFolder.Checked checked, @Nullable ErasureList given, boolean withoutList) {
-    Restoration plan = plan(checked, given, withoutList);
-    ErasureList used = given != null ? given : checked.erasures();
-    return used != null && isOfFormerRelease(used) && plan.erasedSince() > 0
-        ? new Restoration(plan.id, plan.cursors, plan.erasures, plan.caveat + UNSCREENED)
-        : plan;
-  }
-
-  /** Whether release 0.2.0 took it. An origin's later list of the same erasures has offsets. */
-  private static boolean isOfFormerRelease(ErasureList list) {
-    return list.position() > 0
-        && list.annals().since() == list.position()
-        && list.annals().offsets().isEmpty();
-  }
-
-  private static Restoration plan(
       BackupFolder.Checked checked, @Nullable ErasureList given, boolean withoutList) {
     Backup backup = checked.backup();
     ErasureList own = checked.erasures();
@@ -84,6 +65,18 @@ record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, S
   /** How many keys lose the rows that the backup may have for them. */
   long erasedSince() {
     return erasures == null ? 0 : erasures.entries().filter(key -> key.position() == SINCE).count();
+  }
+
+  /** How many of the backup's set-aside records lose their copies. */
+  long copiesDropped(Backup backup) {
+    return copies(backup.cursors()) - copies(cursors);
+  }
+
+  private static long copies(Cursors cursors) {
+    return cursors.sources().stream()
+        .flatMap(source -> source.waiting().stream())
+        .filter(Unusable::hasCopy)
+        .count();
   }
 
   private static String lacking(long after) {

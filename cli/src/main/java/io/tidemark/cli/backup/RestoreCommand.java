@@ -61,12 +61,18 @@ public final class RestoreCommand extends Action {
       fields.put("erasures", list == null ? 0 : list.size());
       fields.put("erased_since", plan.erasedSince());
       fields.put("erasures_complete", plan.caveat().isEmpty());
+      long dropped = plan.copiesDropped(backup);
+      fields.put("copies_dropped", dropped);
       String summary =
           backup.summary()
               + (plan.erasedSince() == 0
                   ? "."
                   : ". Any rows of %d keys that were erased since are left out."
-                      .formatted(plan.erasedSince()));
+                      .formatted(plan.erasedSince()))
+              + (dropped == 0
+                  ? ""
+                  : " %d set-aside records lose their copies, as they may name an erased key."
+                      .formatted(dropped));
       if (origins == null) {
         return result(fields, "The backup is whole, " + summary + plan.caveat());
       }

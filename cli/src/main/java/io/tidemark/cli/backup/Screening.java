@@ -33,9 +33,9 @@ final class Screening {
             watched
                 .computeIfAbsent(watch, _ -> new HashMap<>())
                 .put(key.hash(), watch.seen().keys().getOrDefault(key.hash(), Map.of()));
-          } else if (!key.lifted()
-              && inherited.stream().noneMatch(screen -> screen.keys().containsKey(key.hash()))) {
-            // It stands erased, and any record so far may be older than that.
+          } else if (inherited.stream()
+              .noneMatch(screen -> screen.keys().containsKey(key.hash()))) {
+            // Any record so far may be older than that erasure.
             undated.put(key.hash(), Map.of());
           }
         });
@@ -47,14 +47,13 @@ final class Screening {
         screens.add(new Screen(through, watched.get(watch)));
       }
     }
-    // The first watch came after them all. Only a source's record can be set aside.
-    var ends =
-        new HashMap<>(
-            annals.watches().isEmpty()
-                ? annals.offsets()
-                : annals.watches().getFirst().seen().through());
-    ends.keySet().removeIf(Screen::isWriter);
-    screens.add(new Screen(ends, undated, /* dated= */ false));
+    // The first watch came after them all.
+    Map<String, Long> ends =
+        annals.watches().isEmpty()
+            ? annals.offsets()
+            : annals.watches().getFirst().seen().through();
+    boolean noneNoted = annals.watches().isEmpty() && ends.isEmpty();
+    screens.add(noneNoted ? Screen.open(undated) : new Screen(ends, undated, /* dated= */ false));
     return new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
   }
 

@@ -42,8 +42,10 @@ final class ClusterFollower {
    *
    * @param reload whether a new version there is published here, rather than ending the command
    * @param dropDirectWrites whether that may drop writes that were made directly here
+   * @param allowDoubles see {@link Copy#allowsDoubles}
    */
-  record Options(boolean reload, boolean splitWrites, boolean dropDirectWrites) {}
+  record Options(
+      boolean reload, boolean splitWrites, boolean dropDirectWrites, boolean allowDoubles) {}
 
   private final Upstream upstream;
   private final Origins origins;
@@ -160,8 +162,7 @@ final class ClusterFollower {
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException, InterruptedException {
     if (copier == null) {
-      copier =
-          new Copier(upstream, origins, savedPlace(), offsets().keySet(), options.splitWrites());
+      copier = new Copier(upstream, origins, savedPlace(), offsets().keySet(), options);
     }
     OptionalLong end = copier.bookmarks().ask(log);
     copier.bookmarks().bring(sentBack);

@@ -28,7 +28,7 @@ final class Copier {
 
   private final Upstream upstream;
   private final Courier courier;
-  private final boolean splitWrites;
+  private final ClusterFollower.Options options;
   private final FileBookmarks bookmarks;
 
   /** The sources that this cluster has. A stamp can start one that never writes. */
@@ -44,12 +44,16 @@ final class Copier {
    * @param sources those that this cluster has
    */
   Copier(
-      Upstream upstream, Origins origins, Place place, Set<String> sources, boolean splitWrites) {
+      Upstream upstream,
+      Origins origins,
+      Place place,
+      Set<String> sources,
+      ClusterFollower.Options options) {
     known.addAll(sources);
     this.upstream = upstream;
     this.courier = new Courier(origins);
     this.place = place;
-    this.splitWrites = splitWrites;
+    this.options = options;
     bookmarks = new FileBookmarks(upstream);
   }
 
@@ -80,7 +84,7 @@ final class Copier {
       var stretch =
           new Stretch(
               upstream::wasHead,
-              splitWrites,
+              options.splitWrites(),
               piece -> {
                 if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
                   throw new UnavailableException(
@@ -135,6 +139,7 @@ final class Copier {
             reaches(look, later, piece, through),
             writes,
             bookmarks.take(piece, through),
+            options.allowDoubles(),
             standings.equals(sent) ? null : standings);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),

@@ -2,6 +2,7 @@ package io.tidemark.cli.follow;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.cli.Failure;
 import io.tidemark.client.http.Call;
@@ -58,7 +59,7 @@ final class FarBookmark {
   private static Decoder send(
       Origins cluster, String name, long seq, String note, List<Change> changes) {
     long sender = ThreadLocalRandom.current().nextLong();
-    byte[] body = new BookmarkedWrite(name, seq, null, note, sender, changes).toBytes();
+    byte[] body = new BookmarkedWrite(name, seq, null, note, sender, Erased.ASK, changes).toBytes();
     return new Decoder(
         cluster.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, body).retryFor(RETRY)));
   }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.follow;
 
 import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Replies;
 import io.tidemark.core.Cursors;
@@ -18,6 +19,7 @@ import tools.jackson.databind.JsonNode;
  * Finds where the followed files stand at the end of each copy. The head's cursors list them all,
  * and are used once the copy has reached them. From there the log names each move. That of release
  * 0.2.0 does not, so there the cursors are asked for in every round, which ends where they stand.
+ * If that takes several copies, the files that move are unsure from the first until the last.
  */
 final class FileBookmarks {
   /** A long list is asked for less often: the pause is this many times what the last one took. */
@@ -60,10 +62,15 @@ final class FileBookmarks {
   /** Takes all the bookmarks at a position that the copy has not passed. */
   void list(long position, List<Cursors.Bookmark> all) {
     listedAt = position;
-    listed =
-        all.stream()
-            .filter(each -> Copy.isCarried(each) && !each.equals(carried.get(each.name())))
-            .toList();
+    listed = all.stream().filter(each -> Copy.isCarried(each) && isNews(each)).toList();
+  }
+
+  private boolean isNews(Cursors.Bookmark bookmark) {
+    return !bookmark.equals(carried.get(bookmark.name()));
+  }
+
+  private static Cursors.Bookmark unsure(Cursors.Bookmark ahead) {
+    return new Cursors.Bookmark(ahead.name(), ahead.seq(), Bookmark.UNSURE + ahead.note());
   }
 
   /** Has the next copy bring these, which {@link PlacesBack} gave. */
@@ -85,6 +92,8 @@ final class FileBookmarks {
     if (listedAt <= through) {
       moved = Stream.concat(moved, listed.stream());
       listed = List.of();
+    } else if (needsAsking && piece.stream().anyMatch(change -> change.source().isEmpty())) {
+      moved = listed.stream().map(FileBookmarks::unsure).filter(this::isNews);
     }
     var latest = new TreeMap<String, Cursors.Bookmark>();
     moved

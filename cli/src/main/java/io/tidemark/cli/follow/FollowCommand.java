@@ -61,6 +61,11 @@ public final class FollowCommand extends Action {
       description = "Catch up even where that cuts a write of release 0.1 in two.")
   boolean splitWrites;
 
+  @Option(
+      names = "--allow-doubled-lines",
+      description = "Go on although `write --follow` has saved a file's lines in both clusters.")
+  boolean allowDoubles;
+
   @Option(names = "--until-end", description = "Exit once the followed log's present end is saved.")
   boolean untilEnd;
 
@@ -76,7 +81,8 @@ public final class FollowCommand extends Action {
         fromCredentials == null ? cluster.credentials() : Credentials.load(fromCredentials);
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
-      var options = new ClusterFollower.Options(reload, splitWrites, dropDirectWrites);
+      var options =
+          new ClusterFollower.Options(reload, splitWrites, dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
       if (erasuresBack) {
         return sendBack(follower, new Upstream(followed), origins);
@@ -94,7 +100,7 @@ public final class FollowCommand extends Action {
       throws IOException, InterruptedException, ExecutionException {
     Rewrites.resume(upstream);
     follower.run(/* untilEnd= */ true);
-    follower.bring(new PlacesBack(upstream, origins).send());
+    follower.bring(new PlacesBack(upstream, origins, allowDoubles).send());
     ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
     long position = follower.run(/* untilEnd= */ true);
     String rest =

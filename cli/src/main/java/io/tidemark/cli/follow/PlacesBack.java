@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  * Tells the followed cluster how far files have been followed here. Their lines come to it with a
  * table, so a writer that goes on there must not save them again.
  */
-record PlacesBack(Upstream upstream, Origins origins) {
+record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
   /**
    * Returns bookmarks for a copy to bring here. They make the files the followed cluster's again,
    * so that no place is sent twice.
@@ -35,21 +35,30 @@ record PlacesBack(Upstream upstream, Origins origins) {
         Bookmark here = Bookmark.decode(FarBookmark.read(origins, listed.name()));
         String note = here.place();
         if (note != null && !here.restored()) {
-          move(listed.name(), note, theirs.hasNonNull("chain"));
-          sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 1, note));
+          String told = theirs.hasNonNull("chain") ? note : FileNotes.forRelease2(note);
+          String there = move(listed.name(), note, told);
+          sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 2, there));
         }
       }
     }
     return sent;
   }
 
-  private void move(String name, String note, boolean sameRelease) {
+  /** Returns the note that the followed cluster then has. */
+  private String move(String name, String note, String told) {
     var there = new FarBookmark(upstream, name);
-    if (!there.note().isEmpty() && FileNotes.isPast(there.note(), note)) {
+    boolean past = !there.note().isEmpty() && FileNotes.isPast(there.note(), note);
+    if (past && !allowDoubles) {
       throw new Failure(
-          "the followed cluster has gone on with a file (bookmark %s) before it knew which lines were saved here. This cluster's table can hold those twice: do not publish it there"
+          "the followed cluster has gone on with a file (bookmark %s) before it knew which lines were saved here. This cluster's table can hold those twice: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
               .formatted(name));
     }
-    there.move(sameRelease ? note : FileNotes.forRelease2(note), List.of());
+    String agreed = past ? there.note() : told;
+    // Here first, or a running follower would take the move there for a writer's.
+    new FarBookmark(new Upstream(origins), name).move(agreed, List.of());
+    if (!past) {
+      there.move(agreed, List.of());
+    }
+    return agreed;
   }
 }

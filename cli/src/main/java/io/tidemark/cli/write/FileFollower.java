@@ -28,9 +28,12 @@ final class FileFollower {
   private final Folder folder;
   private final Marker marker;
   private final FeedProof proof;
+  private final boolean again;
   private final Consumer<String> progress;
 
-  FileFollower(Path path, Marker marker, FeedProof proof, Consumer<String> progress) {
+  FileFollower(
+      Path path, Marker marker, FeedProof proof, boolean again, Consumer<String> progress) {
+    this.again = again;
     this.folder = new Folder(path);
     this.marker = marker;
     this.proof = proof;
@@ -43,7 +46,7 @@ final class FileFollower {
     Place beginning = null;
     while (true) {
       try {
-        String note = bookmark.place();
+        String note = surePlace(bookmark);
         Place place = note == null ? begin(bookmark, beginning) : Place.fromNote(note);
         if (proof.start()) {
           progress.accept(
@@ -69,6 +72,21 @@ final class FileFollower {
         bookmark = moved.now;
       }
     }
+  }
+
+  /** Null if it has none. */
+  private @Nullable String surePlace(Bookmark bookmark) {
+    String note = bookmark.place();
+    if (note == null || !note.startsWith(Bookmark.UNSURE)) {
+      return note;
+    }
+    String sure = Bookmark.lastSure(note);
+    if (!again) {
+      throw new Failure(
+          "nothing was saved: this cluster has copied some lines of %s after line %d, and its primary did not say how many. Let `tidemark follow` catch up. If the primary is lost, `tidemark log` shows the last lines that came: write the rest, and follow a new file under another --name. To save all after that line again, add --again"
+              .formatted(folder.path, sure.isEmpty() ? 0 : Place.fromNote(sure).current().line()));
+    }
+    return sure.isEmpty() ? null : sure;
   }
 
   private Place begin(Bookmark unknown, @Nullable Place beginning) throws IOException {
@@ -100,6 +118,9 @@ final class FileFollower {
       Object signs = tail.signs();
       CompletableFuture<Void> level = proof.wanted();
       boolean moved = tail.step();
+      if (tail.isLevel()) {
+        marker.vouch();
+      }
       boolean proves = !level.isDone() && tail.isLevel();
       if (proves || (!moved && System.nanoTime() - confirmedNanos > CONFIRM.toNanos())) {
         // A restore may have lost what the tail takes for saved.

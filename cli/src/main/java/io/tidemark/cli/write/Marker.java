@@ -3,6 +3,7 @@ package io.tidemark.cli.write;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -33,6 +34,8 @@ final class Marker {
   private final Duration timeout;
   private final String name;
   private final long sender = ThreadLocalRandom.current().nextLong();
+  private final Erased erased;
+  private boolean vouched;
   private long seq;
   private @Nullable String note;
 
@@ -40,6 +43,11 @@ final class Marker {
   private long knownSeq;
 
   Marker(Carrier carrier, Duration timeout, String name) {
+    this(carrier, timeout, name, Erased.ASK);
+  }
+
+  Marker(Carrier carrier, Duration timeout, String name, Erased erased) {
+    this.erased = erased;
     this.carrier = carrier;
     this.timeout = timeout;
     this.name = name;
@@ -64,6 +72,20 @@ final class Marker {
     } catch (UnavailableException e) {
       return false; // Nothing waits to be saved, so an outage does no harm yet.
     }
+  }
+
+  /**
+   * Says that a followed file is saved to its end, so that no later line repeats one of a former
+   * log. That holds until the bookmark turns out to stand elsewhere.
+   */
+  void vouch() {
+    vouched = true;
+  }
+
+  /** Saves nothing, but is refused if a move with these changes would be for an erased key. */
+  void check(List<Change> changes) {
+    // In the form that release 0.2.0 answers too.
+    deliver(new BookmarkedWrite(name, 0, null, "", sender, Erased.ASK, changes), timeout);
   }
 
   /** Whether the bookmark did exist, and is unknown now. */
@@ -96,6 +118,9 @@ final class Marker {
 
   private Bookmark seen(Decoder answer) {
     Bookmark bookmark = Bookmark.decode(answer);
+    if (!Objects.equals(note, bookmark.note())) {
+      vouched = bookmark.vouched() && name.startsWith(Bookmark.OF_FILE);
+    }
     seq = bookmark.seq();
     note = bookmark.note();
     knownSeq = note == null ? knownSeq : seq;
@@ -103,9 +128,14 @@ final class Marker {
   }
 
   private Decoder send(long number, String next, List<Change> changes, Duration patience) {
-    byte[] body =
-        new BookmarkedWrite(name, number, Follows.of(note), next, sender, changes).toBytes();
-    Call call = Call.post(BookmarkedWrite.PATH).body(Call.BINARY, body);
+    Erased choice = vouched ? Erased.SAVE : erased;
+    return deliver(
+        new BookmarkedWrite(name, number, Follows.of(note), next, sender, choice, changes),
+        patience);
+  }
+
+  private Decoder deliver(BookmarkedWrite write, Duration patience) {
+    Call call = Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes());
     return new Decoder(carrier.deliver(call, System.nanoTime() + patience.toNanos(), () -> {}));
   }
 }

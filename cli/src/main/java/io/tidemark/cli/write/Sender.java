@@ -94,7 +94,11 @@ final class Sender {
               + lines.get(change).number()
               + problem.substring(problem.indexOf(':'), problem.lastIndexOf(';'));
     }
-    return problem + "; " + saved();
+    String choice =
+        refusal.code().equals("key_erased")
+            ? ". Add --erased skip to leave out such lines, or --erased save if they are newer"
+            : "";
+    return problem + "; " + saved() + choice;
   }
 
   /** What has been saved so far, in words. */

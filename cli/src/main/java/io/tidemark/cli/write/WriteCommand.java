@@ -3,6 +3,7 @@ package io.tidemark.cli.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.Erased;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Failure;
@@ -88,6 +89,14 @@ public final class WriteCommand extends Action {
           "The input is mended or has grown: go on after the lines that an earlier run has saved.")
   boolean resume;
 
+  @Option(
+      names = "--erased",
+      paramLabel = "ask|skip|save",
+      defaultValue = "ask",
+      description =
+          "After a restore, what to do with a line for a key that was erased since the backup. Default: ${DEFAULT-VALUE}.")
+  Erased erased;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file != null && Files.isDirectory(file)) {
@@ -106,7 +115,11 @@ public final class WriteCommand extends Action {
       try (Origins origins = cluster.connect();
           var proof = new FeedProof(origins, real, bookmark)) {
         new FileFollower(
-                real, new Marker(Courier.loyal(origins), timeout, bookmark), proof, this::progress)
+                real,
+                new Marker(Courier.loyal(origins), timeout, bookmark, erased),
+                proof,
+                again,
+                this::progress)
             .run();
       }
     }
@@ -131,9 +144,16 @@ public final class WriteCommand extends Action {
       } catch (FormatException e) {
         throw new Failure(e.getMessage() + "; nothing was saved", e);
       }
-      if (spool.isHarmlessToRepeat()) {
-        try (Writer writer = writer()) {
-          var sender = new Sender((changes, _) -> writer.write(changes).join(), true, "");
+      if (spool.isHarmlessToRepeat() && erased == Erased.ASK) {
+        try (Origins origins = cluster.connect();
+            Writer writer = writer()) {
+          var marker = new Marker(Courier.loyal(origins), timeout, Bookmark.OF_RUN);
+          Sender.Sink sink =
+              (changes, _) -> {
+                marker.check(changes);
+                return writer.write(changes).join();
+              };
+          var sender = new Sender(sink, true, "");
           spool.replay(sender::add);
           sender.flush();
           report(sender, true);
@@ -141,7 +161,8 @@ public final class WriteCommand extends Action {
       } else {
         try (Origins origins = cluster.connect()) {
           var courier = Courier.loyal(origins);
-          Function<String, Marker> markers = bookmark -> new Marker(courier, timeout, bookmark);
+          Function<String, Marker> markers =
+              bookmark -> new Marker(courier, timeout, bookmark, erased);
           var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
           boolean command = path == null && spool.fitsOneWrite();
@@ -150,7 +171,7 @@ public final class WriteCommand extends Action {
           var run =
               new Run(
                   spool,
-                  bookmark("write/", digest.digest()),
+                  bookmark(Bookmark.OF_RUN, digest.digest()),
                   markers,
                   relatives,
                   command ? null : new EarlierRuns(traits(spool, path), name, markers),

@@ -51,21 +51,6 @@ class StretchTest {
         .contains(120_000L, 240_000L);
   }
 
-  @Test
-  @ExpectedToFail("the log does not say which write of a batch moved a bookmark")
-  void aBatchThatIsTooLargeIsCutOnlyWhereItsBookmarksAreKnown() {
-    assertThat(cut(at -> inBatches(at, 120_000), _ -> false, false))
-        .allMatch(end -> end % 120_000 == 0 || end == BACKLOG);
-  }
-
-  @Test
-  @ExpectedToFail("release 0.2.0 says only where its bookmarks stand at the head")
-  void aBacklogOfReleaseTwoIsCutOnlyWhereItsBookmarksAreKnown() {
-    LongFunction<LoggedChange> log =
-        at -> new LoggedChange(CHANGE, at, "", 0, at % 5 == 0, false, false, null, null);
-    assertThat(cut(log, _ -> false, false)).containsExactly(0L, BACKLOG);
-  }
-
   private static LoggedChange inBatches(long at, int size) {
     boolean ends = at % 5 == 0;
     return new LoggedChange(

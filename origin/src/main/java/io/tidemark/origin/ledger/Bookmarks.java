@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -28,7 +29,11 @@ final class Bookmarks {
   /** The fingerprint of a bookmark that no write in this log has moved. */
   private static final long SEEDED = 0;
 
-  private record Kept(Claim.Marked last, Receipt receipt) {}
+  /**
+   * @param copied the note that another log last had for it; null if that is not known, as release
+   *     0.2.0 has moved it
+   */
+  private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {}
 
   // In both, the one that has been idle longest comes first.
   private final LinkedHashMap<String, Kept> unfinished = new LinkedHashMap<>();
@@ -58,18 +63,25 @@ final class Bookmarks {
             kept == null ? highestSeq : after,
             note,
             highestForgotten,
-            kept != null && kept.last.fingerprint() == SEEDED)
+            kept != null && kept.last.fingerprint() == SEEDED,
+            kept != null && kept.last.erased() == Erased.SAVE)
         .encode(out);
     return new Outcome.Answered(index, out.toBytes());
   }
 
   /** Records a write that {@link #settle} let through. Returns a name forgotten for it. */
   Optional<String> move(Claim.Marked claim, Receipt receipt) {
+    Kept kept = unfinished.get(claim.name());
+    Follows none = claim.follows() == null ? null : Follows.of(null);
+    return move(claim, receipt, kept == null ? none : kept.copied);
+  }
+
+  private Optional<String> move(Claim.Marked claim, Receipt receipt, @Nullable Follows copied) {
     unfinished.remove(claim.name());
     finished.remove(claim.name());
     boolean ends = claim.note().equals(Bookmark.FINISHED);
     var own = ends ? finished : unfinished;
-    own.put(claim.name(), new Kept(claim.following(null), receipt));
+    own.put(claim.name(), new Kept(claim.following(null), receipt, copied));
     highestSeq = Math.max(highestSeq, claim.seq());
     int finishedCap = claim.follows() == null ? OLD_FINISHED_CAP : FINISHED_CAP;
     if (own.size() <= (ends ? finishedCap : UNFINISHED_CAP)) {
@@ -93,25 +105,60 @@ final class Bookmarks {
     return unfinished.keySet().stream().sorted().map(this::cursor).toList();
   }
 
+  /** Refuses a copy that moves a file which has gone on here too, as it repeats those lines. */
+  @Nullable Outcome settle(Claim.Copied claim) {
+    for (Cursors.Bookmark cursor : claim.bookmarks()) {
+      if (!claim.allowsDoubles() && hasForked(cursor)) {
+        return new Outcome.Refused(
+            Outcome.Reason.FOLLOWED_TWICE,
+            "`write --follow` has gone on with one file (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. This cluster's table shares lines with that log: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
+                .formatted(cursor.name()));
+      }
+    }
+    return null;
+  }
+
+  private boolean hasForked(Cursors.Bookmark cursor) {
+    Kept kept = unfinished.get(cursor.name());
+    String theirs = Bookmark.lastSure(cursor.note());
+    return kept != null
+        && kept.last.fingerprint() != SEEDED
+        && kept.copied != null
+        && !kept.copied.equals(Follows.of(theirs))
+        && !kept.last.note().equals(theirs);
+  }
+
   /**
    * Takes another log's, unless writes in this one have moved it further. After the way back from
    * an upgrade the other log's numbers are the lower ones. Returns a name forgotten for it.
    */
   Optional<String> copy(Cursors.Bookmark cursor) {
-    Cursors.Bookmark own = cursor(cursor.name());
-    Kept kept = unfinished.get(cursor.name());
-    boolean copied = kept != null && kept.last.fingerprint() == SEEDED;
-    if (cursor.seq() <= own.seq() && (!copied || cursor.note().equals(own.note()))) {
+    String name = cursor.name();
+    Cursors.Bookmark own = cursor(name);
+    Kept kept = unfinished.get(name);
+    String theirs = Bookmark.lastSure(cursor.note());
+    boolean same = theirs.equals(own.note());
+    boolean newer = cursor.seq() > own.seq();
+    if (kept != null
+        && kept.last.fingerprint() != SEEDED
+        && !same
+        && (kept.copied != null || !newer)) {
+      unfinished.put(name, new Kept(kept.last, kept.receipt, Follows.of(theirs)));
       return Optional.empty();
+    } else if (kept != null && kept.last.fingerprint() == SEEDED && same && !newer) {
+      return Optional.empty();
+    } else if (theirs.equals(cursor.note())) {
+      return seed(new Cursors.Bookmark(name, Math.max(cursor.seq(), own.seq() + 1), theirs));
     }
-    long seq = Math.max(cursor.seq(), own.seq() + 1);
-    return seed(new Cursors.Bookmark(cursor.name(), seq, cursor.note()));
+    String unsure = Bookmark.UNSURE + Bookmark.lastSure(own.note());
+    return seed(new Cursors.Bookmark(name, own.seq() + 1, unsure));
   }
 
   Optional<String> seed(Cursors.Bookmark cursor) {
     return move(
         new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), SEEDED, null),
-        new Receipt(0, 0, List.of()));
+        new Receipt(0, 0, List.of()),
+        Follows.of(Bookmark.lastSure(cursor.note())));
   }
 
   void encode(Encoder out) {
@@ -120,19 +167,24 @@ final class Bookmarks {
       out.list(
           each.values(),
           (kept, to) -> {
-            kept.last.encodeFields(to);
+            kept.last.encodeFields(to, /* old= */ false);
             kept.receipt.encode(to);
+            to.optional(kept.copied, (note, into) -> into.i64(note.hash()));
           });
     }
   }
 
-  static Bookmarks decode(Decoder in) {
+  static Bookmarks decode(Decoder in, boolean old) {
     var bookmarks = new Bookmarks();
     bookmarks.highestSeq = in.varint();
     bookmarks.highestForgotten = in.varint();
     for (var each : List.of(bookmarks.unfinished, bookmarks.finished)) {
       for (int left = in.count(); left > 0; left--) {
-        var kept = new Kept(Claim.Marked.decodeFields(in), Receipt.decode(in));
+        var kept =
+            new Kept(
+                Claim.Marked.decodeFields(in, old),
+                Receipt.decode(in),
+                old ? null : in.optional(from -> new Follows(from.i64())));
         each.put(kept.last.name(), kept);
       }
     }

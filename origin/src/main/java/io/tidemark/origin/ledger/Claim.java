@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.Erased;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -49,23 +50,44 @@ public sealed interface Claim {
    * @param fingerprint a hash of the write as it was sent, and of its sender
    * @param follows null from release 0.2.0, and once the write is saved
    */
-  record Marked(String name, long seq, String note, long fingerprint, @Nullable Follows follows)
+  record Marked(
+      String name,
+      long seq,
+      String note,
+      long fingerprint,
+      @Nullable Follows follows,
+      Erased erased)
       implements Claim {
+    public Marked(String name, long seq, String note, long fingerprint, @Nullable Follows follows) {
+      this(name, seq, note, fingerprint, follows, Erased.ASK);
+    }
+
     Marked following(@Nullable Follows before) {
-      return new Marked(name, seq, note, fingerprint, before);
+      return new Marked(name, seq, note, fingerprint, before, erased);
     }
 
-    void encodeFields(Encoder out) {
+    void encodeFields(Encoder out, boolean old) {
       out.string(name).varint(seq).string(note).i64(fingerprint);
+      if (!old) {
+        out.constant(erased);
+      }
     }
 
-    static Marked decodeFields(Decoder in) {
-      return new Marked(in.string(), in.varint(), in.string(), in.i64(), null);
+    /** {@code old} is as release 0.2.0 wrote it. */
+    static Marked decodeFields(Decoder in, boolean old) {
+      return new Marked(
+          in.string(),
+          in.varint(),
+          in.string(),
+          in.i64(),
+          null,
+          old ? Erased.ASK : in.constant(Erased.values()));
     }
   }
 
   /**
-   * A stretch of a followed cluster's log. That cluster has saved it, so no check may refuse it.
+   * A stretch of a followed cluster's log. That cluster has saved it, so no check of rows may
+   * refuse it.
    *
    * @param own moves the source that counts that log's positions
    * @param standings see {@link Copy#standings}
@@ -74,10 +96,11 @@ public sealed interface Claim {
       Offsets own,
       List<Copy.Reach> sources,
       List<Cursors.Bookmark> bookmarks,
+      boolean allowsDoubles,
       @Nullable List<Copy.Standing> standings)
       implements Claim {
     public Copied(Offsets own, List<Copy.Reach> sources) {
-      this(own, sources, List.of(), null);
+      this(own, sources, List.of(), false, null);
     }
   }
 
@@ -104,14 +127,16 @@ public sealed interface Claim {
         c.notes.encode(out.string(c.identity));
       }
       case Marked c -> {
-        c.encodeFields(out.u8(c.follows == null ? 50 : 51));
+        c.encodeFields(out.u8(c.follows == null ? 50 : 51), c.follows == null);
         if (c.follows != null) {
           out.i64(c.follows.hash());
         }
       }
       case Copied c -> {
         c.own.encode(out.u8(61));
-        out.list(c.sources, Copy.Reach::encode).list(c.bookmarks, Cursors.Bookmark::encode);
+        out.list(c.sources, Copy.Reach::encode)
+            .list(c.bookmarks, Cursors.Bookmark::encode)
+            .bool(c.allowsDoubles);
         out.optional(c.standings, (all, to) -> to.list(all, Copy.Standing::encode));
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
@@ -132,8 +157,8 @@ public sealed interface Claim {
               in.string(),
               FeedNotes.decode(in));
       case 41 -> new Resolve(in.string(), in.list(Decoder::varint));
-      case 50 -> Marked.decodeFields(in);
-      case 51 -> Marked.decodeFields(in).following(new Follows(in.i64()));
+      case 50 -> Marked.decodeFields(in, /* old= */ true);
+      case 51 -> Marked.decodeFields(in, /* old= */ false).following(new Follows(in.i64()));
       // As release 0.2.0 wrote it, with no mark.
       case 60 ->
           new Copied(
@@ -147,6 +172,7 @@ public sealed interface Claim {
             own,
             in.list(Copy.Reach::decode),
             in.list(Cursors.Bookmark::decode),
+            in.bool(),
             in.optional(each -> each.list(Copy.Standing::decode)));
       }
       default -> throw new MalformedException("unknown kind of claim");

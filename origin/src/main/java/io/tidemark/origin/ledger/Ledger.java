@@ -190,7 +190,10 @@ public final class Ledger {
       case Claim.Numbered numbered -> writers.settle(numbered, entry.namedWriters());
       case Claim.Offsets offsets -> sources.settle(offsets);
       case Claim.Marked marked -> bookmarks.settle(marked, index);
-      case Claim.Copied copied -> new Copies(sources).settle(copied);
+      case Claim.Copied copied -> {
+        Outcome settled = new Copies(sources).settle(copied);
+        yield settled != null ? settled : bookmarks.settle(copied);
+      }
       case Claim.Resolve resolve -> sources.settle(resolve);
     };
   }
@@ -430,7 +433,7 @@ public final class Ledger {
         seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
         herald = Herald.decode(in);
         feeds = Feeds.decode(in);
-        bookmarks = Bookmarks.decode(in);
+        bookmarks = Bookmarks.decode(in, format <= Entry.FORMAT_3);
       }
       erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
       handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;

@@ -35,7 +35,9 @@ public sealed interface Outcome {
     IDENTITY_TAKEN(409),
     NOT_SET_ASIDE(404),
     ALREADY_BUILT(409),
-    TICKET_ENDED(409);
+    TICKET_ENDED(409),
+    KEY_ERASED(409),
+    FOLLOWED_TWICE(409);
 
     private final int status;
 

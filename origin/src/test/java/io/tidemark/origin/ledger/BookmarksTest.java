@@ -69,7 +69,7 @@ class BookmarksTest {
   private void restart() {
     var out = new Encoder();
     bookmarks.encode(out);
-    bookmarks = Decoder.whole(out.toBytes(), Bookmarks::decode);
+    bookmarks = Decoder.whole(out.toBytes(), in -> Bookmarks.decode(in, /* old= */ false));
   }
 
   @Test
@@ -80,7 +80,7 @@ class BookmarksTest {
     assertThat(bookmarks.settle(claim, 0)).isEqualTo(new Outcome.Saved(RECEIPT));
     assertThat(bookmarks.settle(new Claim.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
         .isInstanceOf(Outcome.Answered.class);
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false, false));
   }
 
   @Test
@@ -107,7 +107,7 @@ class BookmarksTest {
     bookmarks = new Bookmarks();
     cursors.forEach(bookmarks::seed);
 
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true, false));
     assertThat(read("b").note()).isNull();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.Router;
@@ -109,6 +110,23 @@ class EntryBatcherTest implements EntryBatcher.Log {
 
     proposer.onApplied(new EntryId(1, 0), List.of(DONE));
     assertThat(entries).hasSize(7);
+  }
+
+  /** A standby copies a batch as one write, since it knows its bookmarks only at its end. */
+  @Test
+  void anEntryOfSeveralWritesIsWithinTheLimitsOfOne() {
+    for (int bytes : new int[] {10, 10, EntryBatcher.ENTRY_BYTES, 10, 100_000, 100_000, 100_000}) {
+      write(bytes);
+    }
+    sim.runFor(EntryBatcher.BEAT.multipliedBy(10));
+
+    assertThat(entries)
+        .filteredOn(entry -> entry.proposals().size() > 1)
+        .isNotEmpty()
+        .map(entry -> entry.proposals().stream().mapToInt(Proposal::weight).sum())
+        .allMatch(weight -> weight <= EntryBatcher.ENTRY_BYTES);
+    assertThat(EntryBatcher.ENTRY_BYTES / Change.delete("k").size())
+        .isLessThan(Limits.WRITE_CHANGES);
   }
 
   @Test

@@ -4,11 +4,16 @@ import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Withheld;
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.Erased;
 import io.tidemark.core.Change;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.FeedNotes;
+import io.tidemark.origin.ledger.Feeds;
+import io.tidemark.origin.ledger.Moment;
+import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
 import io.tidemark.publish.build.BuildSite;
@@ -19,29 +24,35 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the records that sources and named writers send again after a restore from bringing erased
- * rows back. What is {@link Withheld} comes with the seed and never changes, so every origin judges
- * a write alike. Safe on any thread.
+ * Keeps what sources, named writers and {@code write} send again after a restore from bringing
+ * erased rows back. A change that is known to be older than its key's erasure does nothing. One
+ * that may be is set aside if it has a source, and refused if not. What is {@link Withheld} comes
+ * with the seed and never changes. Safe on any thread.
  */
 public final class Withholder {
   private final BuildSite site;
   private final LateReplays replays;
   private final Supplier<@Nullable Seed> seed;
+  private final Supplier<List<Feeds.Feed>> feeds;
 
   private volatile @Nullable Known known;
 
   /**
    * @param list with no entries, as only its secret and what it withholds are needed
-   * @param lifted the withheld keys whose erasure was lifted
+   * @param keys all that it withholds
+   * @param lifted those of them whose erasure was lifted
    */
-  private record Known(ErasureList list, Set<KeyHash> lifted) {}
+  private record Known(ErasureList list, Set<KeyHash> keys, Set<KeyHash> lifted) {}
 
-  public Withholder(BuildSite site, Supplier<@Nullable Seed> seed) {
+  public Withholder(
+      BuildSite site, Supplier<@Nullable Seed> seed, Supplier<List<Feeds.Feed>> feeds) {
+    this.feeds = feeds;
     this.site = site;
     this.seed = seed;
     replays = new LateReplays(site);
@@ -52,12 +63,15 @@ public final class Withholder {
     Seed started = seed.get();
     if (known == null && started != null && started.finished()) {
       ErasureList list = new StoredErasures(site, new Job()).at(0);
-      Set<KeyHash> lifted =
+      Set<KeyHash> keys =
           list.annals().withheld().screens().stream()
               .flatMap(screen -> screen.keys().keySet().stream())
+              .collect(Collectors.toUnmodifiableSet());
+      Set<KeyHash> lifted =
+          keys.stream()
               .filter(key -> list.erasedAt(key) == ErasureList.NOT_ERASED)
               .collect(Collectors.toUnmodifiableSet());
-      known = new Known(list.withoutKeys(), lifted);
+      known = new Known(list.withoutKeys(), keys, lifted);
     }
   }
 
@@ -72,9 +86,12 @@ public final class Withholder {
       return proposal;
     }
     return switch (save.claim()) {
-      case Claim.Offsets claim -> filter(save, claim.source(), claim.after() + 1);
+      case Claim.Offsets claim ->
+          once(save, read -> filter(save, read, claim.source(), claim.after() + 1));
       case Claim.Numbered claim when !claim.isGenerated() ->
-          filter(save, Screen.ofWriter(claim.writer()), claim.seq());
+          once(save, read -> filter(save, read, Screen.ofWriter(claim.writer()), claim.seq()));
+      case Claim.Marked claim when mayRepeat(claim) && Write.count(save.parts()) > 0 ->
+          once(save, read -> filterLines(save, read, claim.erased()));
       case Claim.Resolve _ -> {
         save.parts().forEach(replays::check);
         yield save;
@@ -83,8 +100,13 @@ public final class Withholder {
     };
   }
 
-  /** A change keeps its place, by which the sender is told of faults, but does nothing. */
-  private @Nullable Proposal filter(Proposal.Save save, String sender, long first) {
+  private static boolean mayRepeat(Claim.Marked claim) {
+    return claim.erased() != Erased.SAVE
+        && (claim.name().startsWith(Bookmark.OF_FILE) || claim.name().startsWith(Bookmark.OF_RUN));
+  }
+
+  /** Judges a write once it is known what is withheld. */
+  private @Nullable Proposal once(Proposal.Save save, Function<Known, Proposal> judge) {
     Seed started = seed.get();
     if (started == null || !started.finished()) {
       // This origin may be behind a restore, or one may end before the write is saved.
@@ -94,28 +116,79 @@ public final class Withholder {
     if (read == null) {
       return site.erasures().state().list() == null ? save : null;
     }
-    ErasureList loaded = read.list();
-    Withheld withheld = loaded.annals().withheld();
+    return read.keys().isEmpty() ? save : judge.apply(read);
+  }
+
+  /** A file is cut into other writes each time, so none of its lines can be dated. */
+  private static Proposal filterLines(Proposal.Save save, Known read, Erased erased) {
+    KeyHash.Hasher hasher = read.list().hasher();
+    var changes = new ArrayList<>(save.parts().getFirst().changes());
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      KeyHash key = hasher.of(change.key());
+      boolean harmless =
+          change.op() == Change.Op.DELETE
+              || (change.op() == Change.Op.ERASE && !read.lifted().contains(key));
+      if (read.keys().contains(key) && !harmless) {
+        if (erased == Erased.ASK) {
+          return refused(save, i);
+        }
+        changes.set(i, nothing(change));
+      }
+    }
+    return new Proposal.Save(save.claim(), List.of(Write.of(changes)), false, save.faults());
+  }
+
+  private static Proposal refused(Proposal.Save save, int change) {
+    String message =
+        "changes[%d]: its key was erased after the backup that was restored, and this change may be older than that; send the write without it"
+            .formatted(change);
+    return new Proposal.Decline(
+        save.claim(), new Outcome.Refused(Outcome.Reason.KEY_ERASED, message, change));
+  }
+
+  /** It keeps the change's place, by which the sender is told of faults. */
+  private static Change nothing(Change change) {
+    return Change.removeTags(change.key(), List.of());
+  }
+
+  /** Whether its feed has shown this log to hold all that the source had. */
+  private boolean hasCaughtUp(String source) {
+    return feeds.get().stream()
+        .anyMatch(feed -> feed.sources().contains(source) && !feed.proved().equals(Moment.NONE));
+  }
+
+  private Proposal filter(Proposal.Save save, Known read, String sender, long first) {
+    Withheld all = read.list().annals().withheld();
+    Withheld withheld = all.reaches(sender, first) && hasCaughtUp(sender) ? all.withoutOpen() : all;
     if (!withheld.reaches(sender, first)) {
       return save;
     }
-    KeyHash.Hasher hasher = loaded.hasher();
+    KeyHash.Hasher hasher = read.list().hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
     for (Write write : save.parts()) {
-      var changes = new ArrayList<>(write.changes());
-      for (int i = 0; i < changes.size(); i++) {
-        Change change = changes.get(i);
+      var changes = new ArrayList<Change>();
+      // A change that does nothing would make the table one that has changes with no source.
+      boolean keepsPlaces = !write.source().isEmpty() || !write.onlyErasures();
+      for (int i = 0; i < write.changes().size(); i++) {
+        Change change = write.changes().get(i);
         KeyHash key = hasher.of(change.key());
         long offset = write.offsets().isEmpty() ? first : write.offsets().get(i);
-        if (change.op() != Change.Op.ERASE && withheld.covers(key, sender, offset)) {
-          changes.set(i, Change.removeTags(change.key(), List.of()));
-          if (!withheld.isSure(key, sender, offset)) {
-            doubtful.add(offset);
+        boolean erases = change.op() == Change.Op.ERASE;
+        // An erase may have been lifted later, by a write that nobody sends again.
+        if (!withheld.covers(key, sender, offset) || (erases && !read.lifted().contains(key))) {
+          changes.add(change);
+          continue;
+        }
+        if (!withheld.isSure(key, sender, offset)) {
+          if (Screen.isWriter(sender)) {
+            return refused(save, i);
           }
-        } else if (read.lifted().contains(key) && withheld.isSure(key, sender, offset)) {
-          // An erase that was lifted later, perhaps by a write that nobody sends again.
-          changes.set(i, Change.delete(change.key()));
+          doubtful.add(offset);
+        }
+        if (keepsPlaces) {
+          changes.add(erases ? Change.delete(change.key()) : nothing(change));
         }
       }
       parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));

@@ -150,7 +150,7 @@ public final class OriginNode implements RunningNode {
     opened.push(publishes::cancelAll);
     var rollbacks = new Rollbacks(state, publisher.on(threads));
     var seeds = new SeedRoutes(consensus, publisher.site(), options.awaitRestore());
-    var withholder = new Withholder(publisher.site(), consensus::seed);
+    var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
     var observer =
         new StatusAssembler(
             node().name(),

@@ -61,7 +61,8 @@ final class CopyBody {
         new Claim.Offsets(
             Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString(), notes);
     return new Proposal.Save(
-        new Claim.Copied(own, copy.sources(), copy.bookmarks(), copy.standings()),
+        new Claim.Copied(
+            own, copy.sources(), copy.bookmarks(), copy.allowsDoubles(), copy.standings()),
         copy.writes(),
         false,
         List.of());

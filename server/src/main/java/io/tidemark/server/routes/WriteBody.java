@@ -84,7 +84,8 @@ final class WriteBody {
             write.seq(),
             write.note(),
             Hashing.xxh3_64().hashBytesToLong(bytes),
-            write.follows());
+            write.follows(),
+            write.erased());
     return new Proposal.Save(claim, List.of(Write.of(write.changes())), false, List.of());
   }
 

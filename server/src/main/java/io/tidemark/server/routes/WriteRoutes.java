@@ -19,6 +19,7 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
@@ -279,6 +280,9 @@ public final class WriteRoutes {
     Proposal screened = screen.apply(proposal);
     if (screened == null) {
       throw ApiException.unavailable("this origin is reading the list of erased keys; try another");
+    } else if (screened instanceof Proposal.Decline(Claim.Marked read, var refusal)
+        && read.seq() == 0) {
+      return CompletableFuture.completedFuture(refusal); // The ledger would answer it as a read.
     }
     return member.submit(screened, DEADLINE);
   }
@@ -332,7 +336,7 @@ public final class WriteRoutes {
           error.with("next_seq", refused.number());
       case WRITER_EXPIRED -> error.with("kept_idle_ms", refused.number());
       case WRONG_OFFSET -> error.with("offset", refused.number());
-      case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE ->
+      case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE, KEY_ERASED ->
           withFaults(error.with("change", refused.number()), refused.faults());
       case BUSY, TABLE_BEHIND, DISK_FULL, SEEDING -> error.header("Retry-After", "1");
       case WRONG_IDENTITY,
@@ -342,6 +346,7 @@ public final class WriteRoutes {
           NOT_SET_ASIDE,
           ALREADY_BUILT,
           TICKET_ENDED,
+          FOLLOWED_TWICE,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           NO_LEADER,

@@ -8,10 +8,10 @@
 
 **Fix.** A host that is serving re-hashes a delta's whole stage once before it switches (`Sweep`). On rot it repairs the table and stages the delta again.
 
-**Still open.** Rot is served from when it happens until a pass finds it. Rows carry no checksum, so to close that, every read would have to hash its whole shard.
 A host whose version is being undone skips the sweep, since it would go on serving a build that is known to be wrong meanwhile.
+Reads now [check their rows](rotted-rows-were-served.md) too.
 
-**Test.** `BlindSpotStoriesTest.aNewVersionInheritsNoRot` failed, and passes. `.aRottedRowIsNeverServed` shows the rest, and is expected to fail.
+**Test.** `BlindSpotStoriesTest.aNewVersionInheritsNoRot` failed, and passes.
 `SubscriberStoriesTest` had a story that required the rot to be repaired after the switch. It now requires that before it.
 
 **Cost.** Each refresh by delta hashes the table once, within the staging budget. A sidecar with 400 MB of rows as text switched about 0.45 s later, in two refreshes each way.

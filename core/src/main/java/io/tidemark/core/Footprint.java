@@ -3,7 +3,7 @@ package io.tidemark.core;
 /** Forecasts the memory that a table takes in a node. */
 public final class Footprint {
   /** A row's header and its share of an index. */
-  private static final int ROW_OVERHEAD_BYTES = 40;
+  private static final int ROW_OVERHEAD_BYTES = 48;
 
   /** The dictionary, spare pages, and the last slab of each size. */
   private static final long FIXED_BYTES = 128 << 20;

@@ -73,6 +73,27 @@ public final class NameTable {
   }
 
   /**
+   * As {@link #find}, but checks each entry that it passes.
+   *
+   * @throws MalformedException if one has rotted, as it may be this name's
+   */
+  public int findChecked(byte[] name, int offset, int length, int hash) {
+    int last = slots.length - 1;
+    for (int at = hash & last; ; at = (at + 1) & last) {
+      int slot = (int) SLOTS.getAcquire(slots, at);
+      if (slot == 0) {
+        return 0;
+      }
+      int id = slot & MOST_ID;
+      Decoder.require(has(id) && (slot ^ (int) hashes[id]) >>> ID_BITS == 0, "a name has rotted");
+      if ((int) hashes[id] == hash && spells(id, name, offset, length)) {
+        return id;
+      }
+      Decoder.require(spellsItsHash(id), "a name has rotted");
+    }
+  }
+
+  /**
    * Reads ahead for these searches. Each costs three cache misses in turn, which overlap if taken a
    * link at a time for all. Java has no prefetch instruction, so the caller must keep the result.
    */

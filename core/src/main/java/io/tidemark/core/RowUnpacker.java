@@ -92,6 +92,14 @@ public final class RowUnpacker {
     return RowLayout.canonicalBytes(word(row, from));
   }
 
+  /** Checks the names of the packed row that it last unpacked against their hashes. */
+  public void requireSoundNames(NameTable names) {
+    for (int tag = 0; tag < tags.count; tag++) {
+      int id = tags.fields[tag] >>> tags.columnBits;
+      require(id == 0 || names.spellsItsHash(id), "a name has rotted");
+    }
+  }
+
   /** In a loop of their own, the names' cache misses overlap. */
   private void fetchNames(NameTable names) {
     if (heads.length < 2 * tags.count) {

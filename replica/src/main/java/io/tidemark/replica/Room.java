@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Room {
   private static final Logger log = LoggerFactory.getLogger(Room.class);
 
-  /** Views that hold memory back have expired by then, so what is still full stays full. */
+  /** What is still full this long after views have let go of their memory stays full. */
   private static final Duration STUCK = Duration.ofSeconds(2);
 
   /**
@@ -80,6 +80,10 @@ final class Room {
       return Verdict.GO;
     }
     if (!due) {
+      return Verdict.WAIT;
+    }
+    if (full && table.isHeldByViews()) {
+      turn = null;
       return Verdict.WAIT;
     }
     if (turn == null || (turn.isDone() && !shrunk && table.position() != stuckAt)) {

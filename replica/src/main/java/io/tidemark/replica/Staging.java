@@ -255,6 +255,14 @@ final class Staging {
     if (!merged) {
       merged = !staged.work(MERGE_PIECE);
       onApplied();
+      if (merged && step.kind() == Step.Kind.DELTA) {
+        staged
+            .damagedShard()
+            .ifPresent(shard -> {
+              parts.integrity().scrubNow(shard);
+              endOnDamage();
+            });
+      }
       return true;
     }
     if (!verified(to, staged)) {
@@ -262,7 +270,7 @@ final class Staging {
     }
     if (unswept()) {
       if (!sweep.advance(staged)) {
-        end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
+        endOnDamage();
       }
       return true;
     }
@@ -278,6 +286,10 @@ final class Staging {
       end(new Switched(to, logBytes, verifiedPosition, sameHistory));
     }
     return false;
+  }
+
+  private void endOnDamage() {
+    end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
   }
 
   /** The rows of a host that does not serve yet have just been hashed, as they were loaded. */

@@ -12,14 +12,15 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of everything allocated: three words of header, then a body.
+ * The layout of everything allocated: four words of header, then a body.
  *
  * <p>The words are the step that made it; for a row's image, the {@link Slot} that it replaced; and
- * the body's length, the shard and a check over the rest. An image's body is a {@linkplain
- * RowLayout compact row}, and a tombstone's is one with no tags.
+ * the body's length, the shard and a check over those; and for an image or a page, the {@link Seal}
+ * of its body. An image's body is a {@linkplain RowLayout compact row}, and a tombstone's is one
+ * with no tags.
  */
 final class Block {
-  static final int HEADER_BYTES = 24;
+  static final int HEADER_BYTES = 32;
 
   /** In place of the replaced slot, marks a block that no slot may lead to. */
   static final long NOT_AN_IMAGE = -1;

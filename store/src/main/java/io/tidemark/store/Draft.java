@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,4 @@ record Draft(
     long slot,
     boolean inherits,
     Totals difference,
-    int anomalies) {
-  /** A new key may have its index rebuilt, which drops tombstones that other drafts replace. */
-  static final Comparator<Draft> LINK_ORDER = Comparator.comparing(draft -> draft.previous == 0);
-}
+    int anomalies) {}

@@ -88,6 +88,7 @@ final class Editing {
     if (staged[number] != served[number]) {
       return 0;
     }
+    engine.requireRoomToStage((long) Long.BYTES * Index.capacity(served[number].index()));
     staged[number] = engine.shards.equalTwin(served[number]);
     return 1 + staged[number].slots / 256;
   }

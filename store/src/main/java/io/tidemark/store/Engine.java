@@ -3,6 +3,8 @@ package io.tidemark.store;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -12,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Engine {
   /** A stage leaves this share of the cap for the changes that keep arriving. */
   private static final int STAGE_HEADROOM_PERCENT = 5;
-
-  /** When memory is short, views get this fraction of their lifetime. */
-  private static final int SHORT_LIFETIME_DIVISOR = 10;
 
   final Allocator allocator;
   final Pins pins = new Pins();
@@ -26,6 +25,9 @@ final class Engine {
   final Drafting drafting;
   final RowWriter rows;
   final Upkeep upkeep;
+
+  /** Shards in which a reader has met damage, for the writer to scrub at once. */
+  final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
 
   /** See {@link Stage#keepViews}. */
   boolean keepsViews;
@@ -75,37 +77,37 @@ final class Engine {
     return reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
   }
 
-  /** Makes room for a change's block, at the expense of slow views and then of scans if it must. */
+  /** Makes room for a change's block, at the expense of scans if it must. */
   void requireRoomToApply(int blockBytes) {
     LongSupplier growth = () -> allocator.growthFor(blockBytes);
-    if (!makeRoom(growth, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR)) {
+    if (!makeRoom(growth, capBytes)) {
       reclaimer.expireScans();
-      require(growth, capBytes, viewLifetimeNanos / SHORT_LIFETIME_DIVISOR);
+      require(growth, capBytes);
     }
   }
 
   /** Makes room for a block of a change to a stage alone. */
   void requireRoomToReplay(int blockBytes) {
-    require(() -> allocator.growthFor(blockBytes), stageLimit(), viewLifetimeNanos);
+    require(() -> allocator.growthFor(blockBytes), stageLimit());
   }
 
   void requireRoomToStage(long bytes) {
-    require(() -> bytes, stageLimit(), viewLifetimeNanos);
+    require(() -> bytes, stageLimit());
   }
 
   private long stageLimit() {
     return capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT;
   }
 
-  private void require(LongSupplier growth, long limit, long lifetimeNanos) {
-    if (!makeRoom(growth, limit, lifetimeNanos)) {
+  private void require(LongSupplier growth, long limit) {
+    if (!makeRoom(growth, limit)) {
       throw new TableFullException(
           "the table takes %d bytes, and %d more would not fit under its memory cap of %d"
               .formatted(takenBytes(), growth.getAsLong(), capBytes));
     }
   }
 
-  private boolean makeRoom(LongSupplier growth, long limit, long lifetimeNanos) {
+  private boolean makeRoom(LongSupplier growth, long limit) {
     Runnable free = freeShared;
     if (free != null && takenBytes() + growth.getAsLong() + sharedBytes > limit) {
       free.run();
@@ -115,7 +117,7 @@ final class Engine {
       if (!more) {
         return false;
       }
-      more = reclaimer.reclaim(1000, lifetimeNanos) <= 0;
+      more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
     }
     return true;
   }

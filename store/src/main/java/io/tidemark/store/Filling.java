@@ -70,6 +70,7 @@ final class Filling {
   private void fork(PreparedChunk.Part part) {
     Decoder.require(staged[number] == served[number], "a shard is staged twice");
     if (delta) {
+      engine.requireRoomToStage((long) Long.BYTES * Index.capacity(served[number].index()));
       staged[number] = engine.shards.equalTwin(served[number]);
     } else {
       // Rows that equal the served ones ask for no room, but their index takes some.

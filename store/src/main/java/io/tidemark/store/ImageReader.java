@@ -4,6 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.Limits;
+import io.tidemark.core.NameTable;
 import io.tidemark.core.RowHasher;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.RowUnpacker;
@@ -142,7 +143,11 @@ final class ImageReader {
     int length = (int) (end - tags);
     byte[] bytes = copy.reserve(length + RowLayout.SLACK_BYTES);
     Block.read(tags, bytes, 0, length);
-    unpacker.unpackTags(bytes, 0, length, dictionary.names(), out, parts);
+    NameTable names = dictionary.names();
+    unpacker.unpackTags(bytes, 0, length, names, out, parts);
+    if (length > 0) {
+      unpacker.requireSoundNames(names);
+    }
     return out;
   }
 }

@@ -21,6 +21,9 @@ final class Index {
   private static final int CAPACITY_SHIFT = Long.SIZE - Slot.HASH_BITS;
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
 
+  /** Slots are stored under this, so that zeroed memory does not pass for empty ones. */
+  private static final long MASK = 0x5A5A5A5A5A5A5A5AL;
+
   private Index() {}
 
   static long of(long block, int capacity) {
@@ -36,11 +39,17 @@ final class Index {
   }
 
   static long get(long index, int position) {
-    return (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position);
+    return (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ MASK;
   }
 
   static void set(long index, int position, long slot) {
-    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, slot);
+    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, slot ^ MASK);
+  }
+
+  /** Empties a new index. */
+  static long cleared(long index) {
+    MEMORY.asSlice(Block.body(block(index)), 8L * capacity(index)).fill((byte) MASK);
+    return index;
   }
 
   private static int home(long slot, int capacity) {
@@ -65,7 +74,7 @@ final class Index {
   }
 
   /**
-   * The key's slot, whose image has a sound header, or 0.
+   * The key's slot, whose image has a sound header and {@link Seal}, or 0.
    *
    * @throws DivergedException if the search meets damage
    */
@@ -83,12 +92,15 @@ final class Index {
       if (slot == 0) {
         break;
       }
+      // A slot that seems another key's may be this key's own, with a rotted hash or key.
+      long image = Block.image(slot, Shards.of(keyHash));
       if (Slot.hash(slot ^ wanted) == 0) {
-        if (Block.isImageOf(Slot.address(slot), key, offset, length)) {
+        if (!Seal.holdsFor(slot)) {
+          throw Block.damaged(Shards.of(keyHash));
+        }
+        if (Block.isImageOf(image, key, offset, length)) {
           return slot;
         }
-        // Either another key has the same hash bits, or this is damage and throws.
-        Block.image(slot, Shards.of(keyHash));
       }
       position = position + 1 == capacity ? 0 : position + 1;
     } while (position != home);

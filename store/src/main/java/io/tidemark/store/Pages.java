@@ -50,7 +50,15 @@ final class Pages {
     return list + Long.BYTES * (1L + number);
   }
 
+  /** A page that may be read. */
   static long page(long list, int number) {
+    long page = block(list, number);
+    Decoder.require(Seal.holds(page, false), "a page has rotted");
+    return page;
+  }
+
+  /** A page whose body has not been checked. */
+  static long block(long list, int number) {
     long page = read(entry(list, number)) & (Space.BYTES - 1);
     Decoder.require(
         Block.sound(page, Block.shard(page)) && Block.previous(page) == Block.PAGE,

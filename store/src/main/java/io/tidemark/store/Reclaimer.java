@@ -87,6 +87,10 @@ final class Reclaimer {
     return false;
   }
 
+  boolean isHeldByViews() {
+    return !queue.isEmpty() && Math.max(horizon, pins.oldest(step - 1)) < queue.getLast().step;
+  }
+
   boolean isScanned() {
     return holds.stream().anyMatch(hold -> !hold.scan.finished());
   }
@@ -157,6 +161,7 @@ final class Reclaimer {
         return 1;
       }
     }
+    Seal.spoil(block);
     return allocator.free(block) ? SLAB_COST : 1;
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Utf8;
@@ -153,8 +154,8 @@ public final class Row {
   public int match(TagMatcher matcher) {
     matcher.clear();
     TableView owner = validView();
-    matcher.resolve(owner.dictionary());
     try {
+      matcher.resolve(owner.dictionary());
       owner.finder().match(body + tagsOffset, body + length, matcher, owner.dictionary());
     } catch (MalformedException e) {
       throw damaged();
@@ -247,27 +248,31 @@ public final class Row {
 
   private @Nullable TagValue find(TagName name) {
     TableView owner = validView();
-    return find(owner, name.id(owner.dictionary()), name.bytes);
-  }
-
-  private @Nullable TagValue find(byte[] name) {
-    TableView owner = validView();
-    int hash = NameTable.hash(name, 0, name.length);
-    return find(owner, owner.dictionary().names().find(name, 0, name.length, hash), name);
-  }
-
-  /** Callers validate once they have read the value. */
-  private @Nullable TagValue find(TableView owner, int id, byte[] name) {
-    TagFinder finder = owner.finder();
     try {
-      return finder.find(body + tagsOffset, body + length, id, name) ? finder.value : null;
+      return find(owner, name.id(owner.dictionary()), name.bytes);
     } catch (MalformedException e) {
       throw damaged();
     }
   }
 
+  private @Nullable TagValue find(byte[] name) {
+    TableView owner = validView();
+    int hash = NameTable.hash(name, 0, name.length);
+    try {
+      return find(owner, owner.dictionary().names().findChecked(name, 0, name.length, hash), name);
+    } catch (MalformedException e) {
+      throw damaged();
+    }
+  }
+
+  /** Callers validate once they have read the value. */
+  private @Nullable TagValue find(TableView owner, int id, byte[] name) {
+    TagFinder finder = owner.finder();
+    return finder.find(body + tagsOffset, body + length, id, name) ? finder.value : null;
+  }
+
   private DivergedException damaged() {
-    validView();
+    validView().suspect(Block.shard(body - Block.HEADER_BYTES) % Shards.COUNT);
     return new DivergedException("the row's memory is damaged; it awaits repair");
   }
 }

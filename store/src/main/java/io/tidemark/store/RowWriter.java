@@ -175,6 +175,9 @@ final class RowWriter {
 
   /** Packs a served image anew, if more of its names have ids by now. Returns its row's size. */
   int repack(Shard shard, long image) {
+    if (!Seal.holds(image, false)) {
+      return Block.length(image);
+    }
     try {
       reader.readRow(image, loaded.length(0), loadedParts);
       int keyLength = Block.shortLength(Block.body(image));

@@ -76,6 +76,7 @@ final class ShardReader {
       long block = Slot.address(slot);
       if (!Block.soundImage(slot, shard)
           || !inUse.test(block)
+          || !Seal.holdsFor(slot)
           || Index.positionOf(index, slot, block) != i) {
         return false;
       }

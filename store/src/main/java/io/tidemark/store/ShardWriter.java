@@ -11,6 +11,9 @@ import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Every way in which the writer alters a shard's memory, under the eyes of views and scans. */
 final class ShardWriter {
@@ -60,6 +63,7 @@ final class ShardWriter {
     long hashed = Slot.ofHash(keyHash);
     long block = newBlock(Shards.of(keyHash), hashed | previous, length);
     Block.write(Block.body(block), row, offset, length);
+    Seal.write(block, !exists);
     renewal.onWritten(block);
     return Slot.withImage(hashed, block, !exists);
   }
@@ -71,6 +75,7 @@ final class ShardWriter {
       long page = newBlock(Shards.of(keyHash), Block.PAGE, Long.BYTES + bytes.length);
       MEMORY.set(JAVA_LONG, Block.body(page), keyHash);
       Block.write(Pages.firstName(page), bytes, 0, bytes.length);
+      Seal.write(page, false);
       renewal.onWritten(page);
       Pages.addEntry(entries, page);
     }
@@ -92,6 +97,7 @@ final class ShardWriter {
     MEMORY.set(JAVA_BYTE, body + length, (byte) RowLayout.PAGED);
     Pages.write(body + list, size);
     Block.write(Pages.entry(body + list, 0), entries.array(), 0, entries.length());
+    Seal.write(block, false);
     return Slot.withImage(hashed, block, false);
   }
 
@@ -102,8 +108,7 @@ final class ShardWriter {
 
   /** As {@link #link(Shard, long, long)}, for an image that may have taken over the pages. */
   void link(Shard shard, long previous, long slot, boolean inherits) {
-    if (previous == 0
-        && (shard.slots + 1L) * 100 > (long) Index.capacity(shard.index()) * FULL_PERCENT) {
+    if (previous == 0 && lacksRoom(shard, 1)) {
       rebuild(shard, 1);
     } else if (reclaimer.frozen(shard)) {
       moveIndex(shard);
@@ -151,7 +156,7 @@ final class ShardWriter {
   private void retirePages(long list, long end) {
     for (int number = 0; number < Pages.count(list, end); number++) {
       try {
-        retirePage(Pages.page(list, number));
+        retirePage(Pages.block(list, number));
       } catch (MalformedException e) {
         // A page that cannot be told from another's is left where it is.
       }
@@ -181,18 +186,64 @@ final class ShardWriter {
         count++;
       }
     }
-    long index = Index.EMPTY;
-    if (count + more > 0) {
-      int capacity = (int) ((count + more) * 100L / REBUILT_PERCENT) + 2;
-      index = Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity);
-      MEMORY.asSlice(Block.body(Index.block(index)), (long) capacity * Long.BYTES).fill((byte) 0);
-    }
+    long index = count + more > 0 ? emptyIndex(shard, count + more) : Index.EMPTY;
     while (!kept.isEmpty()) {
       long slot = kept.pop();
       Index.set(index, Index.positionOf(index, slot, 0), slot);
     }
     shard.slots = count;
     replaceIndex(shard, index);
+  }
+
+  private static boolean lacksRoom(Shard shard, int more) {
+    return ((long) shard.slots + more) * 100 > (long) Index.capacity(shard.index()) * FULL_PERCENT;
+  }
+
+  private long emptyIndex(Shard shard, int keys) {
+    int capacity = (int) (keys * 100L / REBUILT_PERCENT) + 2;
+    return Index.cleared(Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity));
+  }
+
+  /**
+   * Writes the indexes that these drafts need, within {@link Drafting#allOrNone}, so that linking
+   * them takes no more memory. Each is for {@link #replaceIndex}, before any draft is linked.
+   */
+  void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes) {
+    var newKeys = new LinkedHashMap<Shard, Integer>();
+    for (Draft draft : drafts) {
+      if (draft.slot() != 0) {
+        int added = draft.previous() == 0 ? 1 : 0;
+        newKeys.merge(draft.shard(), added, Integer::sum);
+        if (draft.sharer() != null) {
+          newKeys.merge(draft.sharer(), added, Integer::sum);
+        }
+      }
+    }
+    newKeys.forEach((shard, more) -> {
+      if (more > 0 && lacksRoom(shard, more)) {
+        indexes.put(shard, grownIndex(shard, more));
+      } else if (reclaimer.frozen(shard)) {
+        indexes.put(shard, copyOfIndex(shard));
+      }
+    });
+  }
+
+  /** It keeps the tombstones, which drafts may replace. */
+  private long grownIndex(Shard shard, int more) {
+    long old = shard.index();
+    long index = emptyIndex(shard, shard.slots + more);
+    for (int i = 0; i < Index.capacity(old); i++) {
+      long slot = Index.get(old, i);
+      if (slot != 0) {
+        int position = Index.positionOf(index, slot, 0);
+        if (position < 0) {
+          shard.markDamaged();
+        } else {
+          Index.set(index, position, slot);
+        }
+      }
+    }
+    return index;
   }
 
   private boolean unseen(long tombstone, int shard) {
@@ -204,7 +255,7 @@ final class ShardWriter {
     replaceIndex(shard, copyOfIndex(shard));
   }
 
-  private void replaceIndex(Shard shard, long index) {
+  void replaceIndex(Shard shard, long index) {
     if (shard.index() != Index.EMPTY) {
       reclaimer.retire(Index.block(shard.index()));
     }
@@ -237,6 +288,7 @@ final class ShardWriter {
     long copy = allocator.allocate(Block.HEADER_BYTES + body.length());
     Block.writeHeader(copy, Block.born(image), Block.previous(image), shard.number, body.length());
     Block.write(Block.body(copy), body.array(), 0, body.length());
+    Seal.write(copy, false);
     moveWithTwin(shard, image, copy);
   }
 

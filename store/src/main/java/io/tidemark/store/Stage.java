@@ -8,8 +8,11 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,8 +159,14 @@ public final class Stage {
     engine.prefetch.rows(rows, shards);
     rows.removeIf(row -> !staged(row));
     var drafts = new ArrayList<Draft>(rows.size());
+    var indexes = new LinkedHashMap<Shard, Long>();
     engine.drafting.allOrNone(
-        engine::requireRoomToReplay, () -> rows.forEach(row -> drafts.add(draftAlone(row))));
+        engine::requireRoomToReplay,
+        () -> {
+          rows.forEach(row -> drafts.add(draftAlone(row)));
+          engine.shards.draftIndexes(drafts, indexes);
+        });
+    indexes.forEach(engine.shards::replaceIndex);
     link(drafts);
     position = through;
     table.publish();
@@ -220,7 +229,6 @@ public final class Stage {
 
   /** Takes drafts that are the stage's alone. */
   void link(List<Draft> drafts) {
-    drafts.sort(Draft.LINK_ORDER);
     drafts.forEach(draft -> count(engine.rows.link(draft)));
   }
 
@@ -239,6 +247,11 @@ public final class Stage {
   public Scan scan() {
     requireWhole();
     return table.scan(published, totals());
+  }
+
+  /** A shard in which staging has met damage, if there is one. */
+  public OptionalInt damagedShard() {
+    return IntStream.range(0, Shards.COUNT).filter(number -> shards[number].damaged()).findFirst();
   }
 
   /** As {@link Table#scrub}, of a staged shard. */

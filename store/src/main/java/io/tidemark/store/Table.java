@@ -12,9 +12,11 @@ import io.tidemark.core.io.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +96,11 @@ public final class Table implements AutoCloseable {
   /** As {@link #prepare(PackedChunk, Encoder)}, for a chunk that was never packed. */
   public PreparedChunk prepare(RowChunk chunk) {
     return prepare(PackedChunk.of(chunk), new Encoder(chunk.length() / 2));
+  }
+
+  /** Whether a view keeps replaced rows from being freed. */
+  public boolean isHeldByViews() {
+    return engine.reclaimer.isHeldByViews();
   }
 
   /** Whether a stage has switched in. Until then the numbers below are 0. */
@@ -194,6 +201,7 @@ public final class Table implements AutoCloseable {
     Stage level = stage != null && stage.followsTable() ? stage : null;
     var drafts = new ArrayList<Draft>(rows.size());
     var stageDrafts = new ArrayList<Draft>();
+    var indexes = new LinkedHashMap<Shard, Long>();
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
     try {
@@ -204,13 +212,15 @@ public final class Table implements AutoCloseable {
               Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
               drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
             }
+            engine.shards.draftIndexes(
+                Stream.concat(drafts.stream(), stageDrafts.stream()).toList(), indexes);
           });
     } catch (TableFullException e) {
       torn = false;
       throw e;
     }
     steps.add(position, engine.reclaimer.step());
-    drafts.sort(Draft.LINK_ORDER);
+    indexes.forEach(engine.shards::replaceIndex);
     for (Draft draft : drafts) {
       midway.run();
       Totals difference = engine.rows.link(draft);
@@ -284,13 +294,18 @@ public final class Table implements AutoCloseable {
   }
 
   boolean scrub(Shard shard) {
+    return scrub(shard, false);
+  }
+
+  private boolean scrub(Shard shard, boolean suspected) {
     if (closed || shard.damaged()) {
       return !shard.damaged();
     }
     boolean sound =
         scrubber.read(shard.number, shard.index(), shard.digest(), engine.allocator::inUse, null);
     // Each shard has its share of the dictionary checked, and all of it if that may be the cause.
-    if (!engine.dictionary.scrub(sound ? shard.number : 0, sound ? Shards.COUNT : 1)) {
+    boolean all = suspected || !sound;
+    if (!engine.dictionary.scrub(all ? 0 : shard.number, all ? 1 : Shards.COUNT)) {
       for (Shard each : shards) {
         each.markDamaged();
         if (each.twin != null) {
@@ -315,6 +330,10 @@ public final class Table implements AutoCloseable {
       return false;
     }
     requireWhole();
+    for (var suspects = engine.suspects.iterator(); suspects.hasNext(); ) {
+      scrub(shards[suspects.next()], true);
+      suspects.remove();
+    }
     torn = true;
     int left = engine.upkeep.work(shards, engine.reclaim(budget));
     if (stage == null && !engine.upkeep.folding()) {

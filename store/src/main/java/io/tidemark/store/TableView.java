@@ -148,6 +148,9 @@ public final class TableView implements AutoCloseable {
         slot = imageAt(step, slot, shard);
       }
       return Slot.live(slot) ? Slot.address(slot) : 0;
+    } catch (DivergedException e) {
+      suspect(shard);
+      throw e;
     } finally {
       requireValid(opening);
     }
@@ -160,6 +163,9 @@ public final class TableView implements AutoCloseable {
       long block = Block.image(slot, shard);
       long born = Block.born(block);
       if (born <= step) {
+        if (!Seal.holdsFor(slot)) {
+          throw Block.damaged(shard);
+        }
         break;
       }
       if (born >= later) {
@@ -185,6 +191,13 @@ public final class TableView implements AutoCloseable {
     }
     if (!engine.pins.stillValid(step)) {
       throw new ViewExpiredException("the view was held too long, or its table was closed");
+    }
+  }
+
+  /** Has the writer look at a shard in which a read has met damage. */
+  void suspect(int shard) {
+    if (!state().shards()[shard].refusesReads()) {
+      engine.suspects.add(shard);
     }
   }
 

@@ -46,7 +46,7 @@ public final class TagName {
     }
     long stamp = dictionary.stamp();
     long era = dictionary.era();
-    id = dictionary.names().find(bytes, 0, bytes.length, hash);
+    id = dictionary.names().findChecked(bytes, 0, bytes.length, hash);
     if (id != 0 || stamp != Dictionary.CHANGING) {
       resolved = (id == 0 ? stamp : era) << NameTable.ID_BITS | id;
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -204,6 +205,24 @@ class DictionaryTest {
         .isInstanceOf(MalformedException.class);
   }
 
+  private void assertEachReadIsRightOrRefused(Model model) {
+    try (TableView view = table.newView().open()) {
+      model.rows.forEach((key, tags) -> {
+        rightOrRefused(() -> Model.read(view, key), tags);
+        tags.forEach(
+            (name, value) -> rightOrRefused(() -> view.get(Model.bytes(key)).tag(name), value));
+      });
+    }
+  }
+
+  private static void rightOrRefused(Supplier<Object> read, Object expected) {
+    try {
+      assertThat(read.get()).isEqualTo(expected);
+    } catch (DivergedException e) {
+      assertThat(e).hasMessageContaining("awaits repair");
+    }
+  }
+
   @Test
   void rotInTheDictionaryIsNoticedAndRepaired() throws Exception {
     Model model = night(0, 60, 6, 1);
@@ -223,6 +242,7 @@ class DictionaryTest {
       } else {
         names.text()[random.nextInt(1, names.textBytes())] ^= (byte) (1 << random.nextInt(8));
       }
+      assertEachReadIsRightOrRefused(model);
       IntStream.range(0, Shards.COUNT).forEach(table::scrub);
       assertThat(table.damagedShards().isEmpty()).as("rot in the %s goes unseen", part).isFalse();
       String key =

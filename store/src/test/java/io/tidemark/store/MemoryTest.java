@@ -13,13 +13,13 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +42,27 @@ class MemoryTest {
   private void writeAll(int bytes) {
     for (int i = 0; i < ROWS; i++) {
       apply(table, put("user-" + i, bytes));
+    }
+  }
+
+  /** Tiny rows have the largest share of index. */
+  @ParameterizedTest
+  @CsvSource({"20", "23", "26", "29"})
+  void indexesThatGrowKeepToTheCap(long capMegabytes) {
+    long cap = capMegabytes << 20;
+    try (Table small = Fixtures.emptyTable(Fixtures.SETTINGS.withMemoryCapBytes(cap), clock)) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  long from = small.position();
+                  small.apply(
+                      LongStream.range(from, from + 40_000).mapToObj(i -> put("k" + i, 1)).toList(),
+                      from + 40_000);
+                  assertThat(small.memoryBytes()).isLessThanOrEqualTo(cap);
+                }
+              })
+          .isInstanceOf(TableFullException.class);
+      assertThat(small.rows()).isPositive().isEqualTo(small.position());
     }
   }
 
@@ -210,7 +231,7 @@ class MemoryTest {
     Scan scan = table.scan();
     TableView view = table.newView().open();
     apply(table, put("user-0", 1300));
-    clock.advance(Duration.ofSeconds(2));
+    clock.advance(Fixtures.SETTINGS.viewLifetime());
     writeAll(1301);
     assertThat(table.memoryBytes()).isLessThanOrEqualTo(CAP_BYTES);
     assertThatThrownBy(scan::next).isInstanceOf(ViewExpiredException.class);

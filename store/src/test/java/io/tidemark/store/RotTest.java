@@ -66,6 +66,28 @@ class RotTest {
   }
 
   @Test
+  void aReadThatMeetsRotIsRefusedAndHasItsShardScrubbedAtOnce() {
+    try (Table table = table()) {
+      byte[] key = bytes(KEYS.getFirst());
+      table.flipByte(key);
+      assertThatThrownBy(() -> table.newView().open().get(key))
+          .isInstanceOf(DivergedException.class);
+      table.work(1);
+      assertThat(table.damagedShards().stream()).containsExactly(Shards.of(key));
+    }
+  }
+
+  @Test
+  void aZeroedSlotHidesNoRow() {
+    try (Table table = table()) {
+      long index = table.shards()[0].index();
+      var zeros = new byte[Long.BYTES * Index.capacity(index)];
+      Block.write(Block.body(Index.block(index)), zeros, 0, zeros.length);
+      readEverything(table, model());
+    }
+  }
+
+  @Test
   void changingARottedRowDoesNotLaunderIt() {
     try (Table table = table()) {
       Change change = Change.increment(KEYS.getFirst(), "n", 1);
@@ -106,7 +128,7 @@ class RotTest {
       for (int round = 0; round < Integer.getInteger("rounds", 1500); round++) {
         int shard = random.nextInt(2);
         rot(table.shards()[shard].index(), random);
-        readEverything(table);
+        readEverything(table, truth);
         var changes = new ArrayList<Change>();
         for (int i = random.nextInt(3) * 20; i > 0; i--) {
           String key = KEYS.get(random.nextInt(KEYS.size()));
@@ -116,7 +138,7 @@ class RotTest {
         table.apply(changes, table.position() + changes.size());
         truth.apply(changes);
         Fixtures.settle(table);
-        readEverything(table);
+        readEverything(table, truth);
         if (!table.scrub(shard) || !table.digest().equals(truth.digest())) {
           repair(table, truth, shard);
         }
@@ -147,8 +169,8 @@ class RotTest {
     Block.write(address, value, 0, 1);
   }
 
-  /** Until the scrub comes by, a read may be wrong or refused; nothing else may happen. */
-  private static void readEverything(Table table) {
+  /** A read may be right or refused; nothing else may happen. */
+  private static void readEverything(Table table, Model truth) {
     try (TableView view = table.newView().open()) {
       for (String key : KEYS) {
         try {
@@ -159,6 +181,7 @@ class RotTest {
             row.forEach(TagCursor::value);
             row.tags();
           }
+          assertThat(Model.read(view, key)).isEqualTo(truth.rows.get(key));
         } catch (DivergedException e) {
           assertThat(e).hasMessageContaining("awaits repair");
         }

@@ -3,8 +3,10 @@ package io.tidemark.store;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,16 +29,19 @@ class ViewsAtTheCapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "changes take the memory of a view after a tenth of its lifetime",
-      withExceptions = ViewExpiredException.class)
   void aViewKeepsItsWholeLifetime() {
     writeAll(1300);
     TableView view = table.newView().open();
     apply(table, put("user-0", 1300));
     clock.advance(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> writeAll(1301)).isInstanceOf(TableFullException.class);
+    clock.advance(Duration.ofMillis(7900));
+    assertThatThrownBy(() -> writeAll(1301)).isInstanceOf(TableFullException.class);
+    assertThat(Model.read(view, "user-0")).isEqualTo(Map.of("v", "x".repeat(1300)));
+    assertThat(table.isHeldByViews()).isTrue();
+    view.close();
+    assertThat(table.isHeldByViews()).isFalse();
     writeAll(1301);
-    assertThat(Model.read(view, "user-0")).isNotNull();
   }
 
   @Test

@@ -55,7 +55,6 @@ class BlindSpotStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a rotted row is served until the scrub comes to it")
   void aRottedRowIsNeverServed() {
     fleet.writing(false);
     sim.runFor(ofSeconds(2));

@@ -342,7 +342,8 @@ class SubscriberStoriesTest {
   @Test
   void rotUnderADeltaDoesNotAccuseTheNewVersion() {
     refreshOverRot(row -> row.replaceAll((_, value) -> value + "1"));
-    assertThat(replica().counts().snapshotLoads()).isEqualTo(2);
+    assertThat(replica().counts().repairs()).isEqualTo(1);
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
     sim.runUntil(fleet::isSettled, ofSeconds(30));
     settle();
   }

@@ -91,6 +91,7 @@ class InPlace(Move):
         stop(connector)
         side.connector()
         wait(lambda: side.listed("feeds", "lag_ms").get("tags") in range(1000), "the new connector's proof")
+        self.record.add("fed_directly")
         finish_writer()
         finish_writer = self.writer(side)
         self.step("finish")

@@ -101,7 +101,8 @@ class Move:
     def __init__(self, name: str, folder: Path, tested: Path, first: Path) -> None:
         sh("mount -t tmpfs tmpfs /run; ip link set lo up")
         self.record = Record(folder / "record.jsonl")
-        self.record.add("run", scenario=name)
+        self.from_0_1 = sh(f"'{first}/bin/tidemark' --version").startswith("tidemark 0.1")
+        self.record.add("run", scenario=name, from_0_1=self.from_0_1)
         self.goes_back = name == "way-back"
         self.old, self.new = Side("old", 1, first, folder), Side("new", 2, tested, folder)
         self.jdk = sh(f"source '{tested}/bin/common.sh'; find_jdk; echo $JAVA_HOME").strip()
@@ -248,8 +249,7 @@ class Move:
         finish_writer()
         finish_writer = self.writer(old)
         self.step("publish a backup on the old cluster")
-        erases = not sh(f"{old.checkout}/bin/tidemark --version").startswith("tidemark 0.1")
-        new.run(f"{follow} {'--send-erasures-back' if erases else '--until-end'}")
+        new.run(f"{follow} {'--until-end' if self.from_0_1 else '--send-erasures-back'}")
         new.run("backup --to /run/backup")
         stop(follower)
         new.command(f"{follow} --reload --drop-direct-writes")

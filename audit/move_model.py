@@ -87,8 +87,10 @@ def check(events: Events) -> tuple[list[str], Counter[str]]:
         if any(counts[stream] < count for stream, count in shown.get(read["node"], {}).items()):
             yield "a process went back", (shown[read["node"]], counts)
         shown[read["node"]] = counts
-        # Release 0.1 cannot say how far its connector is behind, so Kafka's age is owed only with a new connector.
-        streams = STREAMS if read["side"] == "new" and start < read["t0"] < end else [WRITER]
+        # Every read owes Kafka's age, unless only a connector of release 0.1 feeds it, which cannot say its lag.
+        upgraded = read["side"] == "new" or events["run"][0]["scenario"] == IN_PLACE
+        fed_by_0_1 = events["run"][0]["from_0_1"] and not (upgraded and start < read["t0"] < end)
+        streams = [WRITER] if fed_by_0_1 else STREAMS
         if read["staleness_ms"] is None:
             if read["t0"] > events["step"][-1]["t1"]:
                 yield "staleness is unknown to the end", None

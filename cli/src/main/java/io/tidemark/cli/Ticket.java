@@ -14,25 +14,33 @@ import tools.jackson.databind.JsonNode;
  * origins, so none that a frozen origin reads late can act once this is closed.
  */
 public final class Ticket implements AutoCloseable {
+  private static final String ENDED = "ticket_ended";
+  private static final int MOST_TICKETS = 3;
+
   private final Origins origins;
+  private final Duration retryFor;
+  private final Duration term;
 
   /** Null at origins of release 0.2.0, which have no tickets. */
-  private final @Nullable String name;
+  private @Nullable String name;
 
-  private final Duration term;
-  private final long askedNanos = System.nanoTime();
-  private final long openedNanos;
+  private long askedNanos;
+  private long openedNanos;
   private Duration lifetime;
+  private int opened;
+
+  /** Whether it lapsed before its time, as when a new leader's clock steps forward. */
+  private boolean lapsedEarly;
 
   /**
    * @param longest the call that may take longest
    */
   public Ticket(Origins origins, Call longest) {
     this.origins = origins;
-    term = longest.retryFor().plus(longest.patience());
+    retryFor = longest.retryFor();
+    term = retryFor.plus(longest.patience());
     lifetime = term;
-    name = open(Call.post("/v1/tickets").retryFor(longest.retryFor()));
-    openedNanos = System.nanoTime();
+    open();
   }
 
   /** Makes one call under a ticket of its own. */
@@ -42,28 +50,64 @@ public final class Ticket implements AutoCloseable {
     }
   }
 
-  private @Nullable String open(Call call) {
+  private void open() {
+    opened++;
+    lapsedEarly = false;
+    lifetime = term;
+    askedNanos = System.nanoTime();
+    Call call = Call.post("/v1/tickets").retryFor(retryFor).query("lifetime_ms", term.toMillis());
     try {
-      JsonNode answer = Replies.tree(origins.call(call.query("lifetime_ms", term.toMillis())));
-      return UUID.fromString(answer.path("ticket").asString()).toString();
+      name = UUID.fromString(Replies.tree(origins.call(call)).path("ticket").asString()).toString();
     } catch (RefusedException e) {
-      if (e.status() == 404) {
-        return null;
+      if (e.status() != 404) {
+        throw e;
       }
-      throw e;
     }
+    openedNanos = System.nanoTime();
   }
 
   public JsonNode call(Call call) {
-    Duration wanted = term.plusNanos(System.nanoTime() - askedNanos);
-    if (name != null && wanted.minus(lifetime).compareTo(term.dividedBy(10)) > 0) {
-      lifetime = wanted;
+    while (true) {
+      if (name != null && term.plus(age()).minus(lifetime).compareTo(term.dividedBy(10)) > 0) {
+        renew(call);
+      }
+      try {
+        return Replies.tree(origins.call(call.query("ticket", name)));
+      } catch (RefusedException e) {
+        if (!e.code().equals(ENDED) || opened == MOST_TICKETS) {
+          throw e;
+        }
+        // A command that a later one has overtaken gets the same answer, but can renew.
+        renew(call);
+        if (!lapsedEarly) {
+          throw e;
+        }
+        open();
+      }
+    }
+  }
+
+  /** If the ticket has lapsed, the next call under it says whether the command had acted. */
+  private void renew(Call before) {
+    Duration granted = lifetime;
+    // One whose answer is lost may count too.
+    lifetime = term.plus(age());
+    try {
       origins.call(
           Call.post("/v1/tickets/" + name)
-              .query("lifetime_ms", wanted.toMillis())
-              .retryFor(call.retryFor()));
+              .query("lifetime_ms", lifetime.toMillis())
+              .retryFor(before.retryFor()));
+    } catch (RefusedException e) {
+      if (!e.code().equals(ENDED)) {
+        throw e;
+      }
+      lifetime = granted;
+      lapsedEarly |= age().compareTo(lifetime) < 0;
     }
-    return Replies.tree(origins.call(call.query("ticket", name)));
+  }
+
+  private Duration age() {
+    return Duration.ofNanos(System.nanoTime() - askedNanos);
   }
 
   /** Returns once the ticket is ended, or has lapsed while no origin answered. */

@@ -73,6 +73,28 @@ class LateCommandsTest {
     assertThat(origin.run("rollback", "--to", 1).code()).isZero();
   }
 
+  /** The origins' time steps past the ticket's, as a new leader's can after an outage. */
+  private static void lapse(OneOrigin at, byte[] opened) {
+    at.call(Call.of("DELETE", "/v1/tickets/" + Replies.tree(opened).path("ticket").asString()));
+  }
+
+  @Test
+  void aCommandWhoseTicketLapsesEarlyTakesAnother(@TempDir Path own) throws IOException {
+    try (var alone = new OneOrigin(own, TABLE);
+        var proxy = new HttpProxy(alone.url())) {
+      alone.run("publish", own.resolve("table.jsonl"), "--at", 0, "--wait");
+      proxy.edit(
+          "/v1/tickets",
+          opened -> {
+            lapse(alone, opened);
+            return opened;
+          });
+      Outcome outcome = Outcome.at(proxy.url(), "rollback", "--wait");
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      assertThat(alone.call(Call.get("/v1/versions")).path("versions")).hasSize(3);
+    }
+  }
+
   @Test
   void aSourceThatWroteAgainIsNotRetiredAgain() throws IOException {
     String write = "{\"source\": \"s\", \"after\": %d, \"through\": %d, \"changes\": []}";

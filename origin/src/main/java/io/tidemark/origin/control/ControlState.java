@@ -68,7 +68,7 @@ public final class ControlState implements ReplicatedState {
     var answer = new Answer(context.head(), "", "");
     try {
       Command read = Command.fromBytes(command);
-      Tickets next = tickets.apply(read, context.wallMillis());
+      Tickets next = tickets.apply(read, control.history(), context.wallMillis());
       control = control.apply(read, context);
       tickets = next;
     } catch (RefusedException e) {
@@ -117,8 +117,8 @@ public final class ControlState implements ReplicatedState {
     var stamps = LongStream.builder();
     for (Published version : control().history().all()) {
       Basis basis = version.terms().basis();
-      if (basis != null && basis.offsets() != null) {
-        stamps.add(basis.offsets().getOrDefault(source, -1L));
+      if (basis != null && basis.offsets() != null && basis.offsets().containsKey(source)) {
+        stamps.add(basis.offsets().get(source));
       }
     }
     return stamps.build();

@@ -47,7 +47,7 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
   }
 
   /** Throws {@link RefusedException} if the command comes too late. */
-  Tickets apply(Command command, long nowMillis) {
+  Tickets apply(Command command, VersionHistory history, long nowMillis) {
     return switch (command) {
       case Command.OpenTicket c -> opening(c, nowMillis);
       case Command.RenewTicket c -> {
@@ -69,7 +69,10 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
       }
       case Command.Commit c -> {
         Terms terms = c.version().terms();
-        if (terms.rollbackOf() != 0 && terms.id().startsWith(ROLLBACK)) {
+        // A rollback that is called late has never acted, so its caller may take another ticket.
+        if (terms.rollbackOf() != 0
+            && terms.id().startsWith(ROLLBACK)
+            && history.withId(terms.id()).isEmpty()) {
           require(terms.id().substring(ROLLBACK.length()), nowMillis);
         }
         yield this;

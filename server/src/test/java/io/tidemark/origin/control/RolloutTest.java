@@ -597,6 +597,18 @@ class RolloutTest {
     assertThat(story.control().releases().wave().paused()).isTrue();
   }
 
+  /** Its caller would otherwise take another ticket, and roll back a second time. */
+  @Test
+  void aRollbackThatWasCommittedIsNeverCalledLate() {
+    Story story = serving(3);
+    story.refresh();
+    var terms = new Terms(Tickets.rollbackId(ticket(story, "once")), 1, false, false);
+    story.publish(terms);
+    story.run(Duration.ofSeconds(20));
+    story.publish(terms);
+    assertThat(story.control().history().all()).hasSize(3);
+  }
+
   @Test
   void aRollbackCommitsOnlyWhileItsCallerWaits() {
     Story story = serving(3);

@@ -61,6 +61,15 @@ final class Disaster implements AutoCloseable {
     var ingest = new ArrayList<>(List.of("ingest", "kafka", "--topic", TOPIC));
     ingest.addAll(
         List.of("--origin", cluster.origins(), "--bootstrap-server", kafka.bootstrapServers()));
+    cluster.run(
+        "ingest",
+        "kafka",
+        "--topic",
+        TOPIC,
+        "--brokers",
+        kafka.bootstrapServers(),
+        "--start-at",
+        "earliest");
     connector = Launcher.launch(ingest, dir.resolve("connector.log"));
     clerk = Thread.ofPlatform().daemon().start(this::writeAsClerk);
   }

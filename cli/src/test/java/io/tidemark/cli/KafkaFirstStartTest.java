@@ -9,12 +9,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the connector starts a source that the origins do not have, and when it refuses to. */
 class KafkaFirstStartTest extends WithKafka {
@@ -85,22 +87,68 @@ class KafkaFirstStartTest extends WithKafka {
     }
   }
 
+  /** Once its time has passed, a record from a fast clock looks just like these. */
   @Test
-  @ExpectedToFail("once its time has passed, the record looks like one sent after the publish")
+  void aFirstStartAsksIfRecordsThatLookNewChangeARowOfTheTable(@TempDir Path own) throws Exception {
+    try (var beside = new OneOrigin(own, "{\"key\": \"k\", \"tags\": {\"n\": 3}}");
+        var producer = producer("was-ahead", 2, Map.of())) {
+      for (int n = 0; n < 3_000; n++) {
+        producer.send(new ProducerRecord<>("was-ahead", n % 2, null, increment("new" + n, "n", 1)));
+      }
+      producer.send(new ProducerRecord<>("was-ahead", 1, null, "junk"));
+      producer.send(new ProducerRecord<>("was-ahead", 1, null, increment("k", "n", 3))).get();
+
+      assertThat(ingestInto(beside, "was-ahead").err())
+          .contains("a row of the table", "--start-at");
+      assertThat(beside.run("sources").out()).contains("no sources");
+
+      assertThat(ingestInto(beside, "was-ahead", "--start-at", "earliest").code()).isZero();
+      assertThat(ingestInto(beside, "was-ahead").code()).isZero();
+      assertThat(beside.head()).isEqualTo(3_001);
+    }
+  }
+
+  @Test
   void aFirstStartSeesThatAnOldRecordCameFromAClockThatWasAhead(@TempDir Path own)
       throws Exception {
     try (var beside = new OneOrigin(own)) {
       Path table =
           Files.writeString(own.resolve("t.jsonl"), "{\"key\": \"k\", \"tags\": {\"n\": 3}}");
       Duration ahead = Duration.ofSeconds(20);
-      sendWithAClockAhead("was-ahead", ahead);
+      sendWithAClockAhead("fast", ahead);
       beside.run("publish", table, "--at", 0);
       Thread.sleep(ahead);
 
-      ingestInto(beside, "was-ahead");
+      ingestInto(beside, "fast");
 
       assertThat(beside.head()).isZero();
     }
+  }
+
+  @Test
+  void aClockThatIsBehindCostsAQuestionAndNoRecord(@TempDir Path own) throws Exception {
+    try (var beside = new OneOrigin(own, "{\"key\": \"k\", \"tags\": {\"n\": 4}}")) {
+      sendWithAClockAhead("slow", Duration.ofMinutes(-50));
+      assertThat(ingestInto(beside, "slow").err()).contains("--start-at");
+      assertThat(ingestInto(beside, "slow", "--start-at", "earliest").code()).isZero();
+      assertThat(ingestInto(beside, "slow").code()).isZero();
+      assertThat(beside.rows()).singleElement().asString().contains("\"7\"");
+    }
+  }
+
+  @Test
+  void aPartitionThatIsAddedWhileNoConnectorRunsMayChangeAnyRow() throws Exception {
+    send("grown", increment("grown", "n", 1));
+    assertThat(ingestToEnd("grown").code()).isZero();
+    admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
+    var text = new StringSerializer();
+    Map<String, Object> settings = Map.of("bootstrap.servers", kafka.bootstrapServers());
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      producer.send(new ProducerRecord<>("grown", 1, null, increment("grown", "n", 2))).get();
+    }
+
+    assertThat(ingestToEnd("grown").code()).isZero();
+    assertThat(increments(origin.log(), "grown")).containsExactly(1L, 2L);
   }
 
   @Test

@@ -135,6 +135,7 @@ class KafkaGapsTest extends WithKafka {
         IntStream.range(0, 12_000)
             .mapToObj(i -> List.of(refused, "junk", increment("r", "n", 1), refused).get(i % 4))
             .toArray(String[]::new));
+    succeed(arguments("refused", "--start-at", "earliest").toArray());
 
     Outcome load =
         CompletableFuture.supplyAsync(() -> ingestToEnd("refused")).get(30, TimeUnit.SECONDS);

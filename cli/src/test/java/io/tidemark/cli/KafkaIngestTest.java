@@ -141,6 +141,7 @@ class KafkaIngestTest extends WithKafka {
                 == 8);
     Path aside = dir.resolve("aside.jsonl");
 
+    succeed(arguments("mixed", "--start-at", "earliest").toArray());
     var outcome = ingestToEnd("mixed", "--set-aside", aside.toString());
 
     assertThat(outcome.out()).as(outcome.err()).contains("Saved 3 changes and set aside 3 records");

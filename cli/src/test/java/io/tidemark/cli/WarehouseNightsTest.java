@@ -60,6 +60,15 @@ class WarehouseNightsTest {
         var threads = Executors.newCachedThreadPool()) {
       admin.createTopics(List.of(new NewTopic("tags", PARTITIONS, (short) 1))).all().get();
       cluster.run("publish", cluster.file(model(0, new long[PARTITIONS])), "--at", "0", "--wait");
+      cluster.run(
+          "ingest",
+          "kafka",
+          "--topic",
+          "tags",
+          "--brokers",
+          kafka.bootstrapServers(),
+          "--start-at",
+          "earliest");
       Path config =
           Files.writeString(
               dir.resolve("quick"), "session.timeout.ms=2000\nheartbeat.interval.ms=200\n");

@@ -142,7 +142,7 @@ public final class KafkaCommand extends Action {
   private int ingest(
       TopicFeed feed, String groupId, Properties properties, CompletableFuture<Void> finished)
       throws IOException {
-    var locator = new Locator(feed, groupId);
+    var locator = new Locator(feed, groupId, new Overlap(feed, properties));
     Goal goal =
         Outage.outlast(
             startLimit(),

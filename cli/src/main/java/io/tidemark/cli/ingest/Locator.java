@@ -38,14 +38,16 @@ final class Locator {
 
   private final TopicFeed feed;
   private final String group;
+  private final Overlap overlap;
   private final Set<TopicPartition> fed = ConcurrentHashMap.newKeySet();
 
   /** How many partitions there were at the start. */
   private volatile int surveyed = Integer.MAX_VALUE;
 
-  Locator(TopicFeed feed, String group) {
+  Locator(TopicFeed feed, String group, Overlap overlap) {
     this.feed = feed;
     this.group = group;
+    this.overlap = overlap;
   }
 
   /**
@@ -72,6 +74,14 @@ final class Locator {
       if (check.handle((_, failure) -> failure != null).join()
           && check.exceptionNow() instanceof Failure question) {
         throw question;
+      }
+    }
+    // Once a topic feeds the log, a build that reads it says so with offsets.
+    if (!feed.hasBegun(standings) && lastPublished() != null) {
+      String doubt = overlap.in(layout.all()).orElse(null);
+      // The rows may be those that another connector has saved meanwhile.
+      if (doubt != null && !feed.hasBegun(feed.standings())) {
+        throw mayHold("the origins have no source of " + feed.topic().name(), doubt);
       }
     }
   }
@@ -134,14 +144,19 @@ final class Locator {
           standing == null
               ? "the origins have no source " + source
               : "%s was retired at offset %d".formatted(source, standing.offset());
-      throw new Failure(
-          "%s, but %s, so the table may already hold its records. %s".formatted(own, doubt, ASK));
+      throw mayHold(own, doubt);
     }
     feed.maySkip(id, next, start - 1, "");
     return start;
   }
 
-  /** Null if a partition with no source can safely be read from its start. */
+  private static Failure mayHold(String standing, String doubt) {
+    return new Failure(
+        "%s, but %s, so the table may already hold its records. %s"
+            .formatted(standing, doubt, ASK));
+  }
+
+  /** Null if nothing in Kafka or the sources speaks against reading a partition from its start. */
   private @Nullable String whyTableMayHold(
       Leader leader, long start, Map<String, SourceStanding> standings) {
     TopicPartition id = leader.id();

@@ -77,7 +77,16 @@ record TopicFeed(
                 .formatted(other.getKey(), other.getValue().offset()));
   }
 
+  /** Whether the origins have a source of this feed, or of a former topic with this one's name. */
+  boolean hasBegun(Map<String, SourceStanding> standings) {
+    return standings.keySet().stream().anyMatch(each -> owns(each) || isOf(topic.name(), each));
+  }
+
   private boolean owns(String source) {
-    return source.startsWith(name + "-") && source.substring(name.length() + 1).matches("[0-9]+");
+    return isOf(name, source);
+  }
+
+  private static boolean isOf(String feed, String source) {
+    return source.startsWith(feed + "-") && source.substring(feed.length() + 1).matches("[0-9]+");
   }
 }

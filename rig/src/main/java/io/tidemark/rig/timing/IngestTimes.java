@@ -18,10 +18,10 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs) {
         _ -> {
           String topic = "rig-timings-" + UUID.randomUUID();
           fill(broker, topic);
+          String ingest = "ingest kafka --bootstrap-server " + broker + " --topic " + topic;
+          site.tidemark(ingest + " --start-at earliest");
           long before = head();
-          double millis =
-              site.tidemark(
-                  "ingest kafka --until-end --bootstrap-server " + broker + " --topic " + topic);
+          double millis = site.tidemark(ingest + " --until-end");
           return expect(millis, head() - before, inputs.changes());
         });
   }

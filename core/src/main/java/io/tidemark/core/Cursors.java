@@ -97,9 +97,9 @@ public record Cursors(
       return new Source(name, identity, offset, offset, 0, false, "", "", List.of());
     }
 
-    /** See {@link SourcePast#startedBy}. */
-    public long startedBy() {
-      return past == null ? 0 : past.startedBy();
+    /** See {@link SourcePast#holders}. */
+    public Holders holders() {
+      return past == null ? Holders.ALL : past.holders();
     }
 
     /** See {@link SourcePast#built}. */
@@ -107,11 +107,10 @@ public record Cursors(
       return past == null ? -1 : past.built();
     }
 
-    /** Beside a table from before the build that started it. */
-    public Source lacking() {
-      SourcePast without = past == null ? null : past.lacking();
+    public Source heldBy(Holders holders) {
+      SourcePast next = past == null ? null : past.heldBy(holders);
       return new Source(
-          name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, without);
+          name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, next);
     }
 
     /** With no copy of these. */

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation how often the source was rewound
  * @param reused the offsets that have named two records
  * @param floor the highest offset that the log passed unread; -1 if there is none
- * @param startedBy the version since which tables hold the records up to the floor, if a publish
- *     started the source there; otherwise 0
+ * @param holders the versions with the records up to the floor, if a publish started the source
+ *     there
  * @param built the highest offset that a build was stamped with; -1 if there is none
  * @param replayed spans the replayed records that no build has passed yet
  */
@@ -18,24 +18,31 @@ public record SourcePast(
     long generation,
     List<Span> reused,
     long floor,
-    long startedBy,
+    Holders holders,
     long built,
     @Nullable Span replayed) {
-  /** As {@code startedBy}: a rollback or restore has brought back a table without those records. */
+  /**
+   * As {@link #startedBy}: a rollback or restore has brought back a table without those records.
+   */
   public static final long LACKING = Long.MAX_VALUE;
 
-  public static final SourcePast NONE = new SourcePast(0, List.of(), -1, 0, -1, null);
+  public static final SourcePast NONE = new SourcePast(0, List.of(), -1, Holders.ALL, -1, null);
 
   public SourcePast {
     reused = List.copyOf(reused);
   }
 
-  SourcePast lacking() {
-    return new SourcePast(generation, reused, floor, LACKING, built, replayed);
+  /** See {@link Holders#since}. */
+  public long startedBy() {
+    return holders.since();
+  }
+
+  SourcePast heldBy(Holders next) {
+    return new SourcePast(generation, reused, floor, next, built, replayed);
   }
 
   void encode(Encoder out) {
-    out.varint(generation).list(reused, Span::encode).varint(floor + 1).varint(startedBy);
+    holders.encode(out.varint(generation).list(reused, Span::encode).varint(floor + 1));
     out.varint(built + 1).optional(replayed, Span::encode);
   }
 
@@ -44,7 +51,7 @@ public record SourcePast(
         in.varint(),
         in.list(Span::decode),
         in.varint() - 1,
-        in.varint(),
+        Holders.decode(in),
         in.varint() - 1,
         in.optional(Span::decode));
   }

@@ -5,7 +5,6 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.MalformedException;
-import io.tidemark.core.SourcePast;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,20 +33,21 @@ final class CursorTracker {
     }
   }
 
-  /** A commit starts sources, or takes their earlier records away, with no batch to say so. */
+  /** A commit starts sources, and drops or restores their earlier records, with no batch. */
   private static CursorBook withStarts(CursorBook book, Cursors offered) {
     var news = new ArrayList<Cursors.Source>();
     for (Cursors.Source source : offered.sources()) {
       Cursors.Source known = book.source(source.name());
-      if (known == null && source.startedBy() > 0) {
+      if (known == null && source.holders().since() > 0) {
         if (source.lastChange() >= 0) {
           return new CursorBook(offered); // Those changes are still to come here.
         }
         news.add(source);
       } else if (known != null
-          && source.startedBy() == SourcePast.LACKING
+          && source.holders().since() > 0
+          && source.holders().lacking() != known.holders().lacking()
           && known.built() <= source.built()) {
-        news.add(known.lacking());
+        news.add(known.heldBy(source.holders()));
       }
     }
     book.state(new Cursors(book.position(), news, List.of()));

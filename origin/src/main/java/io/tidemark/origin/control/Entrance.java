@@ -13,7 +13,7 @@ record Entrance(VersionHistory history, Gate gate) {
     if (premises != null) {
       gate.admit(judge(terms, premises));
     } else if (terms.rollbackOf() != 0) {
-      gate.restore(history.buildBehind(terms.rollbackOf()));
+      gate.restore(history.buildBehind(terms.rollbackOf()), history.next());
     }
   }
 

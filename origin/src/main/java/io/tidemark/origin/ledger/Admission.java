@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
@@ -68,15 +69,15 @@ record Admission(
       return null;
     }
     for (Map.Entry<String, SourcePast> start : sources.starts().entrySet()) {
-      long version = start.getValue().startedBy();
-      if (version > premises.read()
-          && version != SourcePast.LACKING
+      Holders holders = start.getValue().holders();
+      if (!holders.include(premises.read())
+          && !holders.lacking()
           && start.getValue().floor() >= 0) {
         return new Refusal(
             "stamp_before_start",
             "version %d brought the records of the source \"%s\" up to offset %d, which the log lacks, and was not live at the cut of position %d. Release that, and build again from a cut that is taken once it is, or to go without them add %s"
                 .formatted(
-                    version,
+                    holders.since(),
                     start.getKey(),
                     start.getValue().floor(),
                     build.at(),
@@ -125,7 +126,7 @@ record Admission(
     } else if (offset < coverage.floor() && !premises.forces(Guess.GAP)) {
       return new Refusal(
           "stamp_before_start",
-          "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, so the table would lack those between. Build again from later input, or to go without them add %s"
+          "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, or an earlier release left no note that it read them, so the table may lack those between. Build again from later input, or if the log has them, or to go without them, add %s"
               .formatted(offset, name, coverage.floor(), Guess.GAP.flag()));
     }
     return judgeReplays(name, coverage, offset, build);
@@ -140,7 +141,7 @@ record Admission(
     } else if (premises.followed() == null && !premises.forces(Guess.REPLAYED)) {
       return new Refusal(
           "replayed_records",
-          "the build has read past what was set aside and replayed at %s of the source %s, so its own reading of that takes the replay's place. If the job uses such records, add %s. If it skips them, add that too, and then send the mended records to the topic"
+          "the build has read past what was set aside and replayed at %s of the source %s, so its own reading of that takes the replay's place. Whatever an earlier release dismissed counts as replayed. If nothing was replayed, or the job uses such records, add %s. If it skips them, add that too, and then send the mended records to the topic"
               .formatted(
                   replayed.from() == replayed.through()
                       ? "offset " + replayed.from()
@@ -171,7 +172,7 @@ record Admission(
   public void admit(Build build) {
     Map<String, Long> offsets = build.offsets();
     Long followed = build.premises().followed();
-    sources.build(build.number());
+    sources.committed(build.number(), build.number());
     if (followed != null) {
       sources.followedVersion(followed, build.number());
     }
@@ -179,7 +180,7 @@ record Admission(
       // A backup has the live table, which may be older than one that has started a source.
       long former = followed == null ? seed.formerVersion() : 0;
       stampable().forEach(source -> sources.coverage(source.name()).renumber(former));
-      restore(1);
+      restore(1, 1);
     }
     if (offsets != null) {
       new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build.number()));
@@ -212,14 +213,14 @@ record Admission(
 
   /** A rollback must go on, so it leaves what the restored table lacks for {@code check}. */
   @Override
-  public void restore(long build) {
-    sources.build(build);
+  public void restore(long build, long version) {
+    sources.committed(build, version);
     sources.restoreFormer(build);
     for (Source source : stampable()) {
       Coverage coverage = sources.coverage(source.name());
       unmark(source);
       moved.accept(source.name());
-      if (coverage.restore(build)) {
+      if (coverage.restore(build, version)) {
         sources.setAside(source.name(), rolledBack(coverage.floor()));
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Coverage {
   private static final int MOST_HOLES = 64;
-  private static final long LACKING = SourcePast.LACKING;
 
   /** The highest offset that the log passed unread, so that only a build can bring its record. */
   private long floor = -1;
@@ -22,12 +22,7 @@ final class Coverage {
   /** The version since which builds were forced in below the floor, and so lack those too; or 0. */
   private long waivedBy;
 
-  /**
-   * For a source that a commit started: the version since which tables hold its earlier records, or
-   * {@link #LACKING}. 0 for any other.
-   */
-  private long startedBy;
-
+  private Holders holders = Holders.ALL;
   private long built = -1;
   private @Nullable Span replayed;
 
@@ -61,7 +56,7 @@ final class Coverage {
   }
 
   void startedBy(long version) {
-    startedBy = version;
+    holders = Holders.from(version);
   }
 
   /** The offset that a stamp must reach, or -1. */
@@ -72,21 +67,22 @@ final class Coverage {
   /**
    * Goes back to the table of a build, which has again what later ones were forced to drop.
    *
+   * @param version the one that has that table now
    * @return whether it lacks the records that the source was started past, as the log does
    */
-  boolean restore(long version) {
-    waivedBy = waivedBy > version ? 0 : waivedBy;
-    if (passed != null && passedBy > version) {
+  boolean restore(long build, long version) {
+    waivedBy = waivedBy > build ? 0 : waivedBy;
+    if (passed != null && passedBy > build) {
       replayed = passed.joined(replayed);
     }
-    startedBy = startedBy > version ? LACKING : startedBy;
-    return startedBy == LACKING && floor() >= 0;
+    holders = holders.restored(build, version);
+    return holders.lacking() && floor() >= 0;
   }
 
   /** Versions count anew in a log that took this version of a former one; 0 if that is unknown. */
   void renumber(long formerVersion) {
-    startedBy =
-        startedBy == LACKING || (formerVersion > 0 && startedBy > formerVersion) ? LACKING : 0;
+    boolean held = formerVersion > 0 ? holders.include(formerVersion) : !holders.lacking();
+    holders = held ? Holders.ALL : Holders.from(SourcePast.LACKING);
   }
 
   long built() {
@@ -97,7 +93,7 @@ final class Coverage {
   void build(long offset, long version) {
     if (offset >= floor) {
       waivedBy = 0;
-      startedBy = startedBy == LACKING ? version : startedBy;
+      holders = holders.with(version);
     } else if (waivedBy == 0) {
       waivedBy = version;
     }
@@ -154,21 +150,21 @@ final class Coverage {
 
   SourcePast past(Timeline timeline) {
     return new SourcePast(
-        timeline.generation(), timeline.reused(), floor(), startedBy, built, replayed);
+        timeline.generation(), timeline.reused(), floor(), holders, built, replayed);
   }
 
   static Coverage of(SourcePast past) {
     var coverage = new Coverage();
     coverage.floor = past.floor();
-    coverage.startedBy = past.startedBy();
+    coverage.holders = past.holders();
     coverage.built = past.built();
     coverage.replayed = past.replayed();
     return coverage;
   }
 
   void encode(Encoder out) {
-    out.varint(floor + 1).varint(waivedBy).varint(startedBy).varint(built + 1);
-    out.optional(replayed, Span::encode).varint(replayedAt);
+    holders.encode(out.varint(floor + 1).varint(waivedBy));
+    out.varint(built + 1).optional(replayed, Span::encode).varint(replayedAt);
     out.optional(passed, Span::encode).varint(passedBy);
     out.optional(readHere, Span::encode).list(holes, Span::encode);
   }
@@ -177,7 +173,7 @@ final class Coverage {
     var coverage = new Coverage();
     coverage.floor = in.varint() - 1;
     coverage.waivedBy = in.varint();
-    coverage.startedBy = in.varint();
+    coverage.holders = Holders.decode(in);
     coverage.built = in.varint() - 1;
     coverage.replayed = in.optional(Span::decode);
     coverage.replayedAt = in.varint();

@@ -27,6 +27,6 @@ public interface Gate {
   /** Takes a build that has just passed {@link #judge}. */
   default void admit(Build build) {}
 
-  /** Notes a rollback that restores the table of this build. */
-  default void restore(long build) {}
+  /** Notes a version that restores the table of this build. */
+  default void restore(long build, long version) {}
 }

@@ -47,7 +47,7 @@ record Handover(List<Copy.Standing> standings) {
       Coverage coverage = sources.coverage(name);
       coverage.passedUnread(there.floor());
       coverage.startedBy(sources.firstSince(there.startedBy()));
-      if (coverage.restore(sources.build())) {
+      if (coverage.restore(sources.build(), sources.version())) {
         mark(name, Admission.rolledBack(there.floor()), sources);
       }
     }

@@ -42,7 +42,7 @@ public interface ReplicatedState {
     return false;
   }
 
-  /** A source's offset in the stamp of each version that is remembered. */
+  /** A source's offset in the stamp of each remembered version that names it. */
   default LongStream stamps(String source) {
     return LongStream.empty();
   }

@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Unusable;
 import java.util.List;
 
 /**
@@ -34,6 +35,16 @@ public record Source(
   /** How many records wait for an operator. */
   public long unresolved() {
     return kept.stream().mapToLong(each -> each.record().records()).sum();
+  }
+
+  /** Whether any record that its feed set aside has since been replayed or dismissed. */
+  boolean anyResolved() {
+    return setAside
+        > kept.stream()
+            .map(SetAside.Kept::record)
+            .filter(record -> !record.error().equals(Unusable.TRUNCATED))
+            .mapToLong(Unusable::records)
+            .sum();
   }
 
   Source retire() {

@@ -50,6 +50,9 @@ final class Sources {
   /** The build whose table the newest version has, which is an earlier one after a rollback. */
   private long build;
 
+  /** The newest version's number. */
+  private long version;
+
   /** Whether the entry being applied is of an earlier release, and so must go by its rules. */
   private boolean earlier;
 
@@ -68,20 +71,30 @@ final class Sources {
     upgraded = true;
     // An earlier release's snapshot has none, so a member that has replayed its entries keeps none.
     coverages.clear();
-    byName.values().forEach(source -> guessFloor(source, control));
+    for (Source source : byName.values()) {
+      guessFloor(source, control.stamps(source.name()).boxed().toList());
+      guessReplays(source);
+    }
     return true;
   }
 
   /**
    * Earlier releases noted no floors. Nothing is known to be read below a source's first stamp, or
-   * below its offset if it has had no change.
+   * below its offset if no stamp names it. Builds that hold none of it go on as they did.
    */
-  private void guessFloor(Source source, ReplicatedState control) {
-    long unchanged = lastChange(source.name()) < 0 ? source.offset() : -1;
-    long first =
-        control.stamps(source.name()).filter(offset -> offset >= 0).min().orElse(unchanged);
+  private void guessFloor(Source source, List<Long> stamps) {
+    long unstamped = stamps.isEmpty() || lastChange(source.name()) < 0 ? source.offset() : -1;
+    long first = stamps.stream().filter(offset -> offset >= 0).min(Long::compare).orElse(unstamped);
     if (!source.name().equals(Copy.SOURCE)) {
       coverage(source.name()).passedUnread(Math.min(first, source.offset()));
+    }
+  }
+
+  /** Nor did they note replays, so any record that they no longer kept may have had one. */
+  private void guessReplays(Source source) {
+    long last = lastChange(source.name());
+    if (source.anyResolved() && last >= 0) {
+      coverage(source.name()).replay(new Span(0, last), 0);
     }
   }
 
@@ -131,8 +144,13 @@ final class Sources {
     return build;
   }
 
-  void build(long version) {
-    build = version;
+  long version() {
+    return version;
+  }
+
+  void committed(long itsBuild, long newest) {
+    build = itsBuild;
+    version = newest;
   }
 
   /** A refusal, or null if the source stands where the claim says. */
@@ -441,6 +459,9 @@ final class Sources {
     if (from.lastChange() >= 0) {
       lastChanges.put(from.name(), from.lastChange());
     }
+    if (from.past() == null) {
+      guessReplays(Objects.requireNonNull(byName.get(from.name())));
+    }
   }
 
   Map<String, Long> lastChanges() {
@@ -457,7 +478,8 @@ final class Sources {
         lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
     setAside.encode(out);
     out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
-    out.bool(upgraded).bool(seeded).bool(formerHadNone).varint(formerDroppedBy).varint(build);
+    out.bool(upgraded).bool(seeded).bool(formerHadNone).varint(formerDroppedBy);
+    out.varint(build).varint(version);
     out.list(followed.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
   }
 
@@ -484,6 +506,7 @@ final class Sources {
       sources.formerHadNone = in.bool();
       sources.formerDroppedBy = in.varint();
       sources.build = in.varint();
+      sources.version = in.varint();
       for (int left = in.count(); left > 0; left--) {
         sources.followed.put(in.varint(), in.varint());
       }

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Versions that commit in a real ledger, beside feeds, replays and seeds. */
 class AdmissionTest {
@@ -266,13 +265,60 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("what release 0.2.0 passed unread is in no state that it left")
   void aSourceThatTheFormerReleasePlacedAndFedHasAFloor() {
     format = Entry.FORMAT_3;
     apply(move(-1, 999, List.of()));
     feed(1199);
     format = 4;
     assertThat(publish(499)).isEqualTo("stamp_before_start");
+    assertThat(publish(1199)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void theNightsOfTheFormerReleaseGoOnAcrossTheUpgrade() {
+    for (long stamp : List.of(-1L, 10L)) {
+      empty();
+      format = Entry.FORMAT_3;
+      feed(20, junk(15));
+      command(new Command.Commit(draft(terms("", Map.of("t", stamp)), true)));
+      feed(40);
+      format = 4;
+      assertThat(publish(30)).isEqualTo(TAKEN);
+    }
+  }
+
+  @Test
+  void aBuildThatMayPassAReplayOfTheFormerReleaseIsAskedOnce() {
+    format = Entry.FORMAT_3;
+    feed(5, junk(3));
+    apply(replay());
+    Cursors backup = ledger.cursors(1);
+    format = 4;
+    assertThat(publish(5)).isEqualTo("replayed_records");
+    assertThat(publish(5, Guess.REPLAYED)).isEqualTo(TAKEN);
+    feed(9);
+    assertThat(publish(9)).isEqualTo(TAKEN);
+
+    restore(backup);
+    assertThat(publish(5, Guess.FORMER)).isEqualTo("replayed_records");
+  }
+
+  @Test
+  void aRollbackGoesByWhetherItsOwnTableHoldsWhatASourceWasStartedPast() {
+    publish(terms("", null), premises());
+    publish(99);
+    rollBackTo(1);
+    publish(terms("", null), premises());
+
+    rollBackTo(2);
+    assertThat(kept()).isEmpty();
+    var cutAtFour = new Premises(0, 4, Set.of(), false, Set.of(), false, null);
+    assertThat(publish(terms("", null), cutAtFour)).isEqualTo("stamp_before_start");
+    rollBackTo(4);
+    assertThat(kept()).hasSize(1);
+    publish(99);
+    rollBackTo(2);
+    assertThat(kept()).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Terms;
@@ -20,7 +21,7 @@ final class Foresight {
     long build = terms.rollbackOf() == 0 ? version : history.buildBehind(terms.rollbackOf());
     var sources = new TreeMap<String, Cursors.Source>();
     for (Cursors.Source source : now.sources()) {
-      sources.put(source.name(), source.startedBy() > build ? source.lacking() : source);
+      sources.put(source.name(), source.heldBy(source.holders().restored(build, version)));
     }
     Basis basis = terms.basis();
     Map<String, Long> stamp = basis == null ? null : basis.offsets();
@@ -31,7 +32,7 @@ final class Foresight {
   }
 
   private static Cursors.Source started(String name, long offset, long version) {
-    var past = new SourcePast(0, List.of(), offset, version, offset, null);
+    var past = new SourcePast(0, List.of(), offset, Holders.from(version), offset, null);
     return new Cursors.Source(name, "", offset, -1, 0, false, "", "", List.of(), past);
   }
 }

@@ -1,0 +1,58 @@
+package io.tidemark.core;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The versions whose tables hold the records that a publish started a source past. The log never
+ * has those, so each rollback may take them away or bring them back.
+ *
+ * @param since this version and all later ones do. It is 0 if no publish started the source, and
+ *     {@link SourcePast#LACKING} if the newest does not
+ * @param earlier the stretches that a rollback has ended. One that is forgotten counts as lacking
+ */
+public record Holders(long since, List<Span> earlier) {
+  public static final Holders ALL = from(0);
+  private static final int KEPT = 16;
+
+  public Holders {
+    earlier = List.copyOf(earlier);
+  }
+
+  public static Holders from(long version) {
+    return new Holders(version, List.of());
+  }
+
+  public boolean include(long version) {
+    return version >= since || earlier.stream().anyMatch(span -> span.contains(version));
+  }
+
+  public boolean lacking() {
+    return since == SourcePast.LACKING;
+  }
+
+  /** After a version whose table holds the records. */
+  public Holders with(long version) {
+    return lacking() ? new Holders(version, earlier) : this;
+  }
+
+  /** After a version that has the table of this build. */
+  public Holders restored(long build, long version) {
+    if (include(build)) {
+      return with(version);
+    } else if (lacking()) {
+      return this;
+    }
+    var next = new ArrayList<>(earlier.subList(earlier.size() < KEPT ? 0 : 1, earlier.size()));
+    next.add(new Span(since, version - 1));
+    return new Holders(SourcePast.LACKING, next);
+  }
+
+  public void encode(Encoder out) {
+    out.varint(since).list(earlier, Span::encode);
+  }
+
+  public static Holders decode(Decoder in) {
+    return new Holders(in.varint(), in.list(Span::decode));
+  }
+}

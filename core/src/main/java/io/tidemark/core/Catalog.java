@@ -154,7 +154,12 @@ public record Catalog(
 
   /** Whether this subscriber may now give up another log for this one. */
   public boolean adopts(String subscriber) {
-    return Rendezvous.draw(subscriber, logId.toString()) < adoptShare;
+    return adopts(subscriber, adoptShare);
+  }
+
+  /** Whether it may once adoption is open to this share. */
+  public boolean adopts(String subscriber, double share) {
+    return Rendezvous.draw(subscriber, logId.toString()) < share;
   }
 
   public Optional<Version> version(long number) {

@@ -26,12 +26,14 @@ final class AdoptionPilot implements Decider {
       return Optional.empty();
     }
     Catalog catalog = control.catalog(logId, 0);
+    boolean last = step == Wave.LAST_STEP;
+    // A host holds up only its own wave, but the door stays open for all.
+    double waitedFor = last ? 0 : Wave.share(step - 1);
     boolean loading =
         survey.heard(Role.SUBSCRIBER).stream()
-            .anyMatch(report ->
-                Audience.awaitsAdoption(report.health(), logId)
-                    && catalog.adopts(report.node().name()));
-    boolean last = step == Wave.LAST_STEP;
+            .filter(report -> Audience.awaitsAdoption(report.health(), logId))
+            .map(report -> report.node().name())
+            .anyMatch(name -> catalog.adopts(name) && !catalog.adopts(name, waitedFor));
     Duration wait;
     if (last) {
       wait = loading ? MAX_OPEN : settings.patience();

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every check of a publish on seeded nights, stamped right and with each known mistake. Each seed
@@ -81,6 +82,23 @@ class MistakeRatesTest {
         .filteredOn(line -> line.matches(".*, (COPY|CHURN|EXPIRE): .*"))
         .hasSize(3)
         .allMatch(line -> line.endsWith("confirmed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aStampThatIsOneChangeOffTheCutThatWasReadIsRefused(int off) throws IOException {
+    try (var night = new Nightly(FIRST_SEED, Work.COPY, scratch)) {
+      night.sourceless = 1;
+      night.day();
+      night.write(1, () -> Change.increment("u1", "seen", 1));
+      Stamp cut = night.cut(true);
+      night.write(1, () -> Change.increment("u1", "seen", 1));
+      Stamp slip = Stamp.at(cut.at() + off);
+
+      assertThat(night.check(night.build(cut), slip)).contains("refused");
+      assertThat(night.check(night.build(cut), cut)).doesNotContain("refused");
+      assertThat(night.check(night.build(slip), slip)).doesNotContain("refused");
+    }
   }
 
   @ParameterizedTest

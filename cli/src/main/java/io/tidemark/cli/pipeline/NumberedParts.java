@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
@@ -29,6 +31,8 @@ final class NumberedParts {
           Pattern.compile("(?<series>.*)-(?<number>\\d{1,9})-of-(?<count>\\d{1,9})(\\D.*)?"),
           Pattern.compile("(?<series>part[-_.]?([mr]-)?)(?<number>\\d{1,9})(\\D.*)?"),
           Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"));
+
+  private static final Pattern CHECKSUM = Pattern.compile("\\.(part.+)\\.crc");
 
   /** With fewer rows to a part, chance may leave one empty. */
   private static final int LEAST_MEAN_ROWS = 20;
@@ -54,6 +58,31 @@ final class NumberedParts {
               all.computeIfAbsent(series, _ -> new TreeMap<>()).merge(number, count, Long::sum));
     }
     all.forEach(NumberedParts::check);
+    files.stream()
+        .map(file -> file.toAbsolutePath().resolveSibling(""))
+        .distinct()
+        .forEach(folder -> checkSums(folder, files));
+  }
+
+  /**
+   * Hadoop writes a checksum beside each part, which outlasts a part that is lost, even the last.
+   */
+  private static void checkSums(Path folder, List<Path> files) {
+    List<String> names = List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
+    var present = Set.copyOf(names);
+    for (String name : names) {
+      Matcher sum = CHECKSUM.matcher(name);
+      if (sum.matches() && !present.contains(sum.group(1)) && hasSibling(sum.group(1), files)) {
+        throw missing(folder, "has the checksum %s without its part".formatted(name));
+      }
+    }
+  }
+
+  /** Whether a file's name differs only in its first number, as those of one run of a job do. */
+  private static boolean hasSibling(String name, List<Path> files) {
+    String shape = name.replaceFirst("\\d+", "#");
+    return files.stream()
+        .anyMatch(file -> file.getFileName().toString().replaceFirst("\\d+", "#").equals(shape));
   }
 
   /** The file's number in each series that it may belong to. */
@@ -86,7 +115,7 @@ final class NumberedParts {
   private static void check(Series series, NavigableMap<Long, Long> rows) {
     if (series.count() > rows.size()) {
       throw missing(
-          series,
+          series.folder(),
           "holds %d of the %d parts that their names count".formatted(rows.size(), series.count()));
     }
     if (!series.known() && rows.firstKey() > 1) {
@@ -103,7 +132,7 @@ final class NumberedParts {
         number++;
       }
       throw missing(
-          series,
+          series.folder(),
           "lacks part number %d, and the others are too evenly filled for it to have been empty"
               .formatted(number));
     }
@@ -122,9 +151,9 @@ final class NumberedParts {
         && parts.getMin() >= parts.getAverage() / 2;
   }
 
-  private static Failure missing(Series series, String sign) {
+  private static Failure missing(Path folder, String sign) {
     return new Failure(
         "a part is missing: %s %s. If the table is whole, add %s"
-            .formatted(series.folder(), sign, Guess.PARTS.flag()));
+            .formatted(folder, sign, Guess.PARTS.flag()));
   }
 }

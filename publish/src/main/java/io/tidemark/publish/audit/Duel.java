@@ -21,7 +21,7 @@ final class Duel {
   private static final double CONVINCING = 6.5;
 
   /** A presumption alone refuses a stamp only if this many changes would be lost or doubled. */
-  private static final int MANY_CHANGES = 15;
+  static final int MANY_CHANGES = 15;
 
   /** The least chance that a build holds a value anyway. */
   private static final double RARE = 0.01;
@@ -75,13 +75,17 @@ final class Duel {
     return switch (rival.prior()) {
       case SEARCHED -> score >= 2 * CONVINCING;
       case POSSIBLE -> score >= CONVINCING;
-      case LIKELY, PRESUMED -> score >= CONVINCING || (shown && score >= 1);
+      case LIKELY, PRESUMED, BESIDE -> score >= CONVINCING || (shown && score >= 1);
     };
   }
 
-  /** Whether the rival is presumed, much depends on it, and the build does not rebut it. */
+  /** Whether the rival is presumed, enough depends on it, and the build does not rebut it. */
   boolean isLostByDefault() {
-    return rival.prior() == Prior.PRESUMED && atStake >= MANY_CHANGES && firmScore > -CONVINCING;
+    boolean matters =
+        rival.prior() == Prior.BESIDE
+            ? atStake > 0
+            : rival.prior() == Prior.PRESUMED && atStake >= MANY_CHANGES;
+    return matters && firmScore > -CONVINCING;
   }
 
   private void weigh(Trace trace, long ofRow, long ofName) {

@@ -31,7 +31,9 @@ record Rival(
     /** Needs only to be shown by some row, and to fit better. */
     LIKELY,
     /** Wins as a likely one does, and also where the build shows nothing either way. */
-    PRESUMED
+    PRESUMED,
+    /** Presumed, and so close to the stamp that one change at stake is enough. */
+    BESIDE
   }
 
   /** The stamp, moved on some axes to where this sign in the build points. */

@@ -156,7 +156,7 @@ public record Rivals(
             && !publishedBefore();
     return new Rival(
         Guess.CUT,
-        presumed ? Prior.PRESUMED : Prior.POSSIBLE,
+        isBeside(cut) ? Prior.BESIDE : presumed ? Prior.PRESUMED : Prior.POSSIBLE,
         new Stamp(position, stamp().offsets())::lacks,
         position,
         Map.of(Stamp.POSITIONS, position),
@@ -166,6 +166,19 @@ public record Rivals(
                 wasRead(cut) ? ", which was read" : "",
                 stamp().at(),
                 Verdict.harm(position < stamp().at())));
+  }
+
+  /** Whether a typed position that is no cut lies a few changes from one that was read. */
+  private boolean isBeside(Hold cut) {
+    long at = stamp().at();
+    return stamp().offsets() == null
+        && !travelled
+        && at > 0
+        && Math.abs(cut.position() - at) < Duel.MANY_CHANGES
+        && wasRead(cut)
+        && isFresh(cut)
+        && holds.stream().noneMatch(hold -> hold.kind() == Hold.Kind.CUT && hold.position() == at)
+        && !publishedBefore();
   }
 
   private Rival committed(Map<String, Long> offsets) {

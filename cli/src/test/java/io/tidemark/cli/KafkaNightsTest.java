@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.awaitility.core.ConditionFactory;
@@ -159,6 +161,64 @@ class KafkaNightsTest {
     assertThat(ingest("--until-end").code()).isZero();
     assertThat(increments().subList(100, 159)).isEqualTo(upTo(180).subList(121, 180));
     assertThat(increments()).hasSize(159);
+  }
+
+  @Test
+  void aStampAmongLostRecordsThatNoConnectorSawIsKnownByItsEpoch() throws Exception {
+    create("unseen", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    int lost = epochAt(70);
+    loseFifty();
+    produce(0, 101, 180);
+    assertThat(ingest("--until-end").code()).isZero();
+
+    assertThat(publishRead(70, lost, sum(1, 71)).err()).contains("has lost the record");
+    Outcome right = publishRead(70, epochAt(70), sum(1, 50) + sum(101, 121));
+    assertThat(right.code()).as(right.err()).isZero();
+    assertThat(origin.rows().toString()).contains("\"" + (sum(1, 50) + sum(101, 180)) + "\"");
+  }
+
+  @Test
+  void aSourceThatAStampStartsIsCheckedAgainstKafkaByItsEpoch() throws Exception {
+    create("begun", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(publishRead(70, epochAt(70), sum(1, 71)).code()).isZero();
+    loseFifty();
+    produce(0, 101, 180);
+
+    assertThat(ingest("--until-end").err()).contains("a published build", "--start-after");
+    assertThat(increments()).isEmpty();
+  }
+
+  @Test
+  void aCleanElectionAfterSuchAStampStopsNothing() throws Exception {
+    create("clean", Map.of(0, List.of(1, 2)));
+    produce(0, 1, 10);
+    assertThat(publishRead(9, epochAt(9), sum(1, 10)).code()).isZero();
+    stop(1);
+    produce(0, 11, 12);
+
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).containsExactly(11L, 12L);
+  }
+
+  private int epochAt(long offset) {
+    var text = new StringDeserializer();
+    var id = new TopicPartition(topic, 0);
+    try (var consumer =
+        new KafkaConsumer<>(Map.of("bootstrap.servers", kafka.bootstrapServers()), text, text)) {
+      consumer.assign(List.of(id));
+      consumer.seek(id, offset);
+      return consumer.poll(LIMIT).records(id).getFirst().leaderEpoch().orElseThrow();
+    }
+  }
+
+  private Outcome publishRead(long offset, int epoch, long count) throws IOException {
+    String stamp =
+        "{\"offsets\": {\"%1$s-0\": %2$d}, \"leader_epochs\": {\"%1$s-0\": %3$d}}"
+            .formatted(topic, offset, epoch);
+    Path file = Files.writeString(dir.resolve("stamp"), stamp);
+    return publish(offset, count, "--stamp", file.toString(), "--force=size", "--wait");
   }
 
   @Test

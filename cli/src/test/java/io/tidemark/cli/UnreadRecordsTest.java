@@ -59,10 +59,13 @@ class UnreadRecordsTest {
   }
 
   private Outcome publish(String row, long nextOffset, String... flags) throws IOException {
+    return publish(row, "{\"next_offsets\": {\"t\": %d}}".formatted(nextOffset), flags);
+  }
+
+  private Outcome publish(String row, String stamp, String... flags) throws IOException {
     Path build = Files.createDirectory(dir.resolve("build-" + ++builds));
     Files.writeString(build.resolve("rows.jsonl"), row);
-    Files.writeString(
-        build.resolve("_stamp.json"), "{\"next_offsets\": {\"t\": %d}}".formatted(nextOffset));
+    Files.writeString(build.resolve("_stamp.json"), stamp);
     return origin.run(Stream.concat(Stream.of("publish", build), Stream.of(flags)).toArray());
   }
 
@@ -83,7 +86,26 @@ class UnreadRecordsTest {
   }
 
   @Test
-  @ExpectedToFail("a stamp has only offsets, and nothing here ever saw the lost record")
+  void aStampThatNamesItsLeaderEpochIsCheckedAgainstTheRecordThatWasSaved() throws IOException {
+    feed(0, "consent", "yes");
+    String optOut = set("user", "consent", "no", ", \"offset\": 1");
+    move(0, 1, "\"mark\": \"0@0,3@1\", \"changes\": [" + optOut + "]");
+    String stamp = "{\"next_offsets\": {\"t\": %d}, \"leader_epochs\": {\"%s\": %d}}";
+
+    assertThat(publish(row("yes", "lost"), stamp.formatted(2, "t", 0)).err())
+        .contains("has lost the record", "--force=reused");
+    assertThat(publish(row("yes", "lost"), stamp.formatted(2, "u", 0)).err())
+        .contains("leader_epochs names");
+    assertPublishedAs(
+        publish(row("yes", "a"), stamp.formatted(1, "t", 0), "--wait"), row("no", "a"));
+    assertPublishedAs(
+        publish(row("no", "b"), stamp.formatted(2, "t", 3), "--wait"), row("no", "b"));
+    assertPublishedAs(
+        publish(row("no", "c"), stamp.formatted(2, "t", -1), "--wait"), row("no", "c"));
+  }
+
+  @Test
+  @ExpectedToFail("this stamp has only offsets, and nothing here ever saw the lost record")
   void aStampFromALostTailThatTheFeedNeverSawDropsNothing() throws IOException {
     feed(0, "consent", "yes");
     // The job read another record at offset 1, which the source lost before its feed got there.

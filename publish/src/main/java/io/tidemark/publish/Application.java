@@ -16,6 +16,7 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Seam;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -93,6 +94,7 @@ final class Application {
         inThisLog,
         request.force(),
         site.sources().awaitsSeed(),
-        request.followed());
+        request.followed(),
+        Objects.requireNonNullElse(request.epochs(), Map.of()));
   }
 }

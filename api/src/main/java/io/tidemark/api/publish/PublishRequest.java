@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param files for messages, how places in each file begin, such as "part-3.csv line"
  * @param chain the log's chain at {@code at}, if a stamp file gives it
  * @param followed its version in the cluster that this one follows; null for any other table
+ * @param epochs for some sources, the leader epoch of the record at the offset
  */
 public record PublishRequest(
     String id,
@@ -29,7 +30,8 @@ public record PublishRequest(
     boolean hold,
     boolean oneWave,
     @Nullable String chain,
-    @Nullable Long followed) {
+    @Nullable Long followed,
+    @Nullable Map<String, Integer> epochs) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -38,6 +40,9 @@ public record PublishRequest(
     Limits.checkId(id);
     if (at < 0 || (offsets != null && offsets.values().stream().anyMatch(end -> end < NOTHING))) {
       throw new IllegalArgumentException("a position must be 0 or more, and an offset -1 or more");
+    }
+    if (epochs != null && Map.copyOf(epochs).values().stream().anyMatch(epoch -> epoch < 0)) {
+      throw new IllegalArgumentException("a leader epoch must be 0 or more");
     }
     files = List.copyOf(files);
     force = Set.copyOf(force);
@@ -55,13 +60,25 @@ public record PublishRequest(
       boolean dryRun,
       boolean hold,
       boolean oneWave) {
-    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null, null);
+    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null, null, null);
   }
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
     return new PublishRequest(
-        id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, chain, version);
+        id,
+        at,
+        offsets,
+        logId,
+        files,
+        expectRows,
+        force,
+        dryRun,
+        hold,
+        oneWave,
+        chain,
+        version,
+        epochs);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */

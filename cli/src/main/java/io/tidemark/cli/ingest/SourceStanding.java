@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.api.write.Epochs;
 import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;

@@ -6,6 +6,7 @@ import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class CutCommand extends Action {
               cut.path("position").asLong(),
               cut.path("chain").stringValue(null),
               null,
+              Map.of(),
               null)
           .writeInto(stamp);
     }

@@ -193,7 +193,7 @@ public final class PublishCommand extends Action {
       throw usage(
           "the build has no stamp: copy into its folder the _stamp.json that `tidemark cut --stamp` wrote, or give --stamp PATH, --at P (0 for a first table that reflects no change) or --at-offsets FILE");
     } else if (file == null) {
-      return new StampFile(null, null, at == null ? 0 : at, null, typed, null);
+      return new StampFile(null, null, at == null ? 0 : at, null, typed, Map.of(), null);
     } else if ((beside != null && !beside.placesAs(file))
         || (at != null && at != file.position())
         || (typed != null && !typed.equals(file.offsets()))) {
@@ -226,7 +226,8 @@ public final class PublishCommand extends Action {
         hold,
         oneWave,
         stamp.chain(),
-        null);
+        null,
+        stamp.epochs());
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

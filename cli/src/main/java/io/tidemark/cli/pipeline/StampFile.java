@@ -30,6 +30,7 @@ import tools.jackson.core.JsonToken;
  * @param cut the name of the cut at that position
  * @param chain the log's chain at that position
  * @param offsets for each source, the last offset in the build
+ * @param epochs for some of those, the leader epoch of that record in Kafka
  * @param rows how many the job wrote
  */
 public record StampFile(
@@ -38,6 +39,7 @@ public record StampFile(
     long position,
     @Nullable String chain,
     @Nullable Map<String, Long> offsets,
+    Map<String, Integer> epochs,
     @Nullable Long rows) {
   /** In a folder of parts, a name that starts so is no part. */
   static final String NAME = "_stamp.json";
@@ -80,7 +82,14 @@ public record StampFile(
   /** Whether both say the same of the log. */
   boolean placesAs(StampFile other) {
     return equals(
-        new StampFile(other.logId, other.cut, other.position, other.chain, other.offsets, rows));
+        new StampFile(
+            other.logId,
+            other.cut,
+            other.position,
+            other.chain,
+            other.offsets,
+            other.epochs,
+            rows));
   }
 
   /** Writes it into a folder, which is made if need be. */
@@ -110,6 +119,7 @@ public record StampFile(
     Long position = null;
     String chain = null;
     Map<String, Long> offsets = null;
+    Map<String, Long> epochs = Map.of();
     Long rows = null;
     var seen = new HashSet<String>();
     for (String field; (field = in.nextName()) != null; ) {
@@ -131,13 +141,32 @@ public record StampFile(
         case "rows" -> rows = ChangeJson.readLong(in, "rows");
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
+        case "leader_epochs" -> epochs = offsets(in, 0);
         default -> throw new FormatException("unknown field " + quote(field) + ": " + SHAPE);
       }
     }
     if (position == null ? offsets == null : position < 0) {
       throw new FormatException(SHAPE);
     }
-    return new StampFile(logId, cut, position == null ? 0 : position, chain, offsets, rows);
+    return new StampFile(
+        logId, cut, position == null ? 0 : position, chain, offsets, known(epochs, offsets), rows);
+  }
+
+  /** Kafka gives -1 for an epoch that it does not know. */
+  private static Map<String, Integer> known(
+      Map<String, Long> epochs, @Nullable Map<String, Long> offsets) {
+    var known = new TreeMap<String, Integer>();
+    epochs.forEach((source, epoch) -> {
+      if (offsets == null || !offsets.containsKey(source) || epoch > Integer.MAX_VALUE) {
+        throw new FormatException(
+            "leader_epochs names "
+                + quote(source)
+                + ", which needs an offset and an epoch of Kafka's");
+      } else if (epoch >= 0 && offsets.get(source) >= 0) {
+        known.put(source, epoch.intValue());
+      }
+    });
+    return known;
   }
 
   private static String text(JsonParser in, String field) {

@@ -3,12 +3,14 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -118,11 +120,20 @@ record Admission(
                 .formatted(name, range.from(), range.through(), offset, Guess.REUSED.flag()));
       }
     }
+    Integer read = premises.epochs().get(source.name());
+    Optional<Integer> saved = Epochs.parse(source.timeline().mark()).at(offset);
     if (offset > source.offset()) {
       return new Refusal(
           "stamp_in_future",
           "the source %s went back to offset %d during this publish, before the stamp's %d"
               .formatted(name, source.offset(), offset));
+    } else if (read != null
+        && read.intValue() != saved.orElse(read)
+        && !premises.forces(Guess.REUSED)) {
+      return new Refusal(
+          "offset_reused",
+          "Kafka has lost the record that the job read at offset %d of the source %s, in leader epoch %d. The log has one of epoch %d there, which this build would drop. Build again from input that was read since, or to go without those add %s"
+              .formatted(offset, name, read, saved.orElseThrow(), Guess.REUSED.flag()));
     } else if (offset < coverage.floor() && !premises.forces(Guess.GAP)) {
       return new Refusal(
           "stamp_before_start",
@@ -183,7 +194,7 @@ record Admission(
       restore(1, 1);
     }
     if (offsets != null) {
-      new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build.number()));
+      new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build));
       if (!isCopy(build) && !build.premises().inThisLog() && build.at() == 0) {
         sources.dropFormer(build.number());
       }
@@ -203,11 +214,15 @@ record Admission(
   }
 
   /** A feed that the table was built from starts where that ends, or it would apply those again. */
-  private void start(String name, long offset, long version) {
+  private void start(String name, long offset, Build build) {
     if (!sources.has(name)) {
-      sources.advance(new Claim.Offsets(name, -1, offset, 0, ""), head, nowMillis);
+      // By this mark its connector sees whether Kafka still has the record.
+      Integer epoch = build.premises().epochs().get(name);
+      String mark = epoch == null ? null : Epochs.UNKNOWN.with(epoch, offset).mark();
+      var notes = new FeedNotes(null, mark, false, FieldCounts.NONE, List.of());
+      sources.advance(new Claim.Offsets(name, -1, offset, 0, "", notes), head, nowMillis);
       sources.coverage(name).passedUnread(offset);
-      sources.coverage(name).startedBy(version);
+      sources.coverage(name).startedBy(build.number());
     }
   }
 

@@ -3,8 +3,11 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param inThisLog whether its stamp's position is known to be a cut of this log
  * @param awaitsSeed whether the proposer was started to wait for a restore
  * @param followed its version in the cluster that this one follows; null for any other build
+ * @param epochs for some sources, the leader epoch of the last record that the job read
  */
 public record Premises(
     long position,
@@ -26,7 +30,20 @@ public record Premises(
     boolean inThisLog,
     Set<Guess> forced,
     boolean awaitsSeed,
-    @Nullable Long followed) {
+    @Nullable Long followed,
+    Map<String, Integer> epochs) {
+  /** With a stamp that names no epochs. */
+  public Premises(
+      long position,
+      long read,
+      Set<String> unheard,
+      boolean inThisLog,
+      Set<Guess> forced,
+      boolean awaitsSeed,
+      @Nullable Long followed) {
+    this(position, read, unheard, inThisLog, forced, awaitsSeed, followed, Map.of());
+  }
+
   boolean forces(Guess guess) {
     return guess.passedBy(forced);
   }
@@ -35,6 +52,9 @@ public record Premises(
     out.varint(position).varint(read).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
     out.bool(inThisLog).list(new TreeSet<>(forced), (guess, to) -> to.constant(guess));
     out.bool(awaitsSeed).optional(followed, (version, to) -> to.varint(version));
+    out.list(
+        new TreeMap<>(epochs).entrySet(),
+        (each, to) -> to.string(each.getKey()).varint(each.getValue()));
   }
 
   public static Premises decode(Decoder in) {
@@ -45,6 +65,8 @@ public record Premises(
         in.bool(),
         Set.copyOf(in.list(each -> each.constant(Guess.values()))),
         in.bool(),
-        in.optional(Decoder::varint));
+        in.optional(Decoder::varint),
+        in.list(each -> Map.entry(each.string(), (int) each.varint())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
   }
 }

@@ -1,6 +1,5 @@
-package io.tidemark.cli.ingest;
+package io.tidemark.api.write;
 
-import io.tidemark.api.write.Copy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +12,8 @@ import java.util.stream.Collectors;
  *
  * @param starts oldest first; empty if nothing is known
  */
-record Epochs(List<Start> starts) {
-  static final Epochs UNKNOWN = new Epochs(List.of());
+public record Epochs(List<Start> starts) {
+  public static final Epochs UNKNOWN = new Epochs(List.of());
 
   /** Seven of the longest entries fit in a mark. */
   private static final int KEPT = 7;
@@ -22,10 +21,10 @@ record Epochs(List<Start> starts) {
   private static final String ENTRY = "[0-9]{1,9}@[0-9]{1,18}";
 
   /** The first offset that was read from an epoch. */
-  record Start(int epoch, long offset) {}
+  public record Start(int epoch, long offset) {}
 
   /** A mark that another kind of feed has left says nothing of epochs. */
-  static Epochs parse(String kept) {
+  public static Epochs parse(String kept) {
     String mark = kept.startsWith(Copy.COPIED) ? kept.substring(Copy.COPIED.length()) : kept;
     var starts = new ArrayList<Start>();
     if (mark.matches(ENTRY + "(," + ENTRY + ")*")) {
@@ -37,17 +36,17 @@ record Epochs(List<Start> starts) {
     return new Epochs(List.copyOf(starts));
   }
 
-  String mark() {
+  public String mark() {
     return starts.stream()
         .map(start -> start.epoch + "@" + start.offset)
         .collect(Collectors.joining(","));
   }
 
-  Optional<Integer> latest() {
+  public Optional<Integer> latest() {
     return starts.isEmpty() ? Optional.empty() : Optional.of(starts.getLast().epoch);
   }
 
-  Epochs with(int epoch, long firstOffset) {
+  public Epochs with(int epoch, long firstOffset) {
     var next = new ArrayList<>(starts.subList(starts.size() < KEPT ? 0 : 1, starts.size()));
     next.add(new Start(epoch, firstOffset));
     return new Epochs(List.copyOf(next));
@@ -59,7 +58,7 @@ record Epochs(List<Start> starts) {
    * @param epoch the latest that Kafka has, of those up to {@link #latest}
    * @param end the offset before which that epoch ends in Kafka
    */
-  long lastInCommon(int epoch, long end) {
+  public long lastInCommon(int epoch, long end) {
     return starts.stream()
             .filter(start -> start.epoch > epoch)
             .mapToLong(Start::offset)
@@ -67,7 +66,12 @@ record Epochs(List<Start> starts) {
         - 1;
   }
 
-  Epochs through(long offset) {
+  /** The epoch of the record that was saved at this offset, if that is still known. */
+  public Optional<Integer> at(long offset) {
+    return through(offset).latest();
+  }
+
+  public Epochs through(long offset) {
     return new Epochs(starts.stream().filter(start -> start.offset <= offset).toList());
   }
 }

@@ -191,4 +191,4 @@ Reading it twice for every stamp took 8.2 to 11.6 s. A small table shows this mo
 - A source that the stamp claims and the build lacks wholly: that is "could not tell".
 - Counters before the first publish, as there is no live table to count back from. If the live table's counters are wrong, a build that mends them can look late.
 - The reason for an absence. A job that drops a tag which was first written just before its stamp looks late, unless the stamp is its cut. It needs `--force=seam`.
-- A missing last part, unless the names count the parts.
+- A missing last part, unless the names count the parts or its `.crc` file is left.

@@ -17,4 +17,4 @@ it left the log every night would be refused.
 **Test:** `AdmissionTest.aRecordThatABuildHasPassed…` and `theFirstBuildThatPassesAReplay…`, and `SeamStoriesTest`, which failed
 without the fix. The script holds.
 
-**Cost:** With offsets stamps, a replay means one forced publish. A replay that release 0.2.0 saved is not known as one.
+**Cost:** With offsets stamps, a replay means one forced publish. [Release 0.2.0's replays](upgrade-left-replays-and-starts-unchecked.md) were mended later.

@@ -1,15 +1,29 @@
-# A true stamp across a truncation doubled or dropped records (the drop is open)
+# A true stamp across a truncation doubled or dropped records (open for a stamp without epochs)
 
 **Found by:** An independent test of the core.
 
 **How it showed:** With the connector down, Kafka lost offsets 10 to 19. A job read the 5 records that took their place, and published. The connector then went back and saved them again: 10 for 5. Or the job had read the lost records, the connector had not, and 10 saved records vanished.
 
-**Cause:** A stamp is judged against the reused ranges that are known at its commit, and has no leader epochs.
+**Cause:** A stamp is judged against the reused ranges that are known at its commit, and had no leader epochs.
 
-**Fix:** A rewind below a published stamp marks the source as adrift, in the same entry. The connector exits and asks which records the job read. The drop has no fix: neither the stamp nor the log shows that those offsets ever named other records. The epoch of the mark changes in every clean election too.
+**Fix:** A rewind below a published stamp marks the source as adrift, in the same entry. The connector exits and asks which records the job read.
+A stamp may now carry `leader_epochs`. The commit refuses one that differs from the epoch that the connector saved at that offset. A source that the stamp starts gets
+it as its mark, so the connector checks it against Kafka.
 
-**Tried and dropped:** Refusing offsets while the feed is unproved was weighed. It refuses every right build while a connector is down or behind, and misses `--until-end`.
+**Still open:** a stamp with offsets alone. Take a leader that has offsets 0 to 9 when a clean election replaces it, and one that has 0 to 19 and is replaced by a replica with 0 to 9.
+Both leave an epoch that ends at 10, the same log and the same end. So a connector that was away gets the same answers from Kafka, and the stamp 19 is right in the first case.
 
-**Test:** `KafkaNightsTest.aLossBelowAPublishedStamp…`. The drop: `UnreadRecordsTest.aStampFromALostTail…`, expected to fail.
+**Tried and dropped**, all on paper:
 
-**Cost:** After such a loss, the partition waits for an operator.
+| Rule | Why not |
+|---|---|
+| Refuse offsets while the feed is unproved | Refuses every right build while a connector is down or behind, and misses `--until-end` |
+| Refuse the first stamp past each new epoch | Refuses the night after every restart of a broker |
+| The same, only for elections that no connector watched | Refuses nights after a connector's restart and under `--until-end`, and misses a connector that lags or is cut off |
+| Note the highest end that the connector saw | Sees nothing while it is down, which is when a job gets ahead. A stamp that is ahead of the connector is refused already, and passes only once it has caught up |
+
+**Test:** `KafkaNightsTest.aLossBelowAPublishedStamp…`, `aStampAmongLostRecords…`, `aSourceThatAStampStarts…` and `aCleanElectionAfterSuchAStamp…`, and
+`UnreadRecordsTest.aStampThatNamesItsLeaderEpoch…`. The field was unknown before. `UnreadRecordsTest.aStampFromALostTail…` is expected to fail.
+
+**Cost:** After such a loss, the partition waits for an operator. Release 0.2.0 refuses a stamp with `leader_epochs`. The connector counts the transaction markers that end an epoch to
+the next one, so a right stamp on such a marker can be refused. An offset older than the mark's seven epochs is not checked.

@@ -17,5 +17,4 @@ the fix. The script holds. `aSourceThatTheFormerReleasePlacedHasAFloor` failed b
 **Tried and dropped**, on paper: noting floors while 0.2.0's entries are applied again. Members whose snapshots lie at different
 entries would then disagree.
 
-**Cost:** The floor is in the ledger's snapshot and in cursors of format 2. Still open: a source that release 0.2.0 placed and fed, and that no stamp
-names, has none. Its offset at the upgrade would refuse every right build from before that.
+**Cost:** The floor is in the ledger's snapshot and in cursors of format 2. [A source that no stamp names](upgrade-left-replays-and-starts-unchecked.md) was mended later.

@@ -6,7 +6,7 @@
 
 **Cause.** Followed files became feeds, under the one cap of 100.
 
-**Fix.** Feeds that are named like a followed file's have 100 of their own. Still open, as in 0.2.0: a feed past its cap saves its changes, and reads do not count its lag.
+**Fix.** Feeds that are named like a followed file's have 100 of their own. That left the lag of a feed past its cap uncounted. `refused-feed-hid-its-lag.md` replaces this fix and its tests.
 
 **Tried and dropped.** Only weighed: refusing to follow, which stops a deployment of 0.2.0 that follows more files. And no cap: every tick goes through all feeds, and there was no time to measure that.
 

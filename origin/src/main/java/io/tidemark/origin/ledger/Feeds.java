@@ -12,16 +12,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The feeds that have declared themselves continuous, and how far each has proved to be saved. */
 public final class Feeds {
-  /** Followed files and other feeds each have this many, so that neither crowds out the other. */
-  static final int CAP = 100;
+  static final int CAP = 1000;
 
-  /** How {@code write --follow} ends the name of its feed. */
-  private static final Pattern OF_FILE = Pattern.compile("@[0-9a-f]{8}$");
+  /** For the proofs of release 0.2.0, which must be refused again when they are applied again. */
+  private static final int OLD_CAP = 100;
+
+  /** Stands for the feeds that were refused. It never proves, so staleness is unknown. */
+  static final String REFUSED = "tidemark.refused";
 
   /**
    * One continuous feed.
@@ -43,6 +44,19 @@ public final class Feeds {
 
   /** A refusal, or null once the proof is taken. */
   Outcome.@Nullable Refused take(Proposal.Proof proof) {
+    Outcome.Refused refusal = take(proof, CAP);
+    if (refusal != null && !byName.containsKey(proof.feed())) {
+      byName.put(REFUSED, new Feed(REFUSED, Set.of(), Moment.NONE));
+    }
+    return refusal;
+  }
+
+  /** As release 0.2.0 did. */
+  Outcome.@Nullable Refused takeEarlier(Proposal.Proof proof) {
+    return take(proof, OLD_CAP);
+  }
+
+  private Outcome.@Nullable Refused take(Proposal.Proof proof, int cap) {
     Feed old = byName.get(proof.feed());
     if (old == null) {
       if (!proof.moment().readings().isEmpty() && proof.newSources().isEmpty()) {
@@ -56,19 +70,13 @@ public final class Feeds {
       more.addAll(proof.newSources());
       sources = Collections.unmodifiableSet(more);
     }
-    if (sources.size() > Sources.CAP
-        || (!byName.containsKey(old.name) && countLike(old.name) >= CAP)) {
+    if (sources.size() > Sources.CAP || (!byName.containsKey(old.name) && byName.size() >= cap)) {
       return new Outcome.Refused(
           Outcome.Reason.TOO_MANY_SOURCES,
-          "the cap is %d feeds, each of %d sources".formatted(CAP, Sources.CAP));
+          "the cap is %d feeds, each of %d sources".formatted(cap, Sources.CAP));
     }
     byName.put(old.name, new Feed(old.name, sources, old.proved.orLater(proof.moment())));
     return null;
-  }
-
-  private long countLike(String name) {
-    boolean file = OF_FILE.matcher(name).find();
-    return byName.keySet().stream().filter(each -> OF_FILE.matcher(each).find() == file).count();
   }
 
   /**

@@ -231,7 +231,7 @@ public final class Ledger {
   }
 
   private Outcome prove(Proposal.Proof proof) {
-    Outcome refusal = feeds.take(proof);
+    Outcome refusal = sources.earlier() ? feeds.takeEarlier(proof) : feeds.take(proof);
     proof.newSources().stream().filter(sources::has).forEach(herald::described);
     return Objects.requireNonNullElse(refusal, new Outcome.Answered(index, new byte[0]));
   }

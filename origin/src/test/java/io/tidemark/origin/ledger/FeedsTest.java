@@ -8,7 +8,6 @@ import io.tidemark.core.Tick;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedsTest {
   private static final long CLOCK = 7;
@@ -35,25 +34,31 @@ class FeedsTest {
     assertThat(lag(member, CLOCK + 1, 20_000)).isEqualTo(Tick.UNPROVED);
   }
 
-  private void proveAll(String pattern) {
-    for (int i = 0; i < Feeds.CAP; i++) {
+  private void proveMany(String pattern, int count) {
+    for (int i = 0; i < count; i++) {
       prove(pattern.formatted(i), 150, pattern.formatted(i));
     }
   }
 
   @Test
-  void followedFilesLeaveRoomForAConnector() {
-    proveAll("feed.jsonl@%08x");
+  void hundredsOfFilesAndOtherFeedsLeaveRoomForAConnector() {
+    proveMany("feed.jsonl@%08x", 200);
+    proveMany("topic-%d", 200);
     prove("a", 100, "a-0");
     assertThat(lag(member, CLOCK, 150)).isEqualTo(50);
   }
 
   @Test
-  @ExpectedToFail("a feed past the cap is refused, and its changes are still saved")
-  void theLagOfAFeedPastTheCapCounts() {
-    proveAll("topic-%d");
+  void aFeedPastTheCapLeavesStalenessUnknownUntilRoomIsMade() {
+    proveMany("topic-%d", Feeds.CAP);
+    assertThat(lag(member, CLOCK, 150)).isZero();
     prove("a", 100, "a-0");
-    assertThat(lag(member, CLOCK, 150)).isGreaterThanOrEqualTo(50);
+    assertThat(lag(member, CLOCK, 150)).isEqualTo(Tick.UNPROVED);
+
+    member.apply(new Proposal.Retire("topic-0"));
+    member.apply(new Proposal.Retire(Feeds.REFUSED));
+    prove("a", 100, "a-0");
+    assertThat(lag(member, CLOCK, 150)).isEqualTo(50);
   }
 
   @Test

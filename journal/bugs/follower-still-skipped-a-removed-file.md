@@ -1,4 +1,4 @@
-# `write --follow` still skipped a removed file without a word (partly open)
+# `write --follow` still skipped a removed file without a word
 
 **Found by** an independent test of the first fix, in `follower-skipped-a-removed-file.md`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The question is also asked at line 0 of the first file. Whether the file system keeps times of birth is also learnt from the folders above, on the same device.
 
-**Still open.** With one rotated file left, compressed or from `copytruncate`, the folder is as after one ordinary rotation, which must go on. And a first file whose saved lines are all alike is taken for a later file that starts with them.
+**Left open then**, and taken up in `follower-trusted-the-oldest-file-left.md`. With one rotated file left, compressed or from `copytruncate`, the folder is as after one ordinary rotation, which must go on. And a first file whose saved lines are all alike is taken for a later file that starts with them.
 
 **Tried and dropped.** Asking in that last case too. It stopped `aFileThatIsPutBackWithANewTimeKeepsItsTurn`, where nothing is missing, and there was no time to find a rule that tells the two apart.
 

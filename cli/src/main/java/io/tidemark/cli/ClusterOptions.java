@@ -69,7 +69,7 @@ public final class ClusterOptions {
 
   /** Close it when done. */
   public Origins connect() throws IOException {
-    return new Origins(urls(), credentials()).onlyLog(logId());
+    return new Origins(urls(), credentials()).onlyLog(logId()).choosingLog(true);
   }
 
   /**

@@ -25,7 +25,7 @@ class LoadingOriginNightsTest {
   @TempDir Path dir;
 
   @Test
-  void aWriterOutwaitsTheLoadUnlessItsProgramSetATimeout() throws Exception {
+  void aWriterAndTheCommandOutwaitTheLoadUnlessATimeoutIsSet() throws Exception {
     var first = new OneOrigin(dir, "{\"key\": \"a\", \"tags\": {\"n\": \"1\"}}\n");
     first.close();
     Path chunks = dir.resolve("origin/chunks");
@@ -38,9 +38,17 @@ class LoadingOriginNightsTest {
                 .timeout(Duration.ofSeconds(10))
                 .connect()) {
       CompletableFuture<?> waiting;
+      CompletableFuture<Outcome> command;
+      Path file =
+          Files.writeString(
+              dir.resolve("changes.jsonl"),
+              "{\"op\": \"increment\", \"key\": \"a\", \"name\": \"n\", \"by\": 10}\n");
       try (var _ = OriginNode.start(first.sameAddresses(dir), OriginOptions.of(Map.of()))) {
         patient.write(Change.delete("needs no table")).get(30, TimeUnit.SECONDS);
         waiting = patient.write(Change.increment("a", "n", 1));
+        command =
+            CompletableFuture.supplyAsync(
+                () -> first.run("write", file), Thread::startVirtualThread);
         var givenUp = hasty.write(Change.increment("a", "n", 100));
 
         assertThatThrownBy(() -> waiting.get(35, TimeUnit.SECONDS))
@@ -51,7 +59,8 @@ class LoadingOriginNightsTest {
       Files.move(aside, chunks);
       try (OneOrigin loaded = first.replacedBy(dir)) {
         waiting.get(30, TimeUnit.SECONDS);
-        assertThat(loaded.rows()).singleElement().asString().contains("\"2\"");
+        assertThat(command.get(30, TimeUnit.SECONDS).code()).isZero();
+        assertThat(loaded.rows()).singleElement().asString().contains("\"12\"");
       }
     }
   }

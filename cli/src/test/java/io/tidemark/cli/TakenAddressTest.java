@@ -31,6 +31,29 @@ class TakenAddressTest {
     }
   }
 
+  @Test
+  void aCommandKeepsToTheLogThatMostOfItsAddressesName() throws IOException {
+    try (var ours = new OneOrigin(dir.resolve("ours"));
+        var theirs = new OneOrigin(dir.resolve("theirs"));
+        var gate = new Gate();
+        var down = new Gate()) {
+      String table = Files.writeString(dir.resolve("t.jsonl"), "{\"key\": \"k\"}").toString();
+      String two = theirs.url() + "," + ours.url();
+      assertThat(Outcome.at(two, "publish", table, "--at", "0").err())
+          .contains("different clusters");
+
+      String three = two + "," + gate.before(ours.url());
+      gate.open();
+      assertThat(Outcome.at(three, "publish", table, "--at", "0").code()).isZero();
+      assertThat(ours.rows()).hasSize(1);
+      assertThat(theirs.run("versions", "--json").out())
+          .isNotEqualTo(ours.run("versions", "--json").out());
+
+      String shut = down.before(ours.url());
+      assertThat(Outcome.at(shut + "," + ours.url(), "versions").code()).isZero();
+    }
+  }
+
   private void delete(String key, String address) throws IOException {
     String change = "{\"op\": \"delete\", \"key\": \"%s\"}\n".formatted(key);
     Outcome.at(address, "write", Files.writeString(dir.resolve(key + ".jsonl"), change).toString());

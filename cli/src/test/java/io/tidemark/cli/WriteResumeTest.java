@@ -218,10 +218,43 @@ class WriteResumeTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a sketch goes by the order of the lines")
   void aFinishedFileWhoseLinesWereReorderedIsAQuestion() throws Exception {
     origin.run("write", Files.write(feed, increments(90, 1)));
-    origin.run("write", Files.write(feed, increments(90, 1).reversed()));
+    for (Path path : List.of(feed, dir.resolve("sorted"))) {
+      Files.write(path, increments(90, 1).reversed());
+      assertThat(origin.run("write", path).err()).contains("reordered");
+    }
+    assertThat(saved()).isEqualTo(90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 20, 90, 2000})
+  void soIsACopyAtAnotherPathWithAnotherFirstChange(int count) throws Exception {
+    origin.run("write", Files.write(feed, increments(count, 1)));
+    List<String> lines = increments(count, 1);
+    lines.set(0, line.strip());
+    Path copy = dir.resolve("copy");
+    assertThat(origin.run("write", Files.write(copy, lines)).err()).contains("edited");
+    lines.removeFirst();
+    lines.addAll(increments(count / 2, 2));
+    assertThat(origin.run("write", Files.write(copy, lines)).err()).contains("edited");
+    assertThat(saved()).isEqualTo(count);
+  }
+
+  @Test
+  void aFileAtAnotherPathThatSharesOneStretchIsSaved() throws Exception {
+    for (int day = 1; day < 5; day++) {
+      List<String> lines = increments(90, day);
+      lines.addAll(40, increments(15, 0));
+      assertThat(origin.run("write", Files.write(dir.resolve("day" + day), lines)).code()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("it is like a job's next file, which counts many of the same keys in a new order")
+  void aFinishedFileThatWasBothReorderedAndChangedIsAQuestion() throws Exception {
+    origin.run("write", Files.write(feed, increments(90, 1)));
+    origin.run("write", Files.write(feed, increments(91, 1).reversed()));
 
     assertThat(saved()).isEqualTo(90);
   }
@@ -247,6 +280,18 @@ class WriteResumeTest extends WriteStory {
     String name = said().replaceAll("(?s).*sources retire (\\S+)`.*", "$1");
     assertThat(origin.run("sources", "retire", name).code()).isZero();
     assertThat(lag("lively").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void aFollowerThatMayHaveMissedAFileGoesOnOnceItIsToldThatItHasNot() throws Exception {
+    Files.writeString(feed, "oops\n");
+    origin.run("write", "--follow", feed);
+    append(dir.resolve("feed.jsonl.1"), 2);
+    Files.writeString(feed, "oops\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("--resume");
+    assertThat(saved()).isZero();
+    assertThat(origin.run("write", "--follow", feed, "--resume").err()).contains("line 1");
+    assertThat(saved()).isEqualTo(2);
   }
 
   @Test

@@ -125,8 +125,8 @@ public final class Writer implements AutoCloseable {
     private List<String> origins = List.of();
     private @Nullable Credentials credentials;
     private @Nullable UUID logId;
-    private Duration timeout = Duration.ofSeconds(30);
-    private Duration loading = Duration.ofMinutes(10);
+    private Duration timeout = Courier.DEFAULT_TIMEOUT;
+    private Duration loading = Courier.DEFAULT_LOADING;
     private long queueBytes = 16 << 20;
 
     private Builder() {}

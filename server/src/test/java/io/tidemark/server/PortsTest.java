@@ -171,6 +171,7 @@ class PortsTest {
         "POST /v1/adopt");
     assertOpenTo(
         ANYONE, origin, "GET /v1/fleet", "GET /v1/catalog", "GET /v1/status", "GET /metrics");
+    assertOpenTo(ANYONE, origin, "GET /v1/log-id");
     assertOpenTo(ANYONE, relay, "GET /v1/catalog", "GET /v1/status", "GET /metrics");
     assertOpenTo(READERS, sidecar, "POST /v1/read", "GET /v1/dump");
   }

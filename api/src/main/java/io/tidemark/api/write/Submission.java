@@ -18,6 +18,9 @@ public record Submission(String writer, long seq, List<List<Change>> parts) {
   /** Names the log that a request is meant for. An origin of another answers 421. */
   public static final String LOG_HEADER = "Tidemark-Log";
 
+  /** Answers with the id of the origin's log, as plain text. */
+  public static final String LOG_ID_PATH = "/v1/log-id";
+
   public static final int MAX_PARTS = 8192;
 
   /** How many of a generated writer id's latest numbers the origins can answer a retry for. */

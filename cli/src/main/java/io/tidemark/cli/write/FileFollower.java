@@ -40,11 +40,15 @@ final class FileFollower {
     this.progress = progress;
   }
 
-  /** Ends only by throwing. */
-  void run() throws IOException, InterruptedException {
+  /**
+   * Ends only by throwing.
+   *
+   * @param noneMissing the user's word that no rotated file has been removed unread so far
+   */
+  void run(boolean noneMissing) throws IOException, InterruptedException {
     Bookmark bookmark = marker.read();
     Place beginning = null;
-    while (true) {
+    for (boolean trusts = noneMissing; ; trusts = false) {
       try {
         String note = surePlace(bookmark);
         Place place = note == null ? begin(bookmark, beginning) : Place.fromNote(note);
@@ -60,6 +64,9 @@ final class FileFollower {
                 (next, changes) -> marker.move(next.toNote(), changes),
                 progress,
                 System::nanoTime)) {
+          if (trusts) {
+            tail.trustNoneMissing();
+          }
           try {
             follow(tail);
           } finally {

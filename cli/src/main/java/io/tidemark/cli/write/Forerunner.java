@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 record Forerunner(
     String name, Marker marker, Bookmark bookmark, Progress saved, @Nullable Progress whole) {
-  /** The one that has saved the most. Throws if another may have saved more of this input. */
+  /**
+   * The one that has saved the most. Throws if another may have saved more of this input.
+   *
+   * @param rivals gains the runs that have saved no increment yet, and may be about to save some of
+   *     this input's
+   */
   static @Nullable Forerunner find(
       Spool input,
       List<String> relatives,
       List<EarlierRuns.Earlier> earlier,
-      Function<String, Marker> markers)
+      Function<String, Marker> markers,
+      List<Marker> rivals)
       throws IOException {
     var names = new LinkedHashSet<>(relatives);
     earlier.forEach(run -> names.add(run.bookmark()));
@@ -39,10 +45,13 @@ record Forerunner(
       }
       Marker marker = markers.apply(name);
       Bookmark bookmark = marker.read();
-      String place = bookmark.place();
+      String place = Progress.placeOf(bookmark);
       Progress saved = place == null ? whole : Progress.fromNote(place);
       boolean unfinished = place != null && relatives.contains(name);
-      if (bookmark.note() == null || (saved != null && !saved.increments() && !unfinished)) {
+      if (Progress.isBlank(bookmark) || (saved != null && !saved.increments() && !unfinished)) {
+        if (resemble(listed, input) || (whole != null && whole.isStartOf(input))) {
+          rivals.add(marker);
+        }
         continue;
       }
       if (saved != null && saved.isStartOf(input)) {
@@ -52,9 +61,7 @@ record Forerunner(
       } else if (saved == null || saved.increments()) {
         long line = saved == null ? Long.MAX_VALUE : saved.line();
         unlikeLine = unfinished ? line : unlikeLine;
-        for (EarlierRuns.Earlier run : listed) {
-          editedLine = run.sketch().resembles(input) ? Math.max(editedLine, line) : editedLine;
-        }
+        editedLine = resemble(listed, input) ? Math.max(editedLine, line) : editedLine;
       }
     }
     if (longest == null && unlikeLine > 0) {
@@ -65,9 +72,18 @@ record Forerunner(
               .formatted(unlikeLine));
     } else if (editedLine > (longest == null ? 0 : longest.saved.line())) {
       throw new Failure(
-          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited, write only the lines that are new, with --again. To save all of it, add --again");
+          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited or reordered, write only the lines that are new, with --again. To save all of it, add --again");
     }
     return longest;
+  }
+
+  private static boolean resemble(List<EarlierRuns.Earlier> runs, Spool input) throws IOException {
+    for (Sketch sketch : runs.stream().map(EarlierRuns.Earlier::sketch).distinct().toList()) {
+      if (sketch.in(input) != Sketch.Likeness.NONE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How far the input is saved, now that this run's own bytes have finished the bookmark. */

@@ -136,6 +136,6 @@ final class Marker {
 
   private Decoder deliver(BookmarkedWrite write, Duration patience) {
     Call call = Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes());
-    return new Decoder(carrier.deliver(call, System.nanoTime() + patience.toNanos(), () -> {}));
+    return new Decoder(carrier.deliver(call, carrier.nanos() + patience.toNanos(), () -> {}));
   }
 }

@@ -98,6 +98,12 @@ final class OpenFeed implements Closeable {
         && (own.length == 0) == (others.length == 0);
   }
 
+  /** Whether the saved lines that it starts with are not all the same. */
+  boolean isVariedBefore(Mark mark) throws IOException {
+    String head = head(mark.offset());
+    return head.substring(0, head.lastIndexOf('\n') + 1).lines().distinct().count() > 1;
+  }
+
   boolean hasWholeLine() throws IOException {
     String head = head(PRINT_BYTES);
     return head.length() == PRINT_BYTES || head.contains("\n");

@@ -1,5 +1,6 @@
 package io.tidemark.cli.write;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param increments whether those changes may hold one, and so cannot safely be saved again
  */
 record Progress(long line, OptionalLong hash, boolean increments) {
+  /** The note of a run that had saved no increment when one of a like input began. */
+  static final String OVERTAKEN = "overtaken";
+
   private static final String ENDED = " ended";
 
   /** Hashes an input's changes as they pass. */
@@ -55,6 +59,16 @@ record Progress(long line, OptionalLong hash, boolean increments) {
   /** For a resumed run that has saved all of its input. */
   String toEndedNote() {
     return toNote() + ENDED;
+  }
+
+  /** Whether the bookmark stands for no saved line. */
+  static boolean isBlank(Bookmark bookmark) {
+    return bookmark.note() == null || OVERTAKEN.equals(bookmark.note());
+  }
+
+  /** Null if the bookmark is blank or finished. */
+  static @Nullable String placeOf(Bookmark bookmark) {
+    return isBlank(bookmark) ? null : bookmark.place();
   }
 
   static boolean hasEnded(@Nullable String note) {

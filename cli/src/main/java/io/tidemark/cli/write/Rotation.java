@@ -39,7 +39,17 @@ final class Rotation {
   /** The current file as it was opened, if this process has been reading it. */
   private final @Nullable OpenFeed held;
 
-  Rotation(Folder folder, OpenFeeds feeds, Place place, Survey survey, boolean running) {
+  /** Whether the user has said that no file was removed unread. */
+  private final boolean noneMissing;
+
+  Rotation(
+      Folder folder,
+      OpenFeeds feeds,
+      Place place,
+      Survey survey,
+      boolean running,
+      boolean noneMissing) {
+    this.noneMissing = noneMissing;
     this.folder = folder;
     this.feeds = feeds;
     this.place = place;
@@ -63,6 +73,9 @@ final class Rotation {
     for (FeedFile file : chain) {
       if (file.equals(self)) {
         requireNo(stray);
+        if (!file.equals(live) && !file.id().isSurely(mark.file())) {
+          requireNoneMissing(file, chain);
+        }
         return planAt(new Spot(file, feeds.of(file)), chain);
       } else if (file.equals(live)) {
         break;
@@ -109,19 +122,8 @@ final class Rotation {
   private Plan copied(FeedFile copy, @Nullable FeedFile self, List<FeedFile> chain)
       throws IOException, Doubt {
     OpenFeed feed = feeds.of(copy);
-    if (mayHaveMissedFiles(copy, chain)) {
-      throw new Doubt(
-          "%s has been rotated several times, and the files that were saved last are gone, so others may be missing before %s. Put those back. Or save the rotated files with `tidemark write`, oldest first, and then, as for %s, %s"
-              .formatted(folder.path, copy, folder.path, ANEW));
-    }
     if (mark.offset() == 0) {
       requireNoCopyOfFinished(copy);
-      // A rotation that leaves a plain copy leaves the original too.
-      if (self == null && !copy.isPacked() && nothingShowsWhatCameLast()) {
-        throw new Doubt(
-            "the file that was followed as %s is gone, and none of it was saved, so its lines may be missing before %s. Put it back. Or save the rotated files with `tidemark write`, oldest first, and then %s"
-                .formatted(folder.path, copy, ANEW));
-      }
     }
     if (self != null && feeds.of(self).startsWithAllOf(feed)) {
       var doubt =
@@ -144,6 +146,7 @@ final class Rotation {
                 .formatted(copy, finished.line()));
       }
     }
+    requireNoneMissing(copy, chain);
     return planAt(new Spot(copy, feed), chain);
   }
 
@@ -167,17 +170,26 @@ final class Rotation {
     }
   }
 
-  /** Whether nothing shows that the oldest file left is the current one, and not a later one. */
-  private boolean mayHaveMissedFiles(FeedFile oldest, List<FeedFile> chain) {
-    return nothingShowsWhatCameLast()
-        && !mark.telling()
-        && (!survey.finished.isEmpty()
-            || (mark.offset() == 0 && place.reach() != Place.Reach.CURRENT))
-        && chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
-  }
-
-  private boolean nothingShowsWhatCameLast() {
-    return !survey.isWatched() && survey.finished.stream().allMatch(spot -> spot.file() == null);
+  /**
+   * Something must show that the oldest file left is the current one, and not a later one: a look
+   * at the folder a moment ago, a finished file before it, its time, or its lines.
+   */
+  private void requireNoneMissing(FeedFile oldest, List<FeedFile> chain) throws IOException, Doubt {
+    if (noneMissing
+        || survey.isWatched()
+        || survey.hasSureFinished()
+        || oldest.modifiedMillis() == mark.modifiedMillis()
+        || mark.telling()
+        || (place.reach() == Place.Reach.CURRENT && mark.offset() > 0)) {
+      return;
+    }
+    // Where files are known to have been removed, lines that recur are too little.
+    boolean several = chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
+    if (!feeds.of(oldest).isVariedBefore(mark) || (several && !survey.finished.isEmpty())) {
+      throw new Doubt(
+          "the file that was saved up to line %d as %s is gone. %s is either that file or a later one, so lines may be missing before it. If no rotated file was removed unread, follow once with --resume. Otherwise put those back first"
+              .formatted(mark.line(), folder.path, oldest));
+    }
   }
 
   private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {

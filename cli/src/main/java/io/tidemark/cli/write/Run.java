@@ -7,6 +7,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -83,6 +84,18 @@ final class Run {
   }
 
   private Bookmark first() throws IOException {
+    String plain = own;
+    Bookmark bookmark;
+    do {
+      own = plain;
+      marker = markers.apply(own);
+      bookmark = begin();
+    } while (bookmark == null);
+    return bookmark;
+  }
+
+  /** Null if another run has begun or moved meanwhile, so that the input must be judged again. */
+  private @Nullable Bookmark begin() throws IOException {
     Bookmark bookmark = marker.read();
     // A bookmark in which a resumed run has ended stays with that input, which may grow again.
     String plain = own;
@@ -91,7 +104,7 @@ final class Run {
       marker = markers.apply(own);
       bookmark = marker.read();
     }
-    String place = bookmark.place();
+    String place = Progress.placeOf(bookmark);
     if (place != null) {
       if (repeat == Repeat.AGAIN
           && bookmark.restored()
@@ -100,30 +113,38 @@ final class Run {
             "nothing was saved: the backup holds a run of the same input, and does not show whether that had finished. If this is its retry, run it with --resume alone. If it is meant anew, do that first, and then run it again");
       }
       return bookmark;
-    } else if ((bookmark.note() != null || !own.equals(plain)) && isRefusedAgain()) {
+    } else if ((!Progress.isBlank(bookmark) || !own.equals(plain)) && isRefusedAgain()) {
       throw savedBefore();
     }
-    Forerunner before = isRefusedAgain() ? forerunner() : null;
+    var rivals = new ArrayList<Marker>();
+    Forerunner before = isRefusedAgain() ? forerunner(rivals) : null;
+    try {
+      rivals.forEach(rival -> rival.move(Progress.OVERTAKEN, List.of()));
+    } catch (Marker.Moved savedMeanwhile) {
+      return null;
+    }
     if (before != null) {
+      if (earlier != null && !earlier.add(before.name(), before.whole())) {
+        return null;
+      }
       resumed = before;
       marker = before.marker();
-      if (earlier != null) {
-        earlier.add(before.name(), before.whole(), input);
-      }
       return before.bookmark();
-    }
-    if (input.hasIncrements() && !input.fitsOneWrite()) {
-      relatives.add(own);
     }
     if (earlier != null && input.hasIncrements()) {
       var whole = new Progress.Tally();
       input.replay(whole);
-      earlier.add(own, whole.progress(), input);
+      if (!earlier.add(own, whole.progress())) {
+        return null;
+      }
+    }
+    if (input.hasIncrements() && !input.fitsOneWrite()) {
+      relatives.add(own);
     }
     return bookmark;
   }
 
-  private @Nullable Forerunner forerunner() throws IOException {
+  private @Nullable Forerunner forerunner(List<Marker> rivals) throws IOException {
     Forerunner found =
         Forerunner.find(
             input,
@@ -131,7 +152,8 @@ final class Run {
             earlier == null
                 ? List.of()
                 : earlier.list().stream().filter(run -> !run.bookmark().equals(own)).toList(),
-            markers);
+            markers,
+            rivals);
     if (found == null && repeat == Repeat.RESUME) {
       throw new Failure(
           "nothing was saved: no earlier run has saved the start of this input. Leave out any lines that are saved, and --resume");
@@ -151,9 +173,16 @@ final class Run {
     boolean contested = false;
     boolean reported = false;
     for (Bookmark bookmark = first; ; ) {
-      contested |= bookmark.place() != null;
+      contested |= Progress.placeOf(bookmark) != null;
       bookmark = awaitQuiet(bookmark);
-      String place = bookmark.place();
+      if (Progress.OVERTAKEN.equals(bookmark.note()) && !bookmark.equals(first)) {
+        if (isRefusedAgain()) {
+          throw new Failure(
+              "no increment was saved: a run of a grown or edited copy of this input has begun meanwhile, and goes on in its place");
+        }
+        contested = false;
+      }
+      String place = Progress.placeOf(bookmark);
       long done = 0;
       if (marker.isGone() && reported && survival.verdict() == Survival.Verdict.ALL) {
         return;
@@ -254,7 +283,7 @@ final class Run {
   private Bookmark awaitQuiet(Bookmark first) throws InterruptedException {
     Bookmark last = first;
     long sinceNanos = System.nanoTime();
-    while (last.place() != null
+    while (Progress.placeOf(last) != null
         && !Progress.hasEnded(last.place())
         && System.nanoTime() - sinceNanos < QUIET.toNanos()) {
       Thread.sleep(POLL);
@@ -296,7 +325,7 @@ final class Run {
   private void finishOwn() {
     Marker mended = markers.apply(own);
     try {
-      if (mended.read().note() == null) {
+      if (Progress.isBlank(mended.read())) {
         mended.move(Bookmark.FINISHED, List.of());
       }
     } catch (Marker.Moved begunAgain) {

@@ -5,6 +5,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -19,30 +20,74 @@ import java.util.function.BiConsumer;
  *
  * @param width how many changes in a row a sample covers
  * @param samples the lowest hashes, which are the same in any copy that has those lines
+ * @param bag a hash of all changes that is the same in any order
+ * @param starts such hashes of the first 1, 2, 4 and so on, by which a short copy is known
  */
-record Sketch(int width, List<Integer> samples) {
+record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) {
   private static final int WIDEST = 8;
   private static final int SAMPLES = 12;
 
   /** This many changes in a row do not match by chance. */
   private static final int TELLING = 4;
 
+  /** How much of a sketched input another holds. */
+  enum Likeness {
+    NONE,
+    SOME,
+    MOST
+  }
+
+  private static final class Sums implements Spool.Visitor {
+    private final List<Integer> starts = new ArrayList<>();
+    private long bag;
+    private long count;
+    private boolean increments;
+
+    /** Whether the longest of the starts has an increment. */
+    private boolean startCounts;
+
+    @Override
+    public void change(long line, Change change) {
+      bag += hash(change);
+      increments |= change.op() == Change.Op.INCREMENT;
+      if (Long.bitCount(++count) == 1) {
+        starts.add(Long.hashCode(bag));
+        startCounts = increments;
+      }
+    }
+  }
+
   static Sketch of(Spool input) throws IOException {
     int width = Math.clamp(input.count() / 4, 1, WIDEST);
+    var sums = new Sums();
+    input.replay(sums);
+    return new Sketch(width, lowest(input, width, 1), sums.bag, List.copyOf(sums.starts));
+  }
+
+  /** Hashes of some stretches, the lowest first. They do not depend on the input's length. */
+  static List<Integer> landmarks(Spool input) throws IOException {
+    return lowest(input, TELLING, TELLING);
+  }
+
+  private static List<Integer> lowest(Spool input, int width, int least) throws IOException {
     var lowest = new TreeSet<Integer>();
     hash(
         input,
         width,
-        (hash, _) -> {
-          if (lowest.add(hash) && lowest.size() > SAMPLES) {
+        (hash, covered) -> {
+          if (covered >= least && lowest.add(hash) && lowest.size() > SAMPLES) {
             lowest.pollLast();
           }
         });
-    return new Sketch(width, List.copyOf(lowest));
+    return List.copyOf(lowest);
   }
 
-  /** Whether the input holds much of what was sampled. */
-  boolean resembles(Spool input) throws IOException {
+  Likeness in(Spool input) throws IOException {
+    var sums = new Sums();
+    input.replay(sums);
+    if (sums.bag == bag || (sums.startCounts && starts.contains(sums.starts.getLast()))) {
+      return Likeness.MOST;
+    }
     Set<Integer> found = new HashSet<>();
     Set<Integer> telling = new HashSet<>();
     hash(
@@ -56,20 +101,21 @@ record Sketch(int width, List<Integer> samples) {
             }
           }
         });
+    if (found.size() * 2 >= samples.size()) {
+      return Likeness.MOST;
+    }
     // One edit spoils as many samples as they are wide, so a single wide one must do.
-    return !telling.isEmpty() || found.size() * 2 >= samples.size();
+    return telling.isEmpty() ? Likeness.NONE : Likeness.SOME;
   }
 
   /** Gives each hash with how many changes it covers, which is fewer at the input's start. */
   private static void hash(Spool input, int width, BiConsumer<Integer, Integer> hashes)
       throws IOException {
-    var encoded = new Encoder();
     var window = new long[width];
     var covered = new AtomicInteger();
     input.replay((_, change) -> {
-      change.encode(encoded.length(0));
       System.arraycopy(window, 1, window, 0, width - 1);
-      window[width - 1] = ChunkId.of(encoded.toBytes()).a();
+      window[width - 1] = hash(change);
       covered.set(Math.min(width, covered.get() + 1));
       if (change.op() == Change.Op.INCREMENT) {
         hashes.accept(Arrays.hashCode(window), covered.get());
@@ -77,11 +123,25 @@ record Sketch(int width, List<Integer> samples) {
     });
   }
 
+  private static long hash(Change change) {
+    var encoded = new Encoder();
+    change.encode(encoded);
+    return ChunkId.of(encoded.toBytes()).a();
+  }
+
   void encode(Encoder out) {
-    out.varint(width).list(samples, (sample, to) -> to.varint(Integer.toUnsignedLong(sample)));
+    out.varint(width).list(samples, Sketch::encodeHash).i64(bag).list(starts, Sketch::encodeHash);
+  }
+
+  private static void encodeHash(int hash, Encoder out) {
+    out.varint(Integer.toUnsignedLong(hash));
   }
 
   static Sketch decode(Decoder in) {
-    return new Sketch(in.upTo(WIDEST), in.list(each -> (int) each.varint()));
+    return new Sketch(
+        in.upTo(WIDEST),
+        in.list(each -> (int) each.varint()),
+        in.i64(),
+        in.list(each -> (int) each.varint()));
   }
 }

@@ -59,6 +59,21 @@ final class Survey {
     return before != null;
   }
 
+  /** Whether a finished file is left that is known by more than lines which later files repeat. */
+  boolean hasSureFinished() {
+    for (int i = 0; i < finished.size(); i++) {
+      FeedFile file = finished.get(i).file();
+      Mark mark = place.marks().get(i);
+      if (file != null
+          && (mark.telling()
+              || file.id().isSurely(mark.file())
+              || file.modifiedMillis() == mark.modifiedMillis())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Spot byInode(Mark mark) throws IOException, Doubt {
     for (FeedFile file : unknown) {
       if (file.id().mayBe(mark.file())) {

@@ -63,6 +63,7 @@ final class Tail implements Closeable {
   private long settledNanos;
   private boolean copySeenToAppear;
   private boolean level;
+  private boolean noneMissing;
 
   Tail(Folder folder, Place place, Store store, Consumer<String> progress, LongSupplier nanos) {
     this.folder = folder;
@@ -122,6 +123,11 @@ final class Tail implements Closeable {
     return place.atStart();
   }
 
+  /** Takes the user's word that no file has been removed unread so far. */
+  void trustNoneMissing() {
+    noneMissing = true;
+  }
+
   /** Changes whenever a step may have something to do. */
   Object signs() throws IOException {
     var held =
@@ -175,7 +181,8 @@ final class Tail implements Closeable {
             ? settled.survey.listing
             : null;
     var survey = new Survey(place, folder.list(), before, feeds);
-    Rotation.Plan plan = new Rotation(folder, feeds, place, survey, settled != null).plan();
+    Rotation.Plan plan =
+        new Rotation(folder, feeds, place, survey, settled != null, noneMissing).plan();
     var spots = new ArrayList<>(survey.finished);
     spots.add(plan.current());
     return new Look(survey, plan, spots);
@@ -273,6 +280,7 @@ final class Tail implements Closeable {
           "following " + folder.path + ": going on after line " + place.current().line());
     }
     settled = look;
+    noneMissing = false;
     settledNanos = nanos.getAsLong();
     boolean found = false;
     var kept = new HashSet<FileId>();

@@ -66,9 +66,9 @@ public final class WriteCommand extends Action {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      defaultValue = "30s",
-      description = "How long to retry a write. Default: ${DEFAULT-VALUE}.")
-  Duration timeout;
+      description =
+          "How long to retry a write. Default: 30s, besides up to 10m in which the origins load their tables.")
+  @Nullable Duration timeout;
 
   @Option(
       names = "--name",
@@ -86,7 +86,7 @@ public final class WriteCommand extends Action {
   @Option(
       names = "--resume",
       description =
-          "The input is mended or has grown: go on after the lines that an earlier run has saved.")
+          "The input is mended or has grown: go on after the lines that an earlier run has saved. With --follow: no rotated file was removed unread.")
   boolean resume;
 
   @Option(
@@ -101,10 +101,10 @@ public final class WriteCommand extends Action {
   public Integer call() throws IOException, InterruptedException {
     if (file != null && Files.isDirectory(file)) {
       throw new Failure(file + " is a folder; give one file of JSON Lines");
-    } else if (!timeout.isPositive()) {
+    } else if (!timeout().isPositive()) {
       throw usage("--timeout must be positive");
-    } else if (resume && (again || follow)) {
-      throw usage("--resume goes with neither --again nor --follow");
+    } else if (resume && again) {
+      throw usage("--resume does not go with --again");
     }
     cluster.urls(); // Wrong usage is told before any input is read.
     Path path = file == null || file.toString().equals("-") ? null : file.toAbsolutePath();
@@ -116,15 +116,17 @@ public final class WriteCommand extends Action {
           var proof = new FeedProof(origins, real, bookmark)) {
         new FileFollower(
                 real,
-                new Marker(Courier.loyal(origins), timeout, bookmark, erased),
+                new Marker(courier(origins), timeout(), bookmark, erased),
                 proof,
                 again,
                 this::progress)
-            .run();
+            .run(resume);
       }
     }
     try (InputStream in = path == null ? System.in : Files.newInputStream(path)) {
-      if (follow) {
+      if (follow && resume) {
+        throw usage("a pipe cannot be resumed");
+      } else if (follow) {
         progress("a pipe cannot be resumed; `write --follow FILE` goes on where it stopped");
         try (Writer writer = writer()) {
           report(follow(in, writer), true);
@@ -147,7 +149,7 @@ public final class WriteCommand extends Action {
       if (spool.isHarmlessToRepeat() && erased == Erased.ASK) {
         try (Origins origins = cluster.connect();
             Writer writer = writer()) {
-          var marker = new Marker(Courier.loyal(origins), timeout, Bookmark.OF_RUN);
+          var marker = new Marker(courier(origins), timeout(), Bookmark.OF_RUN);
           Sender.Sink sink =
               (changes, _) -> {
                 marker.check(changes);
@@ -160,9 +162,9 @@ public final class WriteCommand extends Action {
         }
       } else {
         try (Origins origins = cluster.connect()) {
-          var courier = Courier.loyal(origins);
+          var courier = courier(origins);
           Function<String, Marker> markers =
-              bookmark -> new Marker(courier, timeout, bookmark, erased);
+              bookmark -> new Marker(courier, timeout(), bookmark, erased);
           var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
           boolean command = path == null && spool.fitsOneWrite();
@@ -174,7 +176,9 @@ public final class WriteCommand extends Action {
                   bookmark(Bookmark.OF_RUN, digest.digest()),
                   markers,
                   relatives,
-                  command ? null : new EarlierRuns(traits(spool, path), name, markers),
+                  command || !spool.hasIncrements()
+                      ? null
+                      : new EarlierRuns(spool, traits(spool, path), name, markers),
                   repeat,
                   this::progress);
           courier.onNewLog(run::onNewLog);
@@ -190,8 +194,17 @@ public final class WriteCommand extends Action {
         : List.of(path.normalize().toString().getBytes(UTF_8), input.first());
   }
 
+  private Duration timeout() {
+    return timeout == null ? Courier.DEFAULT_TIMEOUT : timeout;
+  }
+
+  private Courier courier(Origins origins) {
+    return Courier.loyal(origins, timeout == null ? Courier.DEFAULT_LOADING : Duration.ZERO);
+  }
+
   private Writer writer() {
-    var builder = Writer.builder().origins(cluster.urls()).timeout(timeout);
+    var builder = Writer.builder().origins(cluster.urls());
+    Optional.ofNullable(timeout).ifPresent(builder::timeout);
     Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
     Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
     return builder.connect();

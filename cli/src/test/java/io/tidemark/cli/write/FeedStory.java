@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.Saved;
@@ -31,6 +32,10 @@ abstract class FeedStory {
   final List<Change> saved = new ArrayList<>();
   @Nullable String note;
   @Nullable Tail tail;
+
+  /** Whether a follower that has finished no file yet is started with {@code --resume}. */
+  boolean resumesFirstFile;
+
   private long nanos;
   private long fileMillis = 1_700_000_000_000L;
 
@@ -53,6 +58,9 @@ abstract class FeedStory {
       var folder = new Folder(feed);
       note = note == null ? Tail.start(folder).toNote() : note;
       tail = new Tail(folder, Place.fromNote(note), this::save, _ -> {}, () -> nanos);
+      if (resumesFirstFile && Place.fromNote(note).finished().isEmpty()) {
+        tail.trustNoneMissing();
+      }
     }
     while (tail.step()) {}
   }
@@ -67,6 +75,19 @@ abstract class FeedStory {
   void assertAllSavedOnce() throws IOException {
     followFor(10);
     assertThat(saved).isEqualTo(written);
+  }
+
+  /** For a folder that would look the same if a file had been removed unread. */
+  void assertAllSavedOnceAfterOneAnswer() throws IOException {
+    List<Change> before = List.copyOf(saved);
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("--resume");
+    assertThat(saved).isEqualTo(before);
+    stop();
+    resumesFirstFile = true;
+    follow();
+    stop();
+    resumesFirstFile = false;
+    assertAllSavedOnce();
   }
 
   private Saved save(Place place, List<Change> changes) {

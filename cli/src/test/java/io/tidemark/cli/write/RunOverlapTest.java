@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.cli.Failure;
 import io.tidemark.cli.OneOrigin;
 import io.tidemark.client.write.Carrier;
 import io.tidemark.core.Change;
@@ -14,14 +15,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A file grows and is resumed while the run of its first two lines has yet to finish. */
+/** A file grows, and is written while the run of its first lines has yet to finish. */
 class RunOverlapTest {
   @TempDir Path dir;
   private OneOrigin origin;
@@ -67,15 +71,77 @@ class RunOverlapTest {
 
   private void write(int lines, Run.Repeat repeat, Consumer<BookmarkedWrite> before)
       throws Exception {
+    write("k", lines, repeat, before);
+  }
+
+  private void write(String key, int lines, Run.Repeat repeat, Consumer<BookmarkedWrite> before)
+      throws Exception {
     Function<String, Marker> markers = name -> marker(name, before);
     try (var input = new Spool()) {
       for (int line = 1; line <= lines; line++) {
-        input.add(line, Change.increment("k", "n", line));
+        input.add(line, Change.increment(key, "n", line));
       }
-      var relatives = new Relatives(markers.apply("start/a"));
-      var earlier = new EarlierRuns(List.of(input.first()), "", markers);
-      new Run(input, "write/" + lines, markers, relatives, earlier, repeat, _ -> {}).save(_ -> {});
+      var relatives = new Relatives(markers.apply("start/" + key));
+      var earlier = new EarlierRuns(input, List.of(input.first()), "", markers);
+      new Run(input, "write/" + key + lines, markers, relatives, earlier, repeat, _ -> {})
+          .save(_ -> {});
     }
+  }
+
+  /** Returns how many lines it says that it has saved. */
+  private int plainWrite(String key, int lines, Consumer<BookmarkedWrite> before) {
+    try {
+      write(key, lines, Run.Repeat.ASK, before);
+      return lines;
+    } catch (Failure question) {
+      return 0;
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,5", "200,3"})
+  void aPlainWriteBetweenAnyTwoRequestsOfAnotherDoublesNoLine(int lines, int others) {
+    var left = new AtomicInteger();
+    for (int turn = 1; left.get() <= 0; turn++) {
+      String key = "turn-" + turn;
+      long before = origin.head();
+      var told = new AtomicInteger();
+      left.set(turn);
+      int own =
+          plainWrite(
+              key,
+              lines,
+              _ -> {
+                if (left.decrementAndGet() == 0) {
+                  told.set(plainWrite(key, others, _ -> {}));
+                }
+              });
+      assertThat(origin.head() - before).as(key).isIn((long) lines, (long) others);
+      assertThat(origin.head() - before).as(key).isEqualTo(own + told.get());
+    }
+  }
+
+  @Test
+  void runsThatWereKilledBeforeTheySavedAnythingStandInNobodysWay() {
+    long before = origin.head();
+    for (int lines : List.of(3, 4)) {
+      assertThatThrownBy(() ->
+              write(
+                  "killed",
+                  lines,
+                  Run.Repeat.ASK,
+                  write -> {
+                    if (!write.changes().isEmpty()) {
+                      throw new CancellationException();
+                    }
+                  }))
+          .isInstanceOf(CancellationException.class);
+    }
+    assertThat(plainWrite("killed", 3, _ -> {})).isEqualTo(3);
+    assertThat(plainWrite("killed", 4, _ -> {})).isZero();
+    assertThat(origin.head() - before).isEqualTo(3);
   }
 
   @Test

@@ -90,6 +90,7 @@ class TailTest extends FeedStory {
     long packs = (seed >> 3) % 3;
     Path delayed = null;
     int missed = 0;
+    resumesFirstFile = true;
     follow();
     for (int day = 10; day < 25; day++) {
       for (int burst = random.nextInt(3); burst > 0; burst--) {
@@ -222,7 +223,7 @@ class TailTest extends FeedStory {
 
     stamp(Files.write(rotated(2), Files.readAllBytes(packed)));
     Files.delete(packed);
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -323,7 +324,7 @@ class TailTest extends FeedStory {
     copy(rotated(1));
     truncate();
     append(feed, "first", "last");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -477,7 +478,6 @@ class TailTest extends FeedStory {
   }
 
   @Test
-  @ExpectedToFail("the folder looks just as after one rotation with gzip")
   void soIsOneThatLeavesOnlyACompressedFile() throws IOException {
     removeUnsavedFile();
     pack(rotated(1));
@@ -493,14 +493,12 @@ class TailTest extends FeedStory {
   }
 
   @Test
-  @ExpectedToFail("the folder looks just as after one rotation with copytruncate")
   void soIsOneThatLeavesOneCopyOfATruncatedFile() throws IOException {
     rotateFirstFileAway(true, false, 1);
     assertThatThrownBy(() -> followFor(10)).isInstanceOf(Failure.class);
   }
 
   @Test
-  @ExpectedToFail("a later file starts with the saved lines, and passes for the removed one")
   void soIsAFirstFileWhoseSavedLinesAllFilesStartWith() throws IOException {
     append(feed, "same");
     followFor(10);
@@ -511,14 +509,66 @@ class TailTest extends FeedStory {
     assertThatThrownBy(() -> followFor(10)).isInstanceOf(Failure.class);
   }
 
+  @Test
+  void laterFilesThatStartAlikeDoNotPassForAFinishedOneAndTheCurrentOne() throws IOException {
+    append(feed, "same");
+    follow();
+    pack(rename(rotated(1)));
+    append(feed, "same", "same");
+    follow();
+    stop();
+    fillAndRotate("same", false, true, 2);
+    fillAndRotate("same", false, true, 2);
+    append(feed, "same");
+    fillAndRotate("same", false, true, 2);
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+  }
+
+  @Test
+  @ExpectedToFail("the folder looks just as after idle days")
+  void soIsOneThatLeavesOnlyAnEmptyCopy() throws IOException {
+    followFor(10);
+    stop();
+    fillAndRotate("lost", true, false, 1);
+    copy(rotated(1));
+    assertThatThrownBy(() -> followFor(10)).isInstanceOf(Failure.class);
+  }
+
   @ParameterizedTest
   @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-  void oneRotationBeforeAnyLineWasSavedIsNoQuestion(boolean copies, boolean packs)
-      throws IOException {
+  void oneRotationBeforeAnyLineWasSavedIsAQuestionOnlyIfTheFileItselfIsGone(
+      boolean copies, boolean packs) throws IOException {
+    assumeThat(born(feed)).isNotEqualTo(Files.getLastModifiedTime(feed));
     followFor(10);
     stop();
     fillAndRotate("a", copies, packs, 2);
     append(feed, "b");
+    if (copies || packs) {
+      assertAllSavedOnceAfterOneAnswer();
+    } else {
+      assertAllSavedOnce();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,true", "true,true"})
+  void aMissedRotationIsNoQuestionOnceTwoLinesThatDifferAreSaved(boolean copies, boolean packs)
+      throws IOException {
+    append(feed, "a", "b", "a");
+    follow();
+    stop();
+    fillAndRotate("c", copies, packs, 1);
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void norIfTheCompressedFileHasTheTimeOfTheOneThatWasSaved() throws IOException {
+    append(feed, "same");
+    follow();
+    stop();
+    pack(rename(rotated(1)));
+    append(feed, "same");
     assertAllSavedOnce();
   }
 

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,7 @@ public final class Origins implements AutoCloseable {
   private final Set<URI> foreign = ConcurrentHashMap.newKeySet();
   private volatile URI preferred;
   private volatile Map<String, String> logHeader = Map.of();
+  private volatile boolean choosesLog;
 
   @FunctionalInterface
   private interface Reader<T> {
@@ -79,6 +81,14 @@ public final class Origins implements AutoCloseable {
   /** Has every later call refused by an origin of another log, unless this is null. */
   public Origins onlyLog(@Nullable UUID logId) {
     logHeader = logId == null ? Map.of() : Map.of(Submission.LOG_HEADER, logId.toString());
+    return this;
+  }
+
+  /**
+   * Says whether calls keep to the log that most addresses name at the first, unless one is given.
+   */
+  public Origins choosingLog(boolean chooses) {
+    choosesLog = chooses && urls.size() > 1;
     return this;
   }
 
@@ -136,6 +146,9 @@ public final class Origins implements AutoCloseable {
     var problems = new LinkedHashMap<URI, String>();
     Exception last = null;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      if (choosesLog && logHeader.isEmpty()) {
+        Optional.ofNullable(LogPoll.choose(caller, urls)).ifPresent(this::onlyLog);
+      }
       long askedMillis = 0;
       boolean hopeless = true;
       long edition = credentials == null ? 0 : credentials.edition();

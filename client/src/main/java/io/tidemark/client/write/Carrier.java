@@ -48,11 +48,18 @@ public interface Carrier {
   default byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {
     CompletableFuture<byte[]> answer = send(call, deadlineNanos, onDoubt);
     try {
-      long leftNanos = Math.clamp(deadlineNanos - nanos(), 0, Long.MAX_VALUE / 2);
-      return answer.get(leftNanos + GRACE_NANOS, TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      answer.cancel(false);
-      throw noAnswer();
+      while (true) {
+        long leftNanos = Math.clamp(deadlineNanos - nanos(), 0, Long.MAX_VALUE / 2);
+        try {
+          return answer.get(leftNanos + GRACE_NANOS, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+          // Unless the clock has stood still meanwhile.
+          if (nanos() - deadlineNanos >= GRACE_NANOS) {
+            answer.cancel(false);
+            throw noAnswer();
+          }
+        }
+      }
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException failure
           ? failure

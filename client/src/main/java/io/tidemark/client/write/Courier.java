@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class Courier implements Carrier {
+  /** How long a write is retried if nobody has set a timeout. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long it may then wait for a table besides. */
+  public static final Duration DEFAULT_LOADING = Duration.ofMinutes(10);
+
   /** A frozen origin or a broken path gives no sign, so an answer is late after this and more. */
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -53,12 +59,10 @@ public final class Courier implements Carrier {
   private @Nullable Throwable shaken;
   private volatile BiConsumer<UUID, LineMessage.Former> onNewLog = (_, _) -> {};
 
-  /** One that never leaves its log for one that was not restored from it. */
-  public static Courier loyal(Origins origins) {
-    return loyal(origins, Duration.ZERO);
-  }
-
-  /** The same, but up to {@code loading} of waiting for a table counts against no deadline. */
+  /**
+   * One that never leaves its log for one that was not restored from it. Up to {@code loading} of
+   * waiting for a table counts against no deadline.
+   */
   public static Courier loyal(Origins origins, Duration loading) {
     return new Courier(origins, true, loading);
   }
@@ -70,7 +74,7 @@ public final class Courier implements Carrier {
 
   private Courier(Origins origins, boolean loyal, Duration loading) {
     this.clock = new DeadlineClock(System::nanoTime, loading);
-    this.origins = origins;
+    this.origins = origins.choosingLog(false); // Its allegiance does, and can outlive a restore.
     var events = new Events();
     this.lines = origins.urls().stream().map(url -> new Line(url, origins, events)).toList();
     this.route =

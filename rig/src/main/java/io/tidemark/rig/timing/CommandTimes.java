@@ -3,6 +3,7 @@ package io.tidemark.rig.timing;
 import static io.tidemark.rig.timing.Site.expect;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.util.List;
 
@@ -15,7 +16,10 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
     Files.writeString(site.file("wide.jsonl"), inputs.putWide());
     sheet.add("publish --wait, the first", site.tidemark("publish table --at 0 --wait"));
     time("write", "write changes.jsonl --again");
-    time("write --follow", "write --follow changes.jsonl");
+    // On standard input, as following a file never ends.
+    sheet.time(
+        "write --follow",
+        _ -> site.tidemark("write --follow", Redirect.from(site.file("changes.jsonl").toFile())));
     time("write, one wide row", "write wide.jsonl");
   }
 

@@ -68,9 +68,13 @@ final class Site {
 
   /** Runs a command in this folder, which must succeed, and returns its milliseconds. */
   double tidemark(String words) throws IOException {
+    return tidemark(words, ProcessBuilder.Redirect.PIPE);
+  }
+
+  double tidemark(String words, ProcessBuilder.Redirect input) throws IOException {
     var command = new ArrayList<>(List.of(launcher.toString()));
     command.addAll(List.of(words.split(" ", -1)));
-    var builder = new ProcessBuilder(command).directory(folder.toFile());
+    var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectInput(input);
     builder.environment().put("TIDEMARK_ORIGIN", origins());
     if (secure) {
       builder.environment().put("TIDEMARK_CREDENTIALS", String.valueOf(credentials("admin")));

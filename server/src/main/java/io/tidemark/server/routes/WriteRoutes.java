@@ -108,6 +108,10 @@ public final class WriteRoutes {
                   kind.answer(type, request.bytes(bodyBytes(path, type)), request::hold).get());
             }));
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
+    server.get(
+        Submission.LOG_ID_PATH,
+        Permission.OBSERVE,
+        _ -> Response.of("text/plain", (ownLog() + "\n").getBytes(UTF_8)));
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
     server.post("/v1/sources/retire", Permission.ADMIN, this::retire);
     new SetAsideRoutes(this).addTo(server);
@@ -116,15 +120,20 @@ public final class WriteRoutes {
   /** An address can pass to another cluster, so any request may say which log it is meant for. */
   private void requireOwnLog(Request request) {
     String meant = request.header(Submission.LOG_HEADER);
-    UUID own = member.logId();
-    if (meant != null && own == null) {
-      throw ApiException.unavailable("this origin has no log yet; try another");
-    } else if (meant != null && !meant.equalsIgnoreCase(String.valueOf(own))) {
+    if (meant != null && !meant.equalsIgnoreCase(ownLog().toString())) {
       throw new ApiException(
           421,
           "wrong_log",
-          "it belongs to another cluster, with log %s and not %s".formatted(own, meant));
+          "it belongs to another cluster, with log %s and not %s".formatted(ownLog(), meant));
     }
+  }
+
+  private UUID ownLog() {
+    UUID own = member.logId();
+    if (own == null) {
+      throw ApiException.unavailable("this origin has no log yet; try another");
+    }
+    return own;
   }
 
   private final class OnLines implements LineService {

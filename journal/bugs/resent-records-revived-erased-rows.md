@@ -10,4 +10,4 @@
 
 **Test.** `ErasedRestoreTest.recordsThatAreSentAgainDoNotBringAnErasedRowBack`. Without the fix that fails. So does `aNamedWriterThatSendsAgain…`, and `whatANamedWriterSavedAfter…` checks the other side.
 
-**Cost.** After a start, an origin of a seeded cluster takes no write of a source or named writer until it has read the list. Lists of release 0.2.0 have no offsets, so they screen nothing. An independent test of upgrades found `restore` calling one complete, which it no longer does. Named writers are not screened for an erasure that has no date. A named writer's empty write, in the batch of its first change to an erased key, can put that bound one too high. Still open: `write`. It cuts its input anew when it sends again, so neither its bookmark's numbers nor its notes, which the origins cannot read, say which lines are older. It would have to give each change a place, as a source does. A backup that is restored with no newer list cannot know of later erasures.
+**Cost.** After a start, an origin of a seeded cluster takes no write of a source or named writer until it has read the list. A named writer's empty write, in the batch of its first change to an erased key, can put that bound one too high. `write`, and erasures with no date, were [mended later](write-revived-erased-rows.md). A backup that is restored with no newer list cannot know of later erasures.

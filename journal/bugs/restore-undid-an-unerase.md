@@ -12,4 +12,4 @@
 
 **Test.** `ErasedRestoreTest.anEraseThatIsSentAgainDoesNotUndoItsLifting`.
 
-**Cost.** Where the list cannot date the erasure, the `erase` is still carried out.
+**Cost.** None. Erasures that the list cannot date were [mended later](write-revived-erased-rows.md).

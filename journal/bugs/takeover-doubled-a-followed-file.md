@@ -16,4 +16,6 @@ A later independent test upgraded both clusters in place, and a takeover then sa
 
 **Cost.** The export decodes each batch once more. Release 0.2.0 lists its cursors once a round, for at most about a quarter of the time. That was not measured with many named writers.
 
-**Still open.** A batch that is larger than one write (16 MB), or a backlog of over 512 KB behind release 0.2.0, is copied in steps. A takeover between them saves those steps' lines again, as the log does not say which write moved which bookmark. Two cases of `StretchTest` are expected to fail. They show the cuts, and run no takeover. Not tried: marking the bookmarks as unsure until the last step, so that the writer refuses.
+**Between two steps of one copy.** A backlog of over 512 KB behind release 0.2.0 is copied in steps, and a takeover between them saved those steps' lines again. That log does not say which write moved which bookmark, so the line cannot be known. The first step now marks the files that will move as unsure, and the last clears that. A writer that finds the mark refuses to start, unless it has `--again`. `ReloadTest.aTakeoverInsideABacklog…` shows it, in place of a case of `StretchTest` that ran no takeover.
+
+The same was feared for a batch that is larger than one write, and `StretchTest` made one up. No origin saves one: writes share an entry only up to 256 KB. `EntryBatcherTest.anEntryOfSeveralWrites…` holds it to that.

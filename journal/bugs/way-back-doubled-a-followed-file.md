@@ -12,4 +12,6 @@
 
 **Test.** `ReloadTest.aFollowedFileGoesBackAndForth…` and `theWayBackStopsIf…`. With its third step in the new order, the script counts 1,000 with either release as the old cluster, also after a second move forward.
 
-**Cost.** Writers stay closed while the command reads both tables. A writer that is reopened before the command still saves its lines again. The command then refuses to go on, unless that writer has already made more writes there than it had on the new cluster.
+**Cost.** Writers stay closed while the command reads both tables.
+
+**A writer that is reopened before the command** saves its lines again at the old cluster, which cannot know of them. The follower copied those too, and the command noticed only if that writer had made few writes. Each bookmark now keeps the note that was last copied. A copy that moves a file which has also gone on here is refused whole, in either direction of a move, so each cluster has each line once. `--allow-doubled-lines` goes on. `ReloadTest.aFileThatHasGoneOnInBothClusters…` shows it. It costs 9 bytes a bookmark, and does not cover one that release 0.2.0 made here, until it has been copied once.

@@ -14,4 +14,6 @@
 
 **Cost.** Writers stay closed while the command reads both tables.
 
-**A writer that is reopened before the command** saves its lines again at the old cluster, which cannot know of them. The follower copied those too, and the command noticed only if that writer had made few writes. Each bookmark now keeps the note that was last copied. A copy that moves a file which has also gone on here is refused whole, in either direction of a move, so each cluster has each line once. `--allow-doubled-lines` goes on. `ReloadTest.aFileThatHasGoneOnInBothClusters…` shows it. It costs 9 bytes a bookmark, and does not cover one that release 0.2.0 made here, until it has been copied once.
+**A writer that is reopened before the command** saves its lines again at the old cluster, which cannot know of them. The follower copied those too, and the command noticed only if that writer had made few writes. Each bookmark now keeps the note that was last copied. A copy that moves a file which has also gone on here is refused whole, in either direction of a move, so each cluster has each line once. `--allow-doubled-lines` goes on. `ReloadTest.aFileThatHasGoneOnInBothClusters…` shows it. At first a copy with this cluster's very note passed, so a writer that came to the same line in both still doubled (`soDoesOneThat…`). On real processes, with release 0.2.0 as the old cluster, the follower stops, and in the manual's order it does not.
+
+It costs 9 bytes a bookmark, and does not cover a `write` of release 0.2.0 that writes to the new cluster.

@@ -18,6 +18,6 @@ An undated erasure that was lifted is now screened too, so its `erase` no longer
 
 **Tried and dropped**, on paper. Counting a bookmark's changes as offsets: a backup has no finished run, and a file that was first followed after the backup starts at another line. Hashing the older changes: the log may be gone, and the list would keep traces of erased data. Going by a file's time: a copy changes it.
 
-**Test.** `ErasedRestoreTest`: `aFileThatIsWrittenAgain…`, `aFollowedFileAsks…`, `aNamedWritersChangeThatMayBe…`, `aListOfRelease020…`, `anUndatedErase…` and `aNamedWritersLiftedErase…`. The first was expected to fail, and wanted the command to succeed with no row. It now wants a refusal with nothing saved, as a user may also mean that line anew. No test reaches the limit of hashes.
+**Test.** `ErasedRestoreTest`: `aFileThatIsWrittenAgain…`, `aFollowedFileAsks…`, `aNamedWritersChangeThatMayBe…`, `aListOfRelease020…`, `anUndatedErase…` and `aNamedWritersLiftedErase…`. The first was expected to fail, and wanted the command to succeed with no row. It now wants a refusal with nothing saved, as a user may also mean that line anew. No test reaches the limit of hashes. On three real origins, a follower that lived through a restore stopped at the first such line, and went on exactly with `--erased skip`.
 
 **Cost.** A small `write` with no increments makes one more request, which carries its changes. A running follower stops after a restore if it meets such a key. `write` asks about those keys for good, also after further restores. So do named writers, and sources with no feed, after a list of release 0.2.0.

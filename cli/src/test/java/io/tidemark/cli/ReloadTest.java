@@ -389,6 +389,17 @@ class ReloadTest {
   }
 
   @Test
+  void soDoesOneThatHasComeToTheSameLineInBoth() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    ok(reload(link.url()));
+    followFile(feed, standby, 4);
+    followFile(feed, primary, 4);
+    assertThat(reload(link.url()).err()).contains("would count twice");
+    assertThat(standby.rows()).containsExactly(row("good", 4));
+  }
+
+  @Test
   void aTakeoverInsideABacklogOfReleaseTwoAsksAboutTheFile() throws Exception {
     Path feed = dir.resolve("feed.jsonl");
     followFile(feed, primary, 3);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a reload may show, and what the host and the fleet are told meanwhile. */
@@ -94,6 +95,35 @@ class SubscriberReloadTest {
 
       run("adopt");
       until(() -> isReplaced(host, failed) && !tag(host).equals("saved"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itTellsAnotherHistoryFromItsOwnOnceTheLogIsGone(boolean forked) throws Exception {
+    Path copy = copyOfTheOrigin();
+    Path next = forked ? copy : dir;
+    try (var host = ready(builder("host"))) {
+      long saved = write("saved", 3);
+      host.awaitPosition(saved, LIMIT);
+      OneOrigin first = origin;
+      first.close();
+      Life failed = fail(host, true);
+      origin = new OneOrigin(next, Duration.ofSeconds(1));
+      write("other", 5);
+      // This renews Raft's journal, from which the restart would bring the log back.
+      origin.write(
+          "{\"writer\": \"w\", \"seq\": 1, \"changes\": [{\"op\": \"erase\", \"key\": \"b\"}]}");
+      until(() -> origin.call(Call.get("/v1/fleet")).path("log_after").asLong() == origin.head());
+      origin.close();
+      origin = first.replacedBy(next);
+
+      if (forked) {
+        until(() -> !tag(host).equals("saved") || reason(host).contains("tidemark adopt"));
+        assertThat(tag(host)).isEqualTo("saved");
+        run("adopt");
+      }
+      until(() -> isReplaced(host, failed) && tag(host).equals("other"));
     }
   }
 

@@ -75,6 +75,11 @@ public final class CursorBook {
     return sources.get(name);
   }
 
+  /** Only as much as {@link Cursors#partsFrom} goes by. */
+  public Cursors history() {
+    return Cursors.none(position).withRestarts(restarts);
+  }
+
   public Cursors cursors() {
     return new Cursors(
         position,

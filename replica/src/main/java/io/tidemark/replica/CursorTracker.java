@@ -83,6 +83,11 @@ final class CursorTracker {
     return false;
   }
 
+  /** See {@link CursorBook#history}; null if the cursors are not known. */
+  @Nullable Cursors history() {
+    return book == null ? null : book.history();
+  }
+
   /** At whichever position they are known; null if they are not. */
   @Nullable Cursors cursors() {
     return book == null ? null : book.cursors();

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Predecessor {
   final Health health;
   final Trail.@Nullable Point last;
+  final @Nullable Cursors history;
   final long stoppedNanos;
 
   /** Whether the origins have its log's id but not its history, as far as is known. */
@@ -19,6 +21,7 @@ public final class Predecessor {
   Predecessor(ReplicaParts parts, Health health) {
     this.health = health;
     last = parts.served().trail().last();
+    history = parts.served().cursors().history();
     forked = parts.served().block() == Served.Block.FORKED;
     stoppedNanos = parts.env().clock().nanos();
   }

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
 import io.tidemark.core.Tick;
 import java.util.Objects;
@@ -84,7 +85,17 @@ public final class Succession {
       former.forked = next == null || next.chainBefore() != last.chain();
       compared = true;
     }
-    return compared || reader.failing();
+    return compared || (reader.failing() && compareRestarts(last.position()));
+  }
+
+  /** With that batch gone, the origins' starts tell. False until they are known far enough. */
+  private boolean compareRestarts(long position) {
+    Cursors own = parts.served().cursors().history();
+    if (former.history == null || own == null) {
+      return position < Objects.requireNonNull(parts.feed().catalog()).logAfter();
+    }
+    former.forked |= former.history.partsFrom(own);
+    return own.position() >= position;
   }
 
   /** Whether the origins offer another history than the one that the host is shown. */

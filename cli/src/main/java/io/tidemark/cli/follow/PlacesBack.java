@@ -54,7 +54,7 @@ record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
               .formatted(name));
     }
     String agreed = past ? there.note() : told;
-    // Here first, or a running follower would take the move there for a writer's.
+    // This hands the file over, or a running follower would take the move there for a writer's.
     new FarBookmark(new Upstream(origins), name).move(agreed, List.of());
     if (!past) {
       there.move(agreed, List.of());

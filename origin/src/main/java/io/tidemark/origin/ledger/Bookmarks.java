@@ -30,8 +30,8 @@ final class Bookmarks {
   private static final long SEEDED = 0;
 
   /**
-   * @param copied the note that another log last had for it; null if that is not known, as release
-   *     0.2.0 has moved it
+   * @param copied the note that another log last had for it; null after a move in the form of
+   *     release 0.2.0, by which the way back from an upgrade also hands a file over
    */
   private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {}
 
@@ -72,8 +72,8 @@ final class Bookmarks {
   /** Records a write that {@link #settle} let through. Returns a name forgotten for it. */
   Optional<String> move(Claim.Marked claim, Receipt receipt) {
     Kept kept = unfinished.get(claim.name());
-    Follows none = claim.follows() == null ? null : Follows.of(null);
-    return move(claim, receipt, kept == null ? none : kept.copied);
+    Follows copied = kept == null ? Follows.of(null) : kept.copied;
+    return move(claim, receipt, claim.follows() == null ? null : copied);
   }
 
   private Optional<String> move(Claim.Marked claim, Receipt receipt, @Nullable Follows copied) {
@@ -120,12 +120,10 @@ final class Bookmarks {
 
   private boolean hasForked(Cursors.Bookmark cursor) {
     Kept kept = unfinished.get(cursor.name());
-    String theirs = Bookmark.lastSure(cursor.note());
     return kept != null
         && kept.last.fingerprint() != SEEDED
         && kept.copied != null
-        && !kept.copied.equals(Follows.of(theirs))
-        && !kept.last.note().equals(theirs);
+        && !kept.copied.equals(Follows.of(Bookmark.lastSure(cursor.note())));
   }
 
   /**

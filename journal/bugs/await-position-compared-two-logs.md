@@ -11,3 +11,7 @@
 **Test.** `HostCodeTest.aPositionIsNotVouchedFor…`. The independent script failed on 0.2.0.
 
 **Cost.** A subscriber that is cut off times out, even for a position that it has.
+
+**Still open.** So does one that lags for longer than the timeout: `HostCodeTest.aLaggingHostVouches…` is expected to fail. The caller's number may be of a log that began after the host's last tick,
+and all that the host knows is the same in both cases. Only weighed: to ask the origins for their log id, or to go by the newest tick that has been heard. Origins that come back from old copies keep
+their id, so either could vouch for a write that views lack. A safe fix needs the write's chain from the caller, which is a new interface.

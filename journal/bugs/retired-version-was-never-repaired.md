@@ -13,3 +13,6 @@ have the digest that the table has kept.
 **Test:** `AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersionRepairsRotFromItsCheckpoint`.
 
 **Cost:** None. A host with no checkpoint of that version still refuses those shards until a version that it accepts comes.
+
+**Still open:** `AdmissionStoriesTest.aHostOnARetiredVersionRepairsRotThough…` shows that with a broken disk, and is expected to fail. No copy of those rows is then left to repair from, and the host refuses them.
+Not tried: in the minutes between a delta and its checkpoint, the older checkpoint and the delta could serve, as they do for a restart.

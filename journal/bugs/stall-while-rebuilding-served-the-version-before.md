@@ -6,8 +6,9 @@
 
 **Cause.** Seven seconds with no progress were taken to mean that the last version cannot be rebuilt.
 
-**Fix.** Time in which the process did not run no longer counts. The stalled disk is still open: rebuilding cannot yet tell a read that is under way from one that found nothing.
+**Fix.** Time in which the process did not run no longer counts. Nor does time in which a worker's task is out (`Errands`), as workers do all reading of the disk.
 
-**Test.** `RestartStoriesTest.pausedWhileItRebuilds…` failed, and passes. `withItsDiskStalledWhileItRebuilds…` is expected to fail.
+**Test.** `RestartStoriesTest.pausedWhileItRebuilds…` and `.withItsDiskStalledWhileItRebuilds…` failed, and pass. The second could not pass as it was written: a simulated call keeps the rate at which it began,
+so the stall lasted 45 minutes, and the test waited for one. It now stalls for a few minutes and waits for five, and still fails without the fix.
 
-**Cost.** After a pause, the earlier version is served up to 7 s later where the last is really lost.
+**Cost.** After a pause, the earlier version is served up to 7 s later where the last is really lost. A disk that hangs for good keeps such a host unready until it has a source.

@@ -1,4 +1,4 @@
-# The waves waited for the wrong hosts (partly open)
+# The waves waited for the wrong hosts
 
 **Found by:** Two independent tests of the fixes to rollouts.
 
@@ -13,6 +13,6 @@ A rollback never waits. The exception needs every counted host to await adoption
 **Tried and dropped:** Waiting without end for any uneven loss held a good build through an outage in a small fleet. A Chernoff bound on the odds was too loose with few hosts
 unreached (3e-4 for 3e-8), so the tail is summed exactly.
 
-**Test:** `RolloutTest`. Two cases are expected to fail: hosts that close and stay away, and a small fleet, only delay a bad build, as either may be an ordinary event.
+**Test:** `RolloutTest`. What was left open is in [the next entry](wait-for-lost-hosts-ran-out.md).
 
 **Cost:** A deploy, scale-down or outage that falls unevenly on the waves delays a good build, by up to 20 intervals.

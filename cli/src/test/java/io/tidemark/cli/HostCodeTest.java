@@ -8,7 +8,9 @@ import io.tidemark.client.Listener;
 import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
 import io.tidemark.net.FolderLock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a host's code does, the rollout ends and the subscriber can be started again. */
 class HostCodeTest {
@@ -171,6 +175,24 @@ class HostCodeTest {
       await().atMost(LIMIT).until(() -> subscriber.status().health().stalenessMillis() > 1000);
       assertThatThrownBy(() -> subscriber.awaitPosition(1, Duration.ofMillis(100)))
           .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a position names no log, so only a tick from the time of the call vouches for it",
+      withExceptions = TimeoutException.class)
+  void aLaggingHostVouchesForAPositionThatItShows() throws Exception {
+    try (var own = new OneOrigin(dir, TABLE);
+        Subscriber subscriber = builder().origins(own.url()).memoryCapBytes(16 << 20).start();
+        var writer = Writer.connect(own.url())) {
+      long shown = writer.write(Change.increment("a", "n", 1)).join().last();
+      await().atMost(LIMIT).until(() -> subscriber.status().health().position() == shown);
+      for (int i = 0; i < 8; i++) {
+        writer.write(Change.put("large" + i, Map.of("v", "x".repeat(3 << 20)))).join();
+      }
+      await().atMost(LIMIT).until(() -> subscriber.status().health().stalenessMillis() > 1000);
+      subscriber.awaitPosition(shown, Duration.ofMillis(100));
     }
   }
 

@@ -14,7 +14,6 @@ import io.tidemark.net.SystemClock;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
-import io.tidemark.replica.Replica;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
@@ -34,7 +33,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,25 +142,28 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   public Scan scan() {
-    return pinned(Replica::scan);
+    return pinned().scan();
   }
 
   @Override
   public Capture capture() {
-    ExactState state = pinned(Replica::capture);
+    ExactState state = pinned();
     Cursors cursors = state.cursors();
     boolean level = cursors != null && cursors.position() == state.scan().position();
     return new Capture(state.scan(), state.logId(), level ? cursors : null);
   }
 
-  private <T> T pinned(Function<Replica, CompletableFuture<T>> pin) {
+  private ExactState pinned() {
     requireReady();
     Life life = lives.shown();
     if (life.fuse.isBlown()) {
+      if (life.transport.loopsHaveEnded()) {
+        return life.captureStopped();
+      }
       throw new NotReadyException("the table cannot be scanned: " + status().health().reason());
     }
     try {
-      return pin.apply(life.replica).orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
+      return life.replica.capture().orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause

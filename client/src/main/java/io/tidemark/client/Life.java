@@ -9,6 +9,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.net.Address;
 import io.tidemark.net.Fuse;
 import io.tidemark.net.Transport;
+import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Replica;
@@ -121,6 +122,11 @@ final class Life {
     hide();
     withdrawn = true;
     return !freed && table.withdraw();
+  }
+
+  /** Once its loops have ended: pins the state that it stopped at. */
+  synchronized ExactState captureStopped() {
+    return replica.captureStopped();
   }
 
   /** Once its loops have ended. */

@@ -73,7 +73,7 @@ public final class View implements AutoCloseable {
    * any time for which the subscriber has been left on an old version.
    */
   public Staleness staleness() {
-    return Staleness.of(view.freshAsOfNanos(), clock);
+    return Staleness.of(view.surelyFreshAsOfNanos(), clock);
   }
 
   /** Moves to the current state, whether it was open or closed. Its earlier rows expire. */

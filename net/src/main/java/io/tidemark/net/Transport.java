@@ -143,6 +143,7 @@ public final class Transport implements AutoCloseable {
     var turnstile = new Turnstile(SystemClock.INSTANCE, loop, helpers);
     int threads = Math.max(4, Runtime.getRuntime().availableProcessors());
     Executor workers = workers(name, threads, ofWorkers);
+    Executor computers = workers(name + "-compute", threads, ofWorkers);
     var network =
         new Network() {
           @Override
@@ -178,7 +179,7 @@ public final class Transport implements AutoCloseable {
         };
     // Unlike the default seed, this differs between processes that start in the same instant.
     var random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
-    return new Env(SystemClock.INSTANCE, loop, workers, network, random);
+    return new Env(SystemClock.INSTANCE, loop, workers, computers, network, random);
   }
 
   /** The address that is listened on, with its real port; empty if none. */

@@ -256,12 +256,18 @@ final class Checkpoints implements Keeper {
       return false;
     }
     long logBytes = parts.served().appliedBytes() - appliedBytes;
-    long worthwhile =
-        foreign
-            ? 0
-            : Math.max(
-                parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
+    long worthwhile = foreign ? 0 : worthwhileBytes();
     return obsolete || logBytes > worthwhile * (isBeingReplaced() ? MOST_STAGGER : stagger);
+  }
+
+  private long worthwhileBytes() {
+    return Math.max(parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
+  }
+
+  /** No checkpoint can shorten log that was never applied, and the parents still have it. */
+  @Override
+  public void stuck() {
+    parts.feed().shedLogAfter(table.position(), (long) (worthwhileBytes() * MOST_STAGGER));
   }
 
   private boolean isBeingReplaced() {

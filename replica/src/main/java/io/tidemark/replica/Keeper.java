@@ -35,6 +35,9 @@ interface Keeper {
   /** Called a few times a second. */
   default void housekeep() {}
 
+  /** Called as often while the table has no room for the log that keeps coming. */
+  default void stuck() {}
+
   /** What is wrong with the disk; empty if nothing is. */
   default List<Problem> problems() {
     return List.of();

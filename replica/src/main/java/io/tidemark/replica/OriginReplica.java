@@ -43,6 +43,7 @@ public final class OriginReplica {
             new Pacer(env, UNPACED.stagingCores()),
             Observer.NONE,
             pinned,
+            new Errands(),
             _ -> Keeper.NONE);
   }
 

@@ -46,9 +46,9 @@ final class Pacer {
     return result;
   }
 
-  /** Runs the task on a worker now, and charges it. */
+  /** Runs a task that touches no disk off the loop now, and charges it. */
   void work(Runnable task) {
-    env.workers().execute(charged(task));
+    env.computers().execute(charged(task));
   }
 
   /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */

@@ -41,6 +41,7 @@ final class Planner {
   private @Nullable Situation planned;
   private @Nullable Catalog routedBy;
   private boolean levelLogged;
+  private boolean invited;
   private @Nullable UUID plannedFor;
   private double progress;
   private long progressAtNanos;
@@ -73,6 +74,7 @@ final class Planner {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
+    invited = target.adopts(catalog);
     admission.update(catalog, target, serving);
     Served served = parts.served();
     var now =
@@ -122,6 +124,11 @@ final class Planner {
   /** Whether it has nothing under way, and has seen this catalog. */
   boolean idle(@Nullable Catalog catalog) {
     return staging == null && planned != null && planned.catalog().equals(catalog);
+  }
+
+  /** Whether an adoption had reached it when it last chose. */
+  boolean invited() {
+    return invited;
   }
 
   /** Has the next {@link #plan} choose afresh, though nothing that it watches has changed. */

@@ -19,7 +19,7 @@ final class Reasons {
 
   static List<Problem> problems(ReplicaParts parts, Planner planner, Keeper keeper) {
     return Stream.of(
-            Problem.Kind.TABLE.of(trouble(parts)),
+            Problem.Kind.TABLE.of(trouble(parts, planner)),
             Problem.Kind.TABLE.of(planner.admission().problem()),
             Problem.Kind.TABLE.of(planner.outcomes().problem()),
             keeper.problems())
@@ -40,7 +40,7 @@ final class Reasons {
         .collect(Collectors.joining("; "));
   }
 
-  private static String trouble(ReplicaParts parts) {
+  private static String trouble(ReplicaParts parts, Planner planner) {
     Catalog catalog = parts.feed().catalog();
     Integrity integrity = parts.integrity();
     Served served = parts.served();
@@ -58,7 +58,9 @@ final class Reasons {
       return "";
     }
     if (served.foreign()) {
-      return FOREIGN;
+      return planner.invited()
+          ? "the origins offer another log than the one it serves, and it has yet to load theirs"
+          : FOREIGN;
     }
     if (served.block() == Served.Block.MEMORY_FULL) {
       return "the table has reached its memory cap, so changes are not applied";

@@ -16,12 +16,14 @@ final class Rebuilding {
   private final long stallNanos;
 
   private final Clock clock;
+  private final Errands errands;
   private boolean over;
   private long progress;
   private long progressAtNanos;
   private long notedAtNanos;
 
-  Rebuilding(Clock clock, Duration behindAfter) {
+  Rebuilding(Clock clock, Duration behindAfter, Errands errands) {
+    this.errands = errands;
     this.clock = clock;
     this.stallNanos = behindAfter.plusSeconds(2).toNanos();
     this.progressAtNanos = clock.nanos();
@@ -34,6 +36,9 @@ final class Rebuilding {
     if (newProgress != progress) {
       progress = newProgress;
       progressAtNanos = now;
+    } else if (errands.awaited()) {
+      // A disk that has yet to answer may hold all that is needed.
+      progressAtNanos += now - notedAtNanos;
     } else {
       progressAtNanos += Math.max(0, now - notedAtNanos - PAUSE_NANOS);
     }
@@ -43,6 +48,7 @@ final class Rebuilding {
   /** There was nothing on the disk, or the table has been served. */
   void end() {
     over = true;
+    errands.stopCounting();
   }
 
   boolean underWay() {

@@ -65,6 +65,7 @@ public final class Replica {
       Pacer budget,
       Observer observer,
       Target target,
+      Errands errands,
       Function<ReplicaParts, Keeper> keeper) {
     var served = new Served(env, feed, table, this::wake);
     var integrity = new Integrity(env, feed, table, served, this::wake);
@@ -72,11 +73,11 @@ public final class Replica {
         new ReplicaParts(
             env, feed, chunks, table, settings, observer, served, integrity, budget, this::wake);
     this.table = table;
-    table.helpedBy(env.workers());
+    table.helpedBy(env.computers());
     this.target = target;
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, this.keeper, this::onSwitch);
-    this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter());
+    this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
     this.readiness = new Readiness(parts, this.keeper.lastServed(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
@@ -94,6 +95,7 @@ public final class Replica {
       Target target,
       ReplicaSettings settings,
       Pacer budget,
+      Errands errands,
       Observer observer) {
     var replica =
         new Replica(
@@ -105,6 +107,7 @@ public final class Replica {
             budget,
             observer,
             target,
+            errands,
             parts -> new Checkpoints(parts, disk, feed::keepLogAfter, feed::syncLog));
     feed.keepFormerLog(replica::readsFormerLog, replica.parts.served()::freshAsOfNanos);
     return replica;
@@ -242,6 +245,11 @@ public final class Replica {
         parts.integrity().scrub(bytes, planner::scrubStaged);
       }
       keeper.housekeep();
+      Staging staging = planner.staging();
+      if (parts.served().block() == Served.Block.MEMORY_FULL
+          && (staging == null || !staging.begun())) {
+        keeper.stuck();
+      }
       tidy();
       planner.reconsider();
       reviewDue = true;
@@ -381,6 +389,14 @@ public final class Replica {
   /** As {@link #scan}, with the state's place in history. */
   public CompletableFuture<ExactState> capture() {
     return ifSound(parts.served()::capture, ExactState::scan);
+  }
+
+  /** Once its loop has ended: as {@link #capture}, of the state at which it stopped. */
+  public ExactState captureStopped() {
+    if (!table.loaded() || parts.integrity().diverged() || !parts.served().whole()) {
+      throw new NotReadyException("the table stopped in a state that cannot be scanned");
+    }
+    return parts.served().capture();
   }
 
   private <T> CompletableFuture<T> ifSound(Supplier<T> pin, Function<T, Scan> scanOf) {

@@ -105,7 +105,7 @@ final class ReplicaHealth {
       version = view.version();
       position = view.position();
       logStaleness = Staleness.of(logNanos, clock).millis();
-      staleness = Staleness.of(Math.min(logNanos, view.freshAsOfNanos()), clock).millis();
+      staleness = Staleness.of(Math.min(logNanos, view.surelyFreshAsOfNanos()), clock).millis();
       view.close();
     }
     Health.State state = state(known, logStaleness);

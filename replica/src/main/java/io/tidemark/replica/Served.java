@@ -49,6 +49,7 @@ final class Served {
   private long unconfirmedThrough = -1;
   private long appliedBytes;
   private long appliedChanges;
+  private boolean noting;
 
   Served(Env env, Feed feed, Table table, Runnable wake) {
     this.env = env;
@@ -167,6 +168,7 @@ final class Served {
     } catch (TableFullException e) {
       return Block.MEMORY_FULL;
     }
+    noting = true;
     block = Block.NONE;
     chain = linked;
     markPeriod = Batch.markPeriod(last.savedAtMillis());
@@ -180,6 +182,7 @@ final class Served {
       cursors.applied(run.get(i), contents.get(i));
     }
     appliedChanges += changes.size();
+    noting = false;
     applied.addAll(changes);
     return null;
   }
@@ -283,6 +286,17 @@ final class Served {
   /** Pins the state of a table that is loaded. Its cursors may be those of another position. */
   ExactState capture() {
     return new ExactState(table.scan(), Objects.requireNonNull(logId), chain, cursors.cursors());
+  }
+
+  /** Whether no failure has left the table, or what is known of it, half way through a step. */
+  boolean whole() {
+    Trail.Point last = trail.last();
+    return !table.torn()
+        && !noting
+        && last != null
+        && last.version() == table.version()
+        && last.position() == table.position()
+        && table.digest().equals(last.digest());
   }
 
   Trail trail() {

@@ -52,12 +52,24 @@ public final class Subscription {
     var target = new Target.ByRollout(self.name(), former);
     var table = new Table(settings.table(), streamEnv.clock());
     var budget = new Pacer(streamEnv, settings.replica().stagingCores());
-    bulk = new Bulk(budget.paced(bulkEnv), disk.folder("chunks"), self, settings.bulk());
-    follower =
-        new Follower(streamEnv, disk.folder("log"), self, directory, bulk, settings.stream());
+    var errands = new Errands();
+    Env env = errands.counted(streamEnv);
+    bulk =
+        new Bulk(
+            budget.paced(errands.counted(bulkEnv)), disk.folder("chunks"), self, settings.bulk());
+    follower = new Follower(env, disk.folder("log"), self, directory, bulk, settings.stream());
     replica =
         Replica.subscribing(
-            streamEnv, follower, bulk, table, disk, target, settings.replica(), budget, observer);
+            env,
+            follower,
+            bulk,
+            table,
+            disk,
+            target,
+            settings.replica(),
+            budget,
+            errands,
+            observer);
     succession = former == null ? null : new Succession(former, replica.parts(), target);
     report(this::health);
   }

@@ -18,6 +18,7 @@ final class Engine {
   final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
+  final Pauses pauses;
   final Prefetch prefetch;
   final Reclaimer reclaimer;
   final Renewal renewal;
@@ -52,6 +53,7 @@ final class Engine {
     capBytes = settings.memoryCapBytes();
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
     allocator = new Allocator(capBytes);
+    pauses = new Pauses(clock);
     prefetch = new Prefetch(allocator, dictionary);
     reclaimer = new Reclaimer(allocator, pins, clock);
     renewal = new Renewal(allocator, reclaimer, dictionary);

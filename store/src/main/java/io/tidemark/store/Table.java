@@ -98,6 +98,11 @@ public final class Table implements AutoCloseable {
     return prepare(PackedChunk.of(chunk), new Encoder(chunk.length() / 2));
   }
 
+  /** Whether a change has failed part-way. */
+  public boolean torn() {
+    return torn;
+  }
+
   /** Whether a view keeps replaced rows from being freed. */
   public boolean isHeldByViews() {
     return engine.reclaimer.isHeldByViews();
@@ -246,6 +251,7 @@ public final class Table implements AutoCloseable {
 
   /** Notes that the served state was the head at this time. Later states inherit it. */
   public void freshAsOf(long nanos) {
+    engine.pauses.earliest(nanos); // A step that it sees now does not count against later ticks.
     freshAsOfNanos = nanos;
     publish();
   }

@@ -109,6 +109,11 @@ public final class TableView implements AutoCloseable {
     return state().freshAsOfNanos();
   }
 
+  /** As {@link #freshAsOfNanos}, less any time that the table's clock may since have missed. */
+  public long surelyFreshAsOfNanos() {
+    return engine.pauses.earliest(freshAsOfNanos());
+  }
+
   public @Nullable Row get(byte[] key) {
     return get(key, 0, key.length);
   }

@@ -40,6 +40,9 @@ public interface Feed {
     return after;
   }
 
+  /** Lets the newest log after this position leave this node's disk, while that holds more. */
+  default void shedLogAfter(long position, long keptBytes) {}
+
   /** A reader has found that this node's disk holds another history: reads none of it any more. */
   default void setFormerLogAside() {}
 

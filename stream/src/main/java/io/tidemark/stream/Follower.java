@@ -63,6 +63,20 @@ public final class Follower extends LocalFeed {
     env.loop().execute(() -> trim(uplink.keepsFormerLog() ? 0 : position));
   }
 
+  /** With no parent it may be the last copy, and stays. */
+  @Override
+  public void shedLogAfter(long position, long keptBytes) {
+    env.loop()
+        .execute(() -> {
+          if (!uplink.isClosed()
+              && !uplink.keepsFormerLog()
+              && upstream() != null
+              && uplink.log().bytes() > keptBytes) {
+            uplink.log().shed(position, keptBytes);
+          }
+        });
+  }
+
   /**
    * Guards a log that the origins have lost, of which this may be the last copy. Both are asked on
    * the loop.

@@ -10,6 +10,6 @@ public interface Clock {
     return nanos();
   }
 
-  /** Wall time, which may be wrong by any amount and may jump. Never used for staleness. */
+  /** Wall time, which may be wrong by any amount and may jump. It never lowers staleness. */
   long wallMillis();
 }

@@ -10,15 +10,36 @@ import java.util.random.RandomGenerator;
  * The world of one loop.
  *
  * @param workers threads that may block and compute, in no particular order
+ * @param computers threads for work that never waits for a disk. One that hangs can hold every
+ *     worker, and the node must then go on from memory
  * @param network whose callbacks run on the loop
  * @param random for use on the loop alone
  */
 public record Env(
-    Clock clock, Loop loop, Executor workers, Network network, RandomGenerator random) {
+    Clock clock,
+    Loop loop,
+    Executor workers,
+    Executor computers,
+    Network network,
+    RandomGenerator random) {
+  /** A world whose workers also do the computing. */
+  public Env(Clock clock, Loop loop, Executor workers, Network network, RandomGenerator random) {
+    this(clock, loop, workers, workers, network, random);
+  }
+
   /** Runs the work on a worker, and completes the future on the loop. */
   public <T> CompletableFuture<T> offload(Callable<T> work) {
+    return run(workers, work);
+  }
+
+  /** As {@link #offload}, for work that touches no disk. */
+  public <T> CompletableFuture<T> compute(Callable<T> work) {
+    return run(computers, work);
+  }
+
+  private <T> CompletableFuture<T> run(Executor threads, Callable<T> work) {
     var result = new CompletableFuture<T>();
-    workers.execute(() -> {
+    threads.execute(() -> {
       try {
         T value = work.call();
         loop.execute(() -> result.complete(value));

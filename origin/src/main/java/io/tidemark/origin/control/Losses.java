@@ -68,6 +68,42 @@ public final class Losses {
         : new Losses(wave, control.roster(), survey).blamed(interval, answered);
   }
 
+  /**
+   * The absent hosts for which the rollout is paused, as a wait for them would run out: more have
+   * left than chance explains, or a further wave has lost most of its hosts.
+   *
+   * @param again whether the wait for an earlier wave's hosts has run out
+   * @param excused those of which an operator knew, who resumed it
+   */
+  static List<String> lasting(
+      Control control, Wave wave, Survey survey, boolean again, Set<String> excused) {
+    if (control.releases().rolling().orElseThrow().terms().rollbackOf() != 0) {
+      return List.of();
+    }
+    var losses = new Losses(wave, control.roster(), survey);
+    Predicate<Sighting> absent = host -> !survey.present(host) && !excused.contains(name(host));
+    List<String> lost = losses.inExcess(absent);
+    if (!lost.isEmpty() && losses.odds(absent) < CHANCE && losses.odds(losses::silent) >= CHANCE) {
+      return lost;
+    }
+    return again ? losses.mostOfTheLastWave(wave, absent) : List.of();
+  }
+
+  private List<String> mostOfTheLastWave(Wave wave, Predicate<Sighting> isLost) {
+    List<Sighting> last =
+        reached.stream()
+            .filter(host -> wave.rollout().place(name(host)) >= Wave.share(wave.step() - 1))
+            .toList();
+    List<String> lost = last.stream().filter(isLost).map(Losses::name).sorted().toList();
+    boolean controlIsWell = 2 * rest.stream().filter(isLost).count() < rest.size();
+    return controlIsWell && 2 * lost.size() > last.size() ? lost : List.of();
+  }
+
+  /** Such a host can return or be forgotten, which ends the wait. One that left cannot. */
+  private boolean silent(Sighting host) {
+    return !survey.present(host) && !host.report().leaving();
+  }
+
   /** Whether the host is there, or was until it had the version. */
   static boolean witnessed(Sighting host, long version, Survey survey) {
     return survey.present(host)
@@ -87,10 +123,8 @@ public final class Losses {
                 ? restartedWithin(host, interval.multipliedBy(RESTART_INTERVALS))
                     || (answered.contains(name(host)) && !Audience.answers(host.report()))
                 : within(host.heardNanos(), interval.multipliedBy(ABSENCE_INTERVALS));
-    // These can return or be forgotten, which ends the wait. Those that left cannot.
-    Predicate<Sighting> silent = host -> !survey.present(host) && !host.report().leaving();
-    List<String> lost = inExcess(silent);
-    return !lost.isEmpty() && odds(silent) < CHANCE ? lost : inExcess(lately);
+    List<String> lost = inExcess(this::silent);
+    return !lost.isEmpty() && odds(this::silent) < CHANCE ? lost : inExcess(lately);
   }
 
   private boolean restartedWithin(Sighting host, Duration time) {

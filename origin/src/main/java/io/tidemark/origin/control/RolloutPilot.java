@@ -14,9 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Picks canaries, starts each wave when the last has gone well, and halts on a rejection. */
 final class RolloutPilot implements Decider {
+  private static final Logger log = LoggerFactory.getLogger(RolloutPilot.class);
   private static final int SUBSCRIBERS_PER_CANARY = 100;
 
   /** Without a limit, a build that kills its hosts would be fed the whole fleet, 1% at a time. */
@@ -29,6 +32,14 @@ final class RolloutPilot implements Decider {
   /** Those that have answered reads since the rollout of {@code version} began. */
   private final Set<String> answered = new HashSet<>();
 
+  /** Those that the current wave has waited for. */
+  private final Set<String> awaited = new HashSet<>();
+
+  /** Those that were absent while the rollout was paused. */
+  private final Set<String> excused = new HashSet<>();
+
+  private boolean waitRanOut;
+  private int step;
   private long version;
 
   RolloutPilot(ControlSettings settings) {
@@ -48,15 +59,12 @@ final class RolloutPilot implements Decider {
         return halt;
       }
     }
+    follow(wave, survey);
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
     if (wave.paused() || !survey.settled(counted)) {
       return Optional.empty();
     }
     Audience audience = Audience.of(survey, logId);
-    if (version != wave.version()) {
-      version = wave.version();
-      answered.clear();
-    }
     audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
     boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
@@ -68,14 +76,46 @@ final class RolloutPilot implements Decider {
         return Optional.of(new Command.Draft(wave.version(), recruits));
       }
       done = canariesPassed(wave, audience, impatient, survey.nowNanos());
+    } else if (impatient || wavePassed(wave, audience, survey, elapsed)) {
+      List<String> gone = Losses.lasting(control, wave, survey, waitRanOut, excused);
+      if (!gone.isEmpty()) {
+        log.warn(
+            "pausing version {}: {} hosts that it reached are gone, such as {}",
+            version,
+            gone.size(),
+            gone.getFirst());
+        return Optional.of(new Command.Steer(version, true));
+      }
+      List<String> lost = Losses.of(control, wave, survey, settings.waveInterval(), answered);
+      awaited.addAll(lost);
+      done = lost.isEmpty();
     } else {
-      done =
-          (impatient || wavePassed(wave, audience, survey, elapsed))
-              && Losses.of(control, wave, survey, settings.waveInterval(), answered).isEmpty();
+      done = false;
     }
     return done && !wave.held()
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
+  }
+
+  /** Keeps what it remembers of the rollout up to date. */
+  private void follow(Wave wave, Survey survey) {
+    if (version != wave.version()) {
+      version = wave.version();
+      answered.clear();
+      awaited.clear();
+      excused.clear();
+      waitRanOut = false;
+    }
+    if (step != wave.step()) {
+      step = wave.step();
+      waitRanOut |= awaited.stream().filter(name -> survey.heard(name) == null).count() > 1;
+      awaited.clear();
+    }
+    if (wave.paused()) {
+      survey.sightings().keySet().stream()
+          .filter(name -> survey.heard(name) == null)
+          .forEach(excused::add);
+    }
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -278,6 +279,59 @@ class AdmissionStoriesTest {
     assertThatThrownBy(forgotten::next).isInstanceOf(ViewExpiredException.class);
   }
 
+  @Test
+  void aHostThatIsStuckAtItsCapKeepsToItsFoldersAllowanceAndLaterCatchesUp() {
+    fillTheCap();
+    sim.runFor(ofSeconds(30));
+    long stuckAt = host().health().position();
+    long before = logBytes();
+    long allowed = host().subscription().replica().counts().rowBytes() * 15 / 100;
+    var random = new SplittableRandom(1);
+    var noise = new byte[100_000];
+    for (long written = 0; written < 2 * allowed; written += noise.length) {
+      random.nextBytes(noise);
+      fleet.write(List.of(Change.put("noise", Map.of("v", HexFormat.of().formatHex(noise)))));
+      until(fleet::isIdle);
+    }
+    sim.runFor(ofSeconds(2));
+    assertThat(host().health().position()).isEqualTo(stuckAt);
+    assertThat(logBytes()).isLessThan(before + allowed);
+
+    host().table = host().table.withMemoryCapBytes(1L << 30);
+    host().start();
+    until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  private long logBytes() {
+    var disk = host().host.disk();
+    return disk.paths().stream().filter(path -> path.endsWith(".log")).mapToLong(disk::size).sum();
+  }
+
+  @Test
+  @ExpectedToFail("nobody keeps a copy of a retired version for it")
+  void aHostOnARetiredVersionRepairsRotThoughItsDiskKeptNothing() {
+    start();
+    host().host.disk().broken(true);
+    refresh();
+    fleet.isolate(List.of(host()));
+    bad.add(3L);
+    refresh();
+    fleet.healNetwork();
+    until(() -> host().health().reason().contains("vetoed"));
+    sim.runFor(ofSeconds(30));
+    var rows = fleet.truth().rows(2);
+    host()
+        .reader()
+        .rot(
+            rows.keySet().stream()
+                .filter(key -> rows.get(key).size() > 1)
+                .findFirst()
+                .orElseThrow());
+    until(() -> host().health().state() == DIVERGED);
+    sim.runFor(ofSeconds(60));
+    assertThat(host().health().state()).isNotEqualTo(DIVERGED);
+  }
+
   private void fillTheCap() {
     start();
     fleet.writing(false);
@@ -320,6 +374,7 @@ class AdmissionStoriesTest {
     fleet.adopt();
     until(() -> host().health().reason().contains("vetoed"));
     assertThat(host().health().logId()).isEqualTo(former);
+    assertThat(host().health().reason()).doesNotContain("tidemark adopt");
 
     fleet.isolate(List.of(host()));
     refresh();

@@ -9,6 +9,8 @@ import io.tidemark.replica.Staleness;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.TableView;
+import java.time.Duration;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,16 +73,49 @@ class BlindSpotStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a machine that was paused with its clock leaves the pause out of its staleness")
   void stalenessCoversAPauseThatStoppedTheClock() {
+    pauseWithItsClock(Duration.ZERO);
+    assertStalenessIsNoLessThanTheTruth();
+    sim.runFor(ofSeconds(10));
+    assertThat(canary.health().stalenessMillis()).isBetween(0L, 1000L);
+  }
+
+  @Test
+  void soItDoesWhileTheHostStaysCutOff() {
+    fleet.isolate(List.of(canary));
+    for (int pauses = 0; pauses < 2; pauses++) {
+      pauseWithItsClock(Duration.ZERO);
+      sim.runFor(ofSeconds(10));
+      assertStalenessIsNoLessThanTheTruth();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("until a clock is set or a message comes, nothing shows that time has passed")
+  void stalenessCoversAPauseThatStoppedBothClocks() {
+    pauseWithItsClock(ofSeconds(-20));
+    assertStalenessIsNoLessThanTheTruth();
+  }
+
+  @Test
+  void aWallClockThatIsSetForwardCostsFreshnessOnlyUntilTheNextTicks() {
+    canary.host.clock().wallOffset(Duration.ofHours(1));
+    sim.runFor(ofSeconds(1));
+    assertThat(canary.health().stalenessMillis()).isBetween(0L, 1000L);
+  }
+
+  private void pauseWithItsClock(Duration wallError) {
     canary.host.pause();
     canary.host.clock().driftPpm(-1_000_000);
     sim.runFor(ofSeconds(20));
     canary.host.clock().driftPpm(0);
+    canary.host.clock().wallOffset(wallError);
     canary.host.resume();
+  }
 
+  private void assertStalenessIsNoLessThanTheTruth() {
     try (TableView view = open()) {
-      assertThat(Staleness.of(view.freshAsOfNanos(), canary.host.clock()).nanos())
+      assertThat(Staleness.of(view.surelyFreshAsOfNanos(), canary.host.clock()).nanos())
           .isGreaterThanOrEqualTo(fleet.truth().stalenessNanos(view.position(), sim.nanos()));
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.rig.sim;
 
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -184,12 +185,13 @@ class RestartStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a disk that stands still is taken for one that lacks what is needed")
   void withItsDiskStalledWhileItRebuildsItStillServesItsLastVersion() {
     restartUntilTheCheckpointOfTheVersionBeforeIsLoaded();
-    canary.host.disk().rate(100);
+    // Calls that have begun keep their rate, so at this one the stall lasts for minutes.
+    canary.host.disk().rate(2000);
     sim.runFor(ofSeconds(35));
     canary.host.disk().rate(100_000_000);
+    sim.runUntil(this::ready, ofMinutes(5));
     assertFirstServes(2);
   }
 

@@ -222,15 +222,28 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedToFail("hosts that left cannot return or be forgotten, so the wait for them must end")
   void aBuildWhoseHostsCloseAndStayAwayNeverReachesEveryone() {
     assertThat(shareReached(serving(200), LONG.multipliedBy(2), RolloutTest::leave)).isLessThan(1);
   }
 
   @Test
-  @ExpectedToFail("so few losses could be an outage, so the wait for them must end")
   void aBuildThatKillsTheHostsOfASmallFleetNeverReachesEveryone() {
     assertThat(shareReached(serving(8), LONG.multipliedBy(2), host -> host.silent = true))
+        .isLessThan(1);
+  }
+
+  @Test
+  void aRolloutThatLostHostsHavePausedGoesOnOnceItIsResumed() {
+    Story story = serving(200);
+    assertThat(shareReached(story, LONG, RolloutTest::leave)).isEqualTo(Wave.share(1));
+    story.apply(new Command.Steer(2, false));
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @Test
+  @ExpectedToFail("no wave waits for a single host, and one wait may be for an outage")
+  void aBuildThatKillsTheHostsOfATinyFleetNeverReachesEveryone() {
+    assertThat(shareReached(serving(3), LONG.multipliedBy(2), host -> host.silent = true))
         .isLessThan(1);
   }
 

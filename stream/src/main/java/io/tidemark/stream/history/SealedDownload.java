@@ -64,7 +64,7 @@ final class SealedDownload {
   }
 
   private CompletableFuture<Void> unpackAndStore(Download.Piece piece) {
-    return env.offload(() -> Sealer.unpack(piece.bytes())).thenCompose(store);
+    return env.compute(() -> Sealer.unpack(piece.bytes())).thenCompose(store);
   }
 
   /** The step's outcome, on the loop. If that comes late, the whole download fails. */

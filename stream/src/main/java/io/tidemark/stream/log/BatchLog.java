@@ -243,6 +243,11 @@ public final class BatchLog {
     });
   }
 
+  /** Deletes the newest segments after a position, while over the size. */
+  public CompletableFuture<Void> shed(long after, long keptBytes) {
+    return change(log -> log.shed(after, keptBytes));
+  }
+
   /** Leaves a gap in place of a file that has another chain at this position. */
   public CompletableFuture<Void> expect(long position, long chain) {
     return change(log -> log.expect(position, chain));

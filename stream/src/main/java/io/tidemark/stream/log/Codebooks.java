@@ -64,7 +64,7 @@ public final class Codebooks {
     if (enough) {
       learntThrough = window.head();
       List<Batch> sample = window.newest(Codebook.SAMPLE_BYTES);
-      env.offload(() -> Codebook.learn(sample))
+      env.compute(() -> Codebook.learn(sample))
           .whenComplete((learnt, failure) -> {
             if (failure == null) {
               newest = learnt.orElse(newest);

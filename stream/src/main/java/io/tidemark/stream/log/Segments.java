@@ -237,6 +237,21 @@ final class Segments {
     }
   }
 
+  /** Deletes the newest segments after a position, while over the size. */
+  void shed(long after, long keptBytes) throws IOException {
+    while (bytes.get() > keptBytes && !byAfter.isEmpty()) {
+      Segment newest = byAfter.lastEntry().getValue();
+      if (newest.after() < after) {
+        // What comes next then has a file of its own.
+        if (growing.contains(newest)) {
+          finish(newest);
+        }
+        return;
+      }
+      cut(newest, newest.after());
+    }
+  }
+
   /** Reads the next segment in turn, so that damage is found while peers still have the log. */
   void scrubNext() throws IOException {
     Map.Entry<Long, Segment> next = byAfter.ceilingEntry(scrubbedThrough);

@@ -43,7 +43,6 @@ final class Drafting {
       while (!written.isEmpty()) {
         long block = written.pop();
         allocator.retire(block);
-        Seal.spoil(block);
         allocator.free(block);
       }
       throw e;

@@ -39,11 +39,20 @@ final class Index {
   }
 
   static long get(long index, int position) {
-    return (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ MASK;
+    return tied((long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ MASK);
   }
 
   static void set(long index, int position, long slot) {
-    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, slot ^ MASK);
+    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, tied(slot) ^ MASK);
+  }
+
+  /**
+   * Mixes the rest of a slot into its hash, or takes it out again. An address that has rotted then
+   * spoils the hash, even if it leads to an older image of the same row.
+   */
+  private static long tied(long slot) {
+    long rest = slot & (-1L >>> Slot.HASH_BITS);
+    return slot ^ ((rest * 0x9E3779B97F4A7C15L) & (-1L << CAPACITY_SHIFT));
   }
 
   /** Empties a new index. */

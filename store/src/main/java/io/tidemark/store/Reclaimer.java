@@ -161,7 +161,6 @@ final class Reclaimer {
         return 1;
       }
     }
-    Seal.spoil(block);
     return allocator.free(block) ? SLAB_COST : 1;
   }
 

@@ -20,11 +20,6 @@ final class Seal {
     MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, sum(block) | (tombstone ? TOMBSTONE : 0));
   }
 
-  /** Keeps a freed image from passing for its row's newest, should a rotted slot lead to it. */
-  static void spoil(long block) {
-    MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, ~Block.word(block + OFFSET));
-  }
-
   static boolean holds(long block, boolean tombstone) {
     return Block.word(block + OFFSET) == (sum(block) | (tombstone ? TOMBSTONE : 0));
   }

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Model.bytes;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +85,24 @@ class RotTest {
       var zeros = new byte[Long.BYTES * Index.capacity(index)];
       Block.write(Block.body(Index.block(index)), zeros, 0, zeros.length);
       readEverything(table, model());
+    }
+  }
+
+  @Test
+  void aSlotThatRotsIntoTheAddressOfAnOlderImageIsRefused() {
+    try (Table table = table();
+        TableView _ = table.newView().open()) {
+      byte[] key = bytes(KEYS.getFirst());
+      Shard shard = table.shards()[Shards.of(key)];
+      long hash = Shards.hash(key, 0, key.length);
+      long older = shard.find(hash, key);
+      apply(table, Change.increment(KEYS.getFirst(), "n", 1));
+      long newest = shard.find(hash, key);
+      int position = Index.positionOf(shard.index(), newest, Slot.address(newest));
+      long at = Block.body(Index.block(shard.index())) + 8L * position;
+      Space.MEMORY.set(JAVA_LONG, at, Block.word(at) ^ newest ^ older);
+      assertThatThrownBy(() -> table.newView().open().get(key))
+          .isInstanceOf(DivergedException.class);
     }
   }
 

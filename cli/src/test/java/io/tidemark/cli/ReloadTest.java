@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What can happen while a standby takes a new table. Each test begins with both at one build. */
@@ -641,6 +643,68 @@ class ReloadTest {
     awaitRow("good", 1);
     ok(reload(link.url(), "--drop-direct-writes"));
     awaitRow("good", 0);
+  }
+
+  @Test
+  void norDoesTheBuildAfterThatRollback() throws IOException {
+    standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
+    publish("good", 1);
+    ok(reload(link.url()));
+    ok(primary.run("rollback", "--wait"));
+    publish("next", 0);
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    awaitRow("good", 1);
+  }
+
+  private static void declareFeed(OneOrigin origin, String feed, String source) {
+    String body = "{\"feed\": \"%s\", \"ends\": {\"%s\": -1}}".formatted(feed, source);
+    origin.call(Call.post("/v1/feeds/proof").json(body.getBytes(UTF_8)));
+  }
+
+  private static List<String> feedsAt(OneOrigin origin) {
+    return origin.call(Call.get("/v1/feeds")).findValuesAsString("name");
+  }
+
+  @Test
+  void aFeedThatHasMovedIsNotAwaitedAtThePrimary() throws Exception {
+    declareFeed(primary, "z", "z-0");
+    List<String> words = List.of("follow", "--from", primary.url(), "--origin", standby.url());
+    Process follower = Launcher.launch(words, dir.resolve("said"));
+    Callable<Boolean> proved =
+        () -> standby.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").isNumber();
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> !feedsAt(standby).isEmpty());
+      await().during(Duration.ofSeconds(1)).until(() -> !proved.call());
+      declareFeed(standby, "z", "z-0");
+      await().atMost(Duration.ofMinutes(1)).until(proved);
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
+  }
+
+  private void assertRestoreDeclares(String feed, OneOrigin origin) throws IOException {
+    ok(origin.run("backup", "--to", dir.resolve("backup")));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      restored.run("sources", "retire", "tidemark.followed");
+      assertThat(feedsAt(restored)).contains(feed);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a backup has a feed only in its sources' cursors, and a file's has none")
+  void aRestoreKnowsThatAFollowedFileIsAFeed() throws Exception {
+    followFile(dir.resolve("feed.jsonl"), primary, 3);
+    assertRestoreDeclares(feedsAt(primary).getFirst(), primary);
+  }
+
+  @Test
+  @ExpectedToFail("a standby's backup lacks what its primary has handed over")
+  void aRestoreOfAStandbyKnowsThePrimarysFeeds() throws IOException {
+    count(primary, 0);
+    declareFeed(primary, "t", "t-0");
+    ok(reload(link.url()));
+    assertRestoreDeclares("t", standby);
   }
 
   @Test

@@ -76,7 +76,7 @@ final class ClusterFollower {
    * version that is served here.
    */
   Map<String, Long> ends() throws IOException, InterruptedException {
-    upstream.awaitFeeds();
+    upstream.awaitFeeds(origins);
     Place place = Objects.requireNonNullElseGet(reached, this::savedPlace);
     Taken taken = Taken.read(origins);
     Upstream.Look look = look(taken);

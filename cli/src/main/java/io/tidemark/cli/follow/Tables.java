@@ -185,8 +185,20 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
    */
   long lastDirectWrite(Baseline state, Taken taken) {
     long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
-    long restored = upstream.rollbackOf(upstream.look(), state.version());
-    return last > taken.at(restored == 0 ? taken.version() : restored) ? last : 0;
+    if (last == 0) {
+      return 0;
+    }
+    Upstream.Look look = upstream.look();
+    long held = taken.at(taken.version());
+    // A build that follows a rollback need not have what that took away.
+    for (long version = taken.version() + 1; version <= state.version(); version++) {
+      long restored = upstream.rollbackOf(look, version);
+      while (restored != 0) {
+        held = Math.min(held, taken.at(restored));
+        restored = taken.ats().containsKey(restored) ? 0 : upstream.rollbackOf(look, restored);
+      }
+    }
+    return last > held ? last : 0;
   }
 
   /** A table that equals this cluster's drops nothing, as on the way back from an upgrade. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -273,12 +274,15 @@ final class Upstream {
     }
   }
 
-  /** Returns once its own continuous feeds are known to be caught up to the time of this call. */
-  void awaitFeeds() throws InterruptedException {
+  /**
+   * Returns once its own continuous feeds are known to be caught up to the time of this call. Those
+   * that have moved to the following cluster count in that one's staleness, and are not waited for.
+   */
+  void awaitFeeds(Origins following) throws InterruptedException {
     long start = System.nanoTime();
     while (true) {
       long waitedMs = (System.nanoTime() - start) / 1_000_000;
-      Long lagMs = feedLagMs();
+      Long lagMs = feedLagMs(following);
       if (lagMs != null && lagMs <= waitedMs) {
         return;
       }
@@ -287,10 +291,21 @@ final class Upstream {
   }
 
   /** The worst of them, or null if one is unknown. */
-  private @Nullable Long feedLagMs() {
+  private @Nullable Long feedLagMs(Origins following) {
     JsonNode answer = getIfKnown("/v1/feeds");
+    if (answer == null || answer.path("feeds").isEmpty()) {
+      return 0L;
+    }
+    var moved = new HashSet<JsonNode>();
+    for (JsonNode own : Replies.tree(following.call(Call.get("/v1/feeds"))).path("feeds")) {
+      own.path("sources").forEach(moved::add);
+    }
     long worst = 0;
-    for (JsonNode feed : answer == null ? List.<JsonNode>of() : answer.path("feeds")) {
+    for (JsonNode feed : answer.path("feeds")) {
+      JsonNode sources = feed.path("sources");
+      if (!sources.isEmpty() && sources.valueStream().allMatch(moved::contains)) {
+        continue;
+      }
       if (!feed.path("lag_ms").isNumber()) {
         return null;
       }

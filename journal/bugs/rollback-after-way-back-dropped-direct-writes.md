@@ -11,3 +11,5 @@
 **Test.** `ReloadTest.aRollbackOfTheTableThatHeld…`. `aTableThatHolds…` rolls back to a table that has the writes. The script holds with release 0.2.0 as the old cluster.
 
 **Cost.** Writes that were given up with `--drop-direct-writes` are asked about again after a rollback to a table from before them.
+
+**The build after that rollback** still dropped them, as a later independent test showed: only the live version was asked whether it is a rollback. Now every version since the last one taken is, and so is any rollback that it restores. `ReloadTest.norDoesTheBuildAfterThatRollback` shows the first. The finder's script kept 0 of 10 increments, and now keeps all.

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -238,6 +239,36 @@ class WriteResumeTest extends WriteStory {
     lines.removeFirst();
     lines.addAll(increments(count / 2, 2));
     assertThat(origin.run("write", Files.write(copy, lines)).err()).contains("edited");
+    assertThat(saved()).isEqualTo(count);
+  }
+
+  private Path withTags(List<String> increments, int day) throws IOException {
+    String tags =
+        "{\"op\": \"set_tags\", \"key\": \"u\", \"tags\": {\"day\": \"%d\"}}".formatted(day);
+    return Files.write(feed, increments.stream().map(each -> each + "\n" + tags).toList());
+  }
+
+  @Test
+  void aFileWithAnEditAfterEachIncrementIsAQuestion() throws Exception {
+    origin.run("write", withTags(increments(90, 1), 1));
+    assertThat(origin.run("write", withTags(increments(90, 1), 2)).err()).contains("edited");
+    assertThat(saved()).isEqualTo(180);
+  }
+
+  @Test
+  void aJobsNextFileThatCountsItsLinesInOneTotalIsNot() throws Exception {
+    for (int day = 1; day < 4; day++) {
+      Path file = withTags(Collections.nCopies(90, line.strip()), day);
+      assertThat(origin.run("write", file).code()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 110_000})
+  void aResumeOfAFileWithNoIncrementRepeatsNoLine(int count) throws Exception {
+    line = "{\"op\": \"delete\", \"key\": \"gone\"}\n";
+    origin.run("write", append(feed, count));
+    assertThat(origin.run("write", append(feed, 1), "--resume").err()).contains("only the new");
     assertThat(saved()).isEqualTo(count);
   }
 

@@ -7,28 +7,26 @@ import java.util.regex.Pattern;
  * A file in a feed's folder, as it was listed.
  *
  * @param rank what a rotation has put in its name: a number or a date. Empty for any other name
+ * @param packing what follows a rotated name, such as {@code .gz}. Empty if nothing does
  */
-record FeedFile(Path path, FileId id, long modifiedMillis, long size, String rank) {
-  static final String PACKED = "\\.(?:gz|zst|xz|bz2|zip)";
-
-  private static final Pattern PACKED_NAME = Pattern.compile(".*" + PACKED);
+record FeedFile(Path path, FileId id, long modifiedMillis, long size, String rank, String packing) {
   private static final Pattern BACKUP_NAME = Pattern.compile(".*(~|\\.(bak|backup|orig|save))");
 
   boolean isPacked() {
-    return !rank.isEmpty() && PACKED_NAME.matcher(name()).matches();
+    return !packing.isEmpty();
   }
 
   boolean isReadable() {
-    return !isPacked() || name().endsWith(".gz");
+    return !isPacked() || packing.equals(".gz");
   }
 
   /** Whether it is named as editors name the original of a file that they have replaced. */
   boolean isBackup() {
-    return BACKUP_NAME.matcher(name()).matches();
+    return isBackup(path);
   }
 
-  String name() {
-    return path.getFileName().toString();
+  static boolean isBackup(Path file) {
+    return BACKUP_NAME.matcher(file.getFileName().toString()).matches();
   }
 
   @Override

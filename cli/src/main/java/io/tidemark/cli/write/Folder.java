@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -44,14 +45,14 @@ final class Folder {
     String name = path.getFileName().toString();
     int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
     // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
+    // Any further ending counts as packing, so that no file is passed over for an unknown one.
     rotatedName =
         Pattern.compile(
-            "(?:%s([-._]\\d[-._\\dT]*?)|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)(?:%s)?"
+            "(?:%s([-._]\\d[-._\\dT]*?)|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)((?:\\.\\d?[a-zA-Z]\\w*)*)"
                 .formatted(
                     Pattern.quote(name),
                     Pattern.quote(name.substring(0, dot)),
-                    Pattern.quote(name.substring(dot)),
-                    FeedFile.PACKED));
+                    Pattern.quote(name.substring(dot))));
   }
 
   /** Changes when a file is made, renamed or removed. */
@@ -65,12 +66,11 @@ final class Folder {
     FeedFile live = describe(path);
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
     // While both are there, the compressed one may be unfinished.
-    Set<String> plain =
-        rotated.stream()
-            .filter(file -> !file.isPacked())
-            .map(FeedFile::rank)
-            .collect(Collectors.toSet());
+    Set<String> plain = ranks(rotated, file -> !file.isPacked());
     rotated.removeIf(file -> file.isPacked() && plain.contains(file.rank()));
+    // Such as a checksum beside a file.
+    Set<String> readable = ranks(rotated, FeedFile::isReadable);
+    rotated.removeIf(file -> !file.isReadable() && readable.contains(file.rank()));
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (FeedFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
@@ -80,6 +80,10 @@ final class Folder {
     var ids = new HashSet<FileId>();
     rotated.removeIf(file -> !ids.add(file.id()));
     return new Listing(rotated, live);
+  }
+
+  private static Set<String> ranks(List<FeedFile> files, Predicate<FeedFile> wanted) {
+    return files.stream().filter(wanted).map(FeedFile::rank).collect(Collectors.toSet());
   }
 
   /** A folder and a file that are both new show no time of birth, but the folders above may. */
@@ -118,8 +122,14 @@ final class Folder {
   }
 
   private String rank(Path file) {
+    return rotation(file)
+        .map(name -> name.group(name.group(1) != null ? 1 : 2).substring(1))
+        .orElse("");
+  }
+
+  private Optional<Matcher> rotation(Path file) {
     Matcher name = rotatedName.matcher(file.getFileName().toString());
-    return name.matches() ? name.group(name.group(1) != null ? 1 : 2).substring(1) : "";
+    return name.matches() && !FeedFile.isBackup(file) ? Optional.of(name) : Optional.empty();
   }
 
   /** Null unless it is a regular file. */
@@ -135,7 +145,8 @@ final class Folder {
           new FileId(number(about, "ino"), born),
           time(about, "lastModifiedTime").toMillis(),
           number(about, "size"),
-          rank(file));
+          rank(file),
+          rotation(file).map(name -> name.group(3)).orElse(""));
     } catch (NoSuchFileException e) {
       return null;
     }

@@ -135,19 +135,34 @@ final class Rotation {
       }
       return new Plan(new Spot(self, feeds.of(self)), null, doubt, false);
     }
-    for (int i = 0; self != null && !survey.isWatched() && i < survey.finished.size(); i++) {
-      Mark finished = place.marks().get(i);
-      if (survey.finished.get(i).file() == null
-          && finished.state() == Mark.State.OPEN
-          && finished.offset() > 0
-          && feed.holds(finished)) {
-        throw new Doubt(
-            "%s is either a file that was saved up to line %d, or a newer one that starts alike. Save what is new in it with `tidemark write`, and move it away"
-                .formatted(copy, finished.line()));
-      }
+    if (!survey.isWatched()) {
+      requireNoFinishedOne(copy, self != null);
     }
     requireNoneMissing(copy, chain);
     return planAt(new Spot(copy, feed), chain);
+  }
+
+  /**
+   * A finished file that was not found may have been given a new inode and time.
+   *
+   * @param originalLeft whether the current file itself is there too
+   */
+  private void requireNoFinishedOne(FeedFile copy, boolean originalLeft) throws IOException, Doubt {
+    OpenFeed feed = feeds.of(copy);
+    boolean mayBeOlder =
+        copy.modifiedMillis() != mark.modifiedMillis() && !feed.isVariedBefore(mark);
+    for (int i = survey.finished.size() - 1; i >= 0; i--) {
+      Mark finished = place.marks().get(i);
+      if (survey.finished.get(i).file() != null) {
+        mayBeOlder = false;
+      } else if ((mayBeOlder || (originalLeft && finished.state() == Mark.State.OPEN))
+          && finished.offset() > 0
+          && feed.holds(finished)) {
+        throw new Doubt(
+            "%s is either a file that was saved up to line %d, or a newer one that starts alike, before which others may be missing. Save what is new in it with `tidemark write`, and move it away"
+                .formatted(copy, finished.line()));
+      }
+    }
   }
 
   /** Any file fits a mark at its first line, also a copy that is still being made. */

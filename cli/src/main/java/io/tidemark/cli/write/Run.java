@@ -115,6 +115,9 @@ final class Run {
       return bookmark;
     } else if ((!Progress.isBlank(bookmark) || !own.equals(plain)) && isRefusedAgain()) {
       throw savedBefore();
+    } else if (repeat == Repeat.RESUME && !input.hasIncrements()) {
+      throw new Failure(
+          "nothing was saved: this input has no increment, so nothing records which of its lines an earlier run has saved. Write only the new lines, or leave out --resume to save all of it");
     }
     var rivals = new ArrayList<Marker>();
     Forerunner before = isRefusedAgain() ? forerunner(rivals) : null;

@@ -10,8 +10,10 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -22,10 +24,14 @@ import java.util.function.BiConsumer;
  * @param samples the lowest hashes, which are the same in any copy that has those lines
  * @param bag a hash of all changes that is the same in any order
  * @param starts such hashes of the first 1, 2, 4 and so on, by which a short copy is known
+ * @param placed hashes of some different increments, each with its first place. They outlast any
+ *     number of edits to the lines around them
  */
-record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) {
+record Sketch(
+    int width, List<Integer> samples, long bag, List<Integer> starts, List<Integer> placed) {
   private static final int WIDEST = 8;
   private static final int SAMPLES = 12;
+  private static final int PLACED = 20;
 
   /** This many changes in a row do not match by chance. */
   private static final int TELLING = 4;
@@ -61,7 +67,39 @@ record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) 
     int width = Math.clamp(input.count() / 4, 1, WIDEST);
     var sums = new Sums();
     input.replay(sums);
-    return new Sketch(width, lowest(input, width, 1), sums.bag, List.copyOf(sums.starts));
+    return new Sketch(
+        width, lowest(input, width, 1), sums.bag, List.copyOf(sums.starts), placed(input));
+  }
+
+  private static List<Integer> placed(Spool input) throws IOException {
+    var lowest = new TreeMap<Long, Integer>();
+    place(
+        input,
+        (hash, placed) -> {
+          if (lowest.putIfAbsent(hash, placed) == null && lowest.size() > PLACED) {
+            lowest.pollLastEntry();
+          }
+        });
+    return List.copyOf(lowest.values());
+  }
+
+  /** Gives each increment's hash, without its place among the changes and with it. */
+  private static void place(Spool input, BiConsumer<Long, Integer> hashes) throws IOException {
+    var index = new AtomicLong();
+    input.replay((_, change) -> {
+      long place = index.getAndIncrement();
+      if (change.op() == Change.Op.INCREMENT) {
+        long hash = hash(change);
+        hashes.accept(hash, Long.hashCode(hash + place));
+      }
+    });
+  }
+
+  private boolean isInPlaceIn(Spool input) throws IOException {
+    var missing = new HashSet<>(placed);
+    place(input, (_, hash) -> missing.remove(hash));
+    int found = placed.size() - missing.size();
+    return found >= TELLING && found >= missing.size();
   }
 
   /** Hashes of some stretches, the lowest first. They do not depend on the input's length. */
@@ -101,7 +139,7 @@ record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) 
             }
           }
         });
-    if (found.size() * 2 >= samples.size()) {
+    if (found.size() * 2 >= samples.size() || isInPlaceIn(input)) {
       return Likeness.MOST;
     }
     // One edit spoils as many samples as they are wide, so a single wide one must do.
@@ -131,6 +169,7 @@ record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) 
 
   void encode(Encoder out) {
     out.varint(width).list(samples, Sketch::encodeHash).i64(bag).list(starts, Sketch::encodeHash);
+    out.list(placed, Sketch::encodeHash);
   }
 
   private static void encodeHash(int hash, Encoder out) {
@@ -138,10 +177,10 @@ record Sketch(int width, List<Integer> samples, long bag, List<Integer> starts) 
   }
 
   static Sketch decode(Decoder in) {
-    return new Sketch(
-        in.upTo(WIDEST),
-        in.list(each -> (int) each.varint()),
-        in.i64(),
-        in.list(each -> (int) each.varint()));
+    return new Sketch(in.upTo(WIDEST), hashes(in), in.i64(), hashes(in), hashes(in));
+  }
+
+  private static List<Integer> hashes(Decoder in) {
+    return in.list(each -> (int) each.varint());
   }
 }

@@ -146,7 +146,7 @@ public final class WriteCommand extends Action {
       } catch (FormatException e) {
         throw new Failure(e.getMessage() + "; nothing was saved", e);
       }
-      if (spool.isHarmlessToRepeat() && erased == Erased.ASK) {
+      if (spool.isHarmlessToRepeat() && !resume && erased == Erased.ASK) {
         try (Origins origins = cluster.connect();
             Writer writer = writer()) {
           var marker = new Marker(courier(origins), timeout(), Bookmark.OF_RUN);

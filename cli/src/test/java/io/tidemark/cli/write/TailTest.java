@@ -414,6 +414,52 @@ class TailTest extends FeedStory {
     assertAllSavedOnce();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void aFinishedFileInACopiedFolderIsNotTakenForTheEmptyCurrentOne(int idle) throws IOException {
+    append(feed, "a", "b", "a");
+    follow();
+    Path packed = pack(rename(rotated(1)));
+    followFor(idle);
+    stop();
+    for (Path file : new Path[] {feed, packed}) {
+      Path copy = stamp(Files.write(dir.resolve("copy"), Files.readAllBytes(file)));
+      Files.delete(file);
+      Files.move(copy, file);
+    }
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("saved up to line 3");
+    stop();
+
+    Files.delete(packed);
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lz4", "Z", "7z", "gz.gpg"})
+  void aRotatedFileWithAnyUnknownEndingIsAQuestion(String ending) throws IOException {
+    follow();
+    stop();
+    append(feed, "a");
+    Path packed = Files.copy(rename(rotated(1)), rotated("1." + ending));
+    Files.delete(stamp(rotated(1)));
+    append(feed, "b");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining(packed + " may hold lines");
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void aChecksumBesideARotatedFileIsNoQuestion() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    append(feed, "c");
+    pack(rename(rotated(1)));
+    stamp(Files.writeString(rotated("1.gz.sha256"), "0"));
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
   @Test
   void theFilesThatWereRotatedBeforeTheStartAreNeverRead() throws IOException {
     for (int day = 0; day < 7; day++) {

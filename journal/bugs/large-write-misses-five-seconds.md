@@ -14,7 +14,15 @@
 
 The link is never idle, and no child is sent anything twice. The copies in are the product's choice: a relay takes the stream from three parents, so that a frozen one delays nothing. Without them the test would still take 8.6 s.
 
-**Fix.** None. No tree in which a relay sends each child a copy can pass. Subscribers would have to trade live batches among themselves, which was not tried. A subscriber's time to apply a large write comes on top, and was not measured here.
+**Fix.** None, and none exists in this design. The bytes are random, so no coding shrinks them.
+
+| Whoever sends the copies | The least time |
+|---|---|
+| The relay | 8 × 12 MB at 100 Mbit/s: 7.7 s, with no copy in and no overhead |
+| The origins too, which this test's unlimited links would allow | It only moves the limit. The largest write to 5,000 subscribers is 84 GB, so the servers' links would need 134 Gbit/s between them |
+| Subscribers, trading live batches | A second live protocol, which was not tried. Each subscriber must still receive 16 MiB, so one with under 27 Mbit/s misses the 5 s in any design |
+
+A subscriber's time to apply a large write comes on top, and was not measured here.
 
 **Test.** `oneLargeWriteArrivesWithinFiveSeconds` is unchanged, and expected to fail. `aLargeWriteTakesWhatTheLinkNeedsForOneCopyEach` holds the three cases above within 5% of the link's time.
 

@@ -13,6 +13,7 @@ import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -100,10 +101,17 @@ final class Acceptor {
     var caller =
         new Turnstile.Caller() {
           @Override
-          public boolean admit() {
+          public String host() {
+            return channel.remoteAddress() instanceof InetSocketAddress from
+                ? from.getHostString()
+                : "";
+          }
+
+          @Override
+          public boolean admit(Runnable onProved) {
             boolean there = channel.isActive();
             if (there) {
-              begin(channel, service, hello, answer);
+              begin(channel, service, hello, answer, onProved);
             }
             return there;
           }
@@ -116,17 +124,19 @@ final class Acceptor {
     if (PlaneRules.takesCrowds(hello.plane())) {
       service.turnstile().add(hello.priority(), caller);
     } else {
-      caller.admit();
+      caller.admit(() -> {});
     }
   }
 
-  private void begin(Channel channel, Service service, Hello hello, Hello answer) {
+  private void begin(
+      Channel channel, Service service, Hello hello, Hello answer, Runnable onProved) {
     var rules = PlaneRules.of(answer.plane());
     var link = new SocketLink(service.loop(), answer, rules.requestBytes(), membership, memory);
     link.greetedBy(hello);
     Consumer<@Nullable Peer> open =
         peer -> {
           if (link.open(peer, rules.callers())) {
+            onProved.run();
             service.loop().guard(() -> link.receiver(service.accept().apply(link)));
           }
         };

@@ -22,12 +22,25 @@ class TurnstileTest {
       new Turnstile(env.clock(), env.loop(), task -> env.loop().schedule(helpersLag, task));
 
   private void call(int count, Priority priority, boolean stays) {
+    call("child", count, priority, stays);
+  }
+
+  /** The host "stranger" never gets through its handshakes. */
+  private void call(String host, int count, Priority priority, boolean stays) {
     for (int i = 0; i < count; i++) {
       turnstile.add(
           priority,
           new Turnstile.Caller() {
             @Override
-            public boolean admit() {
+            public String host() {
+              return host;
+            }
+
+            @Override
+            public boolean admit(Runnable onProved) {
+              if (stays && !host.equals("stranger")) {
+                env.loop().schedule(ofMillis(5), onProved);
+              }
               return stays && admitted.add(priority);
             }
 
@@ -55,6 +68,28 @@ class TurnstileTest {
 
     assertThat(admitted).hasSize(1505);
     assertThat(admitted.subList(4, admitted.size())).isSorted();
+  }
+
+  @Test
+  void roundsThatAFullCoreLengthensLetMoreIn() {
+    helpersLag = ofMillis(150);
+    call(700, Priority.USUAL, true);
+    sim.runFor(ofSeconds(9));
+
+    assertThat(admitted).hasSize(700);
+  }
+
+  @Test
+  void aStrangerThatClaimsToBeARelayKeepsNoChildOut() {
+    call("stranger", 100, Priority.SERVER, true);
+    env.every(ofMillis(10), () -> call("stranger", 10, Priority.SERVER, true));
+    call(100, Priority.USUAL, true);
+    call(100, Priority.SPARE, true);
+    sim.runFor(ofSeconds(2));
+
+    assertThat(admitted).filteredOn(priority -> priority != Priority.SERVER).hasSize(200);
+    // Its host may yet run a true node, so it gets what the others leave.
+    assertThat(admitted.getLast()).isEqualTo(Priority.SERVER);
   }
 
   @Test

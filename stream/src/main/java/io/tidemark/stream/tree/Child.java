@@ -50,6 +50,7 @@ final class Child implements Link.Receiver {
   /** Whether the last round took it to the head, so that it shares its next frame with others. */
   boolean inStep;
 
+  long sentBytes;
   long heardNanos;
   private boolean skipped;
   private boolean closed;
@@ -70,6 +71,7 @@ final class Child implements Link.Receiver {
   void send(List<byte[]> wire) {
     for (int i = 0; i < wire.size(); i++) {
       link.send(wire.get(i));
+      sentBytes += wire.get(i).length;
     }
   }
 

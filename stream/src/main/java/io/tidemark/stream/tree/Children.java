@@ -52,6 +52,7 @@ public final class Children {
   private final Lane subscribers;
   private final Frames frames;
   private final Asks asks;
+  private final Backlog backlog;
   private final AtomicInteger following = new AtomicInteger();
   private boolean draining;
 
@@ -74,6 +75,7 @@ public final class Children {
     this.originSubscribers = settings.originSubscribers();
     frames = new Frames(env, live, rooted, () -> draining);
     asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
+    backlog = new Backlog(env.loop(), frames);
     perChild = settings.frameTimePerChild();
     subscribers = newLane(settings.frameInterval());
   }
@@ -152,6 +154,7 @@ public final class Children {
 
   void standBy(Child child) {
     asks.remove(child);
+    backlog.remove(child);
     following.addAndGet(child.primary ? -1 : 0);
     child.primary = false;
     child.inStep = false;
@@ -201,11 +204,18 @@ public final class Children {
       child.inStep &= coded;
       if (!child.hasRoom()) {
         child.inStep = false;
-      } else if (child.lane != null) {
+      } else if (child.lane == null) {
+        frames.sendHead(child);
+      } else if (frames.isCatchingUp(child)) {
+        backlog.add(child);
+        if (coded) {
+          // Its turn may be far off, and it must not take this node for dead.
+          frames.sendHead(child);
+        }
+      } else {
+        backlog.remove(child);
         frames.sendNews(child, coded);
         child.inStep = child.cursor >= live.head();
-      } else {
-        frames.sendHead(child);
       }
     }
     frames.endRound();

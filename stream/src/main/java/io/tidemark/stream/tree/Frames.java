@@ -34,6 +34,9 @@ final class Frames {
    */
   private static final long CATCH_UP_BYTES = 2 << 20;
 
+  /** A subscriber that lacks more, and is not in step, waits its turn in the {@link Backlog}. */
+  private static final long AT_ONCE_BYTES = 64 << 10;
+
   /** Stands in for the cursor of a child that is sent no batches. */
   private static final long HEAD_ONLY = Long.MAX_VALUE;
 
@@ -68,7 +71,28 @@ final class Frames {
   /** Tells the child where this node stands. */
   void sendHead(Child child) {
     child.slicedBytes = 0;
-    child.send(frame(new Need(HEAD_ONLY, true, false, 0, Codebook.NONE)).wire());
+    child.send(frame(new Need(HEAD_ONLY, true, false, interval(child), Codebook.NONE)).wire());
+  }
+
+  /** Whether the child lacks many frames that would be made for it alone. */
+  boolean isCatchingUp(Child child) {
+    Window window = live.window();
+    Batch next = child.inStep || child.isRelay() ? null : window.next(child.cursor);
+    return next != null
+        && !isSliced(next)
+        && window.bytesAfter(child.cursor) > AT_ONCE_BYTES
+        && !window.isFarBehind(child.cursor, CATCH_UP_BYTES);
+  }
+
+  /** Sends a child that was catching up its next frame. Returns whether it has to wait for more. */
+  boolean sendNext(Child child) {
+    if (!isCatchingUp(child)) {
+      sendNews(child, /* coded= */ false);
+      return false;
+    }
+    sendCatalog(child);
+    sendFrame(child, Codebook.NONE);
+    return true;
   }
 
   /**
@@ -102,30 +126,43 @@ final class Frames {
   }
 
   private void sendBatches(Child child, Codebook book) {
+    boolean sent;
+    do {
+      sent = sendFrame(child, book);
+    } while (sent && child.cursor < live.head() && child.hasRoom());
+  }
+
+  /** Returns false if the child ran out of room for the slices that go before the frame. */
+  private boolean sendFrame(Child child, Codebook book) {
     Tick tick = live.newestTick();
     List<StateDigest> digests = live.lastDigests();
-    Lane lane = child.lane;
-    int interval = lane == null ? 0 : lane.intervalMillis();
-    do {
-      Batch next = live.window().next(child.cursor);
-      boolean sliced = next != null && next.packed().length > WHOLE_BYTES;
-      if (next != null && sliced && !sendSlices(child, next)) {
-        return;
-      }
-      Encoded frame =
-          frame(
-              new Need(
-                  sliced ? HEAD_ONLY : child.cursor,
-                  child.sentTick != tick,
-                  child.sentDigests != digests,
-                  interval,
-                  book));
-      child.send(frame.wire());
-      child.cursor = next != null && sliced ? next.through() : frame.cursor();
-      child.slicedBytes = 0;
-      child.sentTick = tick;
-      child.sentDigests = digests;
-    } while (child.cursor < live.head() && child.hasRoom());
+    Batch next = live.window().next(child.cursor);
+    boolean sliced = isSliced(next);
+    if (next != null && sliced && !sendSlices(child, next)) {
+      return false;
+    }
+    Encoded frame =
+        frame(
+            new Need(
+                sliced ? HEAD_ONLY : child.cursor,
+                child.sentTick != tick,
+                child.sentDigests != digests,
+                interval(child),
+                book));
+    child.send(frame.wire());
+    child.cursor = next != null && sliced ? next.through() : frame.cursor();
+    child.slicedBytes = 0;
+    child.sentTick = tick;
+    child.sentDigests = digests;
+    return true;
+  }
+
+  private static boolean isSliced(@Nullable Batch batch) {
+    return batch != null && batch.packed().length > WHOLE_BYTES;
+  }
+
+  private static int interval(Child child) {
+    return child.lane == null ? 0 : child.lane.intervalMillis();
   }
 
   /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request whose body has not been read yet. */
@@ -129,7 +130,12 @@ public final class Request {
 
   /** The whole body, counted against the server's memory for bodies until the answer is sent. */
   public byte[] bytes(int limitBytes) throws IOException {
-    return body.limitedTo(limitBytes).readWhole();
+    return bytes(limitBytes, _ -> {});
+  }
+
+  /** The same with a check of the size, as far as it is known, before each piece. It may throw. */
+  public byte[] bytes(int limitBytes, LongConsumer check) throws IOException {
+    return body.limitedTo(limitBytes).readWhole(check);
   }
 
   /**

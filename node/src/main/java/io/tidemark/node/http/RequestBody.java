@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.net.http.BodyInput;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 
 /**
  * A request's body under its limits. A caller that waits to be asked for it is asked on first use.
@@ -23,6 +24,7 @@ final class RequestBody extends BodyInput {
   private long limitBytes = Long.MAX_VALUE;
   private long readBytes;
   private boolean holding;
+  private LongConsumer sizeCheck = _ -> {};
 
   private long deadlineNanos;
   private boolean broken;
@@ -49,7 +51,8 @@ final class RequestBody extends BodyInput {
     admission = check;
   }
 
-  byte[] readWhole() throws IOException {
+  byte[] readWhole(LongConsumer check) throws IOException {
+    sizeCheck = check;
     holding = true;
     deadlineNanos = System.nanoTime() + limits.wholeBody().toNanos();
     return readAllBytes();
@@ -92,6 +95,9 @@ final class RequestBody extends BodyInput {
 
   @Override
   protected void beforePiece() throws IOException {
+    if (holding) {
+      sizeCheck.accept(Math.max(declaredBytes, readBytes));
+    }
     broken = true;
     if (awaitsInvitation) {
       awaitsInvitation = false;

@@ -371,6 +371,11 @@ public final class Consensus {
     return room.spareBytes();
   }
 
+  /** What this member's disk has for a fresh snapshot. */
+  public long cutBytes() {
+    return room.cutBytes();
+  }
+
   /** What ails each member that this one finds sick. A leader knows the most. */
   public Map<String, String> sick() {
     return replication.status().sick();

@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Whether this member's disk is below its reserve. */
-final class DiskRoom {
+public final class DiskRoom {
   private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
 
   private final Env env;
@@ -14,6 +14,7 @@ final class DiskRoom {
   private final long reserveBytes;
   private volatile boolean low;
   private volatile long spareBytes = Long.MAX_VALUE;
+  private volatile long cutBytes = Long.MAX_VALUE;
   private boolean looking;
 
   DiskRoom(Env env, Disk disk, long reserveBytes) {
@@ -38,6 +39,7 @@ final class DiskRoom {
 
   private void judge(long free) {
     spareBytes = Math.max(0, free - reserveBytes);
+    cutBytes = cutBytes(free, reserveBytes);
     // The margin keeps a disk that hovers at the reserve from flapping.
     boolean now = free < (low ? reserveBytes + reserveBytes / 8 : reserveBytes);
     if (now != low) {
@@ -50,6 +52,19 @@ final class DiskRoom {
   /** What is free above the reserve; unbounded until that is known. Safe on any thread. */
   long spareBytes() {
     return spareBytes;
+  }
+
+  /** What a fresh snapshot may take; unbounded until that is known. Safe on any thread. */
+  long cutBytes() {
+    return cutBytes;
+  }
+
+  /**
+   * Unlike a new version, a fresh snapshot may use half of what is left of the reserve, as it frees
+   * the one before it and the log between them. The other half is for the journal.
+   */
+  public static long cutBytes(long freeBytes, long reserveBytes) {
+    return freeBytes - Math.min(freeBytes, reserveBytes) / 2;
   }
 
   /** Safe on any thread. */

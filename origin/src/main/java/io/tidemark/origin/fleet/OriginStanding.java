@@ -16,6 +16,7 @@ import java.util.Set;
  * @param sick what it finds wrong with any origin's disk or links, by name
  * @param stored the retained manifests whose chunks are all durable on it
  * @param spareBytes what its disk has free above its reserve
+ * @param cutBytes what its disk has for a fresh snapshot
  */
 public record OriginStanding(
     Outfit outfit,
@@ -26,12 +27,13 @@ public record OriginStanding(
     String problem,
     Map<String, String> sick,
     Set<ChunkId> stored,
-    long spareBytes) {
+    long spareBytes,
+    long cutBytes) {
   void encode(Encoder out) {
     outfit.encode(out);
     out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
     out.list(sick.entrySet(), (each, to) -> to.string(each.getKey()).string(each.getValue()));
-    out.list(stored, ChunkId::encode).varint(spareBytes);
+    out.list(stored, ChunkId::encode).varint(spareBytes).varint(cutBytes);
   }
 
   static OriginStanding decode(Decoder in) {
@@ -45,6 +47,7 @@ public record OriginStanding(
         in.list(each -> Map.entry(each.string(), each.string())).stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
         Set.copyOf(in.list(ChunkId::decode)),
+        in.varint(),
         in.varint());
   }
 }

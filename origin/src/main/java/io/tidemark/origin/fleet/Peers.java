@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,10 +120,19 @@ public final class Peers {
 
   /** What a majority has free above its reserve; unbounded while no majority is heard. */
   public long spareBytes() {
+    return ofMajority(OriginStanding::spareBytes);
+  }
+
+  /** What a majority has for a fresh snapshot; unbounded while no majority is heard. */
+  public long cutBytes() {
+    return ofMajority(OriginStanding::cutBytes);
+  }
+
+  private long ofMajority(Function<OriginStanding, Long> bytes) {
     return heard.keySet().stream()
         .map(this::standing)
         .filter(Objects::nonNull)
-        .map(OriginStanding::spareBytes)
+        .map(bytes)
         .sorted(Comparator.reverseOrder())
         .skip(majority - 1L)
         .findFirst()

@@ -5,38 +5,38 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One writer's latest writes, at 16 bytes each: ten thousand writers keep ten million. A snapshot
- * shares them until the writer's next write, so the heap holds them twice at most.
- */
+/** One writer's latest writes, at 16 bytes each: ten thousand writers keep ten million. */
 final class WriterHistory {
   private static final int COUNT_BITS = 17;
-  private static final int WRITE_BYTES = 2 * Long.BYTES;
 
-  /** In place of positions: a write to a former log, whose fingerprint did not come along. */
+  /** What one write's faults take besides their bytes. */
+  private static final int FAULTS_OVERHEAD_BYTES = 96;
+
+  /**
+   * In place of positions: a write to a former log, whose fingerprint did not come along, or one
+   * whose faults were forgotten.
+   */
   private static final long UNKNOWN = -1;
 
   private final int kept;
-  private final TreeMap<Long, List<Receipt.Fault>> faults = new TreeMap<>();
 
-  /** A fingerprint and the packed positions for each write, by its number modulo {@code kept}. */
-  private ByteBuffer ring = ByteBuffer.allocate(0);
+  /** Encoded, by the number of their write. */
+  private final TreeMap<Long, byte[]> faults = new TreeMap<>();
 
-  /** Whether a snapshot has the ring, which then must not change. */
-  private boolean shared;
+  private long faultBytes;
 
+  private final WriteRing ring;
   private long lastSeq;
   private long usedAtMillis;
 
   WriterHistory(int kept, long nowMillis) {
     this.kept = kept;
+    this.ring = new WriteRing(kept);
     this.usedAtMillis = nowMillis;
   }
 
@@ -47,12 +47,10 @@ final class WriterHistory {
   static WriterHistory seeded(int kept, long lastSeq, long[] latest, long nowMillis) {
     var history = new WriterHistory(kept, nowMillis);
     history.lastSeq = lastSeq;
-    int slots = (int) Math.min(lastSeq, kept);
-    history.ring = ByteBuffer.allocate(history.usedBytes());
-    Arrays.fill(history.ring.array(), (byte) UNKNOWN);
-    for (int back = 0; back < Math.min(slots, latest.length); back++) {
-      int slot = history.slot(lastSeq - back);
-      history.ring.putLong(slot, latest[latest.length - 1 - back]).putLong(slot + Long.BYTES, 0);
+    for (long back = Math.min(lastSeq, kept) - 1; back >= 0; back--) {
+      long seq = lastSeq - back;
+      long index = latest.length - 1 - back;
+      history.ring.put(seq, index < 0 ? UNKNOWN : latest[(int) index], index < 0 ? UNKNOWN : 0);
     }
     return history;
   }
@@ -60,10 +58,11 @@ final class WriterHistory {
   /** The fingerprints of the latest writes that were saved whole, oldest first. */
   long[] latest(int most) {
     long after = Math.max(lastSeq - Math.min(most, kept), faults.isEmpty() ? 0 : faults.lastKey());
-    return LongStream.rangeClosed(after + 1, lastSeq)
-        .filter(seq -> positions(seq) != UNKNOWN)
-        .map(seq -> ring.getLong(slot(seq)))
-        .toArray();
+    long first = lastSeq + 1;
+    while (first - 1 > after && ring.positions(first - 1) != UNKNOWN) {
+      first--;
+    }
+    return LongStream.rangeClosed(first, lastSeq).map(ring::fingerprint).toArray();
   }
 
   /** The outcome that the number alone settles, or null if it is the next one. */
@@ -75,16 +74,20 @@ final class WriterHistory {
     if (seq > lastSeq) {
       return refuse(Reason.SKIPPED_NUMBER, seq, "skips a number");
     }
-    if (seq < 1 || seq <= lastSeq - kept || positions(seq) == UNKNOWN) {
+    if (seq < 1 || seq <= lastSeq - kept || ring.positions(seq) == UNKNOWN) {
       return refuse(Reason.NUMBER_TOO_OLD, seq, "is too old to check against what was saved");
     }
-    if (ring.getLong(slot(seq)) != claim.fingerprint()) {
+    if (ring.fingerprint(seq) != claim.fingerprint()) {
       return refuse(Reason.REUSED_NUMBER, seq, "was already used for other changes");
     }
-    long packed = positions(seq);
+    long packed = ring.positions(seq);
     int count = (int) (packed & ((1 << COUNT_BITS) - 1));
-    return new Outcome.Saved(
-        new Receipt(packed >>> COUNT_BITS, count, faults.getOrDefault(seq, List.of())));
+    return new Outcome.Saved(new Receipt(packed >>> COUNT_BITS, count, faultsOf(seq)));
+  }
+
+  private List<Receipt.Fault> faultsOf(long seq) {
+    byte[] bytes = faults.get(seq);
+    return bytes == null ? List.of() : new Decoder(bytes).list(Receipt.Fault::decode);
   }
 
   private Outcome refuse(Reason reason, long seq, String problem) {
@@ -94,31 +97,37 @@ final class WriterHistory {
 
   /** Records the next write. */
   void add(long fingerprint, Receipt receipt, long nowMillis) {
-    int slot = slot(++lastSeq);
-    if (shared || slot == ring.capacity()) {
-      int bytes = Math.min(2 * usedBytes(), WRITE_BYTES * kept);
-      ring = ByteBuffer.wrap(Arrays.copyOf(ring.array(), bytes));
-      shared = false;
-    }
-    ring.putLong(slot, fingerprint);
-    ring.putLong(slot + Long.BYTES, receipt.after() << COUNT_BITS | receipt.count());
-    faults.remove(lastSeq - kept);
-    if (!receipt.faults().isEmpty()) {
-      faults.put(lastSeq, receipt.faults());
-    }
+    ring.put(++lastSeq, fingerprint, receipt.after() << COUNT_BITS | receipt.count());
+    dropFaults(lastSeq - kept);
+    keepFaults(lastSeq, receipt.faults());
     usedAtMillis = nowMillis;
   }
 
-  private int slot(long seq) {
-    return WRITE_BYTES * (int) ((seq - 1) % kept);
+  private void keepFaults(long seq, List<Receipt.Fault> list) {
+    if (!list.isEmpty()) {
+      byte[] bytes = new Encoder().list(list, Receipt.Fault::encode).toBytes();
+      faults.put(seq, bytes);
+      faultBytes += FAULTS_OVERHEAD_BYTES + bytes.length;
+    }
   }
 
-  private long positions(long seq) {
-    return ring.getLong(slot(seq) + Long.BYTES);
+  private void dropFaults(long seq) {
+    byte[] bytes = faults.remove(seq);
+    faultBytes -= bytes == null ? 0 : FAULTS_OVERHEAD_BYTES + bytes.length;
   }
 
-  private int usedBytes() {
-    return WRITE_BYTES * (int) Math.min(lastSeq, kept);
+  /** The heap that its faults take, by a count that is the same on every member. */
+  long faultBytes() {
+    return faultBytes;
+  }
+
+  /** Forgets the oldest writes with faults until the rest fit. A retry of one is then refused. */
+  void trimFaults(long mostBytes) {
+    while (faultBytes > mostBytes) {
+      long seq = faults.firstKey();
+      ring.put(seq, UNKNOWN, UNKNOWN);
+      dropFaults(seq);
+    }
   }
 
   long lastSeq() {
@@ -131,20 +140,17 @@ final class WriterHistory {
 
   void encode(Rope.Builder rope) {
     Encoder out = rope.encoder().varint(usedAtMillis).varint(lastSeq);
-    rope.share(ring.array(), usedBytes());
-    shared = true;
-    out.list(
-        faults.entrySet(),
-        (entry, to) -> to.varint(entry.getKey()).list(entry.getValue(), Receipt.Fault::encode));
+    ring.encode(rope, lastSeq);
+    out.list(faults.entrySet(), (entry, to) -> to.varint(entry.getKey()).raw(entry.getValue()));
   }
 
   static WriterHistory decode(Decoder in, int kept) {
     var history = new WriterHistory(kept, in.varint());
     history.lastSeq = in.varint();
     Decoder.require(history.lastSeq >= 0, "negative write number");
-    history.ring = ByteBuffer.wrap(in.raw(history.usedBytes()));
+    history.ring.decode(in, history.lastSeq);
     for (int left = in.count(); left > 0; left--) {
-      history.faults.put(in.varint(), in.list(Receipt.Fault::decode));
+      history.keepFaults(in.varint(), in.list(Receipt.Fault::decode));
     }
     return history;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +26,23 @@ final class Writers {
   static final int GENERATED_CAP = 20_000;
   static final Duration GENERATED_LIFE = Duration.ofHours(24);
 
+  /** For all writers together, as each write that is remembered may have had 8,192 faults. */
+  static final long FAULT_BYTES = 32L << 20;
+
   private final Map<String, WriterHistory> named = new LinkedHashMap<>();
 
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, WriterHistory> generated = new LinkedHashMap<>();
 
   private long opened;
+  private long faultBytes;
 
   /** Of the entry that is being applied. */
   private long nowMillis;
 
   String open(UUID logId, long drawn, long nowMillis) {
     if (generated.size() >= GENERATED_CAP) {
-      generated.pollFirstEntry();
+      forgetIdlest();
     }
     String id =
         GENERATED_PREFIX
@@ -53,8 +58,12 @@ final class Writers {
     this.nowMillis = nowMillis;
     long before = nowMillis - GENERATED_LIFE.toMillis();
     while (!generated.isEmpty() && generated.firstEntry().getValue().usedAtMillis() < before) {
-      generated.pollFirstEntry();
+      forgetIdlest();
     }
+  }
+
+  private void forgetIdlest() {
+    faultBytes -= generated.pollFirstEntry().getValue().faultBytes();
   }
 
   long lastSeq(String writer) {
@@ -100,7 +109,28 @@ final class Writers {
     } else {
       history = named.computeIfAbsent(claim.writer(), _ -> new WriterHistory(KEPT, nowMillis));
     }
+    faultBytes -= history.faultBytes();
     history.add(claim.fingerprint(), receipt, nowMillis);
+    faultBytes += history.faultBytes();
+    if (faultBytes > FAULT_BYTES) {
+      trimFaults();
+    }
+  }
+
+  /** Takes from the writers that have the most, until an eighth of the room is free. */
+  private void trimFaults() {
+    List<WriterHistory> holders = all().filter(history -> history.faultBytes() > 0).toList();
+    for (long each = FAULT_BYTES; faultBytes > FAULT_BYTES / 8 * 7; each = each * 7 / 8) {
+      for (WriterHistory history : holders) {
+        faultBytes -= history.faultBytes();
+        history.trimFaults(each);
+        faultBytes += history.faultBytes();
+      }
+    }
+  }
+
+  private Stream<WriterHistory> all() {
+    return Stream.concat(named.values().stream(), generated.values().stream());
   }
 
   /** Each named writer's cursor, with at most this many fingerprints. */
@@ -116,7 +146,9 @@ final class Writers {
 
   /** Takes a named writer over from a former log, whatever the cap. */
   void seed(Cursors.Writer from, long nowMillis) {
-    named.put(from.name(), WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis));
+    WriterHistory former =
+        named.put(from.name(), WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis));
+    faultBytes -= former == null ? 0 : former.faultBytes();
   }
 
   void encode(Rope.Builder rope) {
@@ -139,6 +171,7 @@ final class Writers {
     for (int left = in.count(); left > 0; left--) {
       writers.generated.put(in.string(), WriterHistory.decode(in, Submission.NUMBERS_KEPT));
     }
+    writers.faultBytes = writers.all().mapToLong(WriterHistory::faultBytes).sum();
     return writers;
   }
 }

@@ -128,7 +128,8 @@ public final class Member implements Peers.Local {
         problem(),
         consensus.sick(),
         keeper.intact(),
-        consensus.spareBytes());
+        consensus.spareBytes(),
+        consensus.cutBytes());
   }
 
   @Override

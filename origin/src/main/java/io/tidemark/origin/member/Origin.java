@@ -116,7 +116,7 @@ public final class Origin {
     proposer = new CommandSender(consensus::propose, loops.threads);
     versions = new OriginVersions(state, proposer, tables, bulk, peers, loops.control);
     var room =
-        new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::spareBytes);
+        new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     cutter =
         new SnapshotCutter(versions, feed, tableChunks(), room, loops.control, settings.control);
   }

@@ -61,8 +61,17 @@ public final class WriterQueues {
 
   private static final long WRITER_QUEUE_BYTES = Limits.WRITE_BYTES;
 
-  /** The heap that all writes may take between their arrival and their outcome. */
-  private static final long HEAP_BYTES = 192L << 20;
+  /**
+   * Writes may take this part of the heap between their arrival and their outcome. Their checks,
+   * entries and tables take several times as much again, and a collector that falls behind stops
+   * every thread.
+   */
+  private static final int HEAP_DIVISOR = 12;
+
+  /** Room for the largest write. */
+  private static final long LEAST_HEAP_BYTES = 84L << 20;
+
+  private static final long MOST_HEAP_BYTES = 192L << 20;
 
   private static final int HEAP_BYTES_PER_WRITE = 1 << 10;
 
@@ -157,7 +166,7 @@ public final class WriterQueues {
   /** What is to be noted of outcomes. That can wait for whoever next takes the lock. */
   private final ConcurrentLinkedQueue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
 
-  private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES);
+  private final MemoryBudget memory;
   private int slowChecks;
   private boolean lookScheduled;
   private boolean trimScheduled;
@@ -173,6 +182,19 @@ public final class WriterQueues {
       TableChecks tables,
       Applied applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
+    this(clock, loop, workers, tables, applied, proposer, Runtime.getRuntime().maxMemory());
+  }
+
+  WriterQueues(
+      Clock clock,
+      Loop loop,
+      Executor workers,
+      TableChecks tables,
+      Applied applied,
+      Function<Proposal, CompletableFuture<Outcome>> proposer,
+      long heapBytes) {
+    this.memory =
+        new MemoryBudget(Math.clamp(heapBytes / HEAP_DIVISOR, LEAST_HEAP_BYTES, MOST_HEAP_BYTES));
     this.clock = clock;
     this.loop = loop;
     this.workers = workers;

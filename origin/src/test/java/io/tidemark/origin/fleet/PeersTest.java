@@ -72,7 +72,8 @@ class PeersTest {
           "",
           Map.of(),
           stored,
-          equals(c) ? 1 : equals(a) ? 300 : 20);
+          equals(c) ? 1 : equals(a) ? 300 : 20,
+          0);
     }
 
     @Override
@@ -159,7 +160,7 @@ class PeersTest {
             new Gossip.Reports(List.of(report("x"), report("y"))),
             new Gossip.Stands(
                 new OriginStanding(
-                    OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE), 7)),
+                    OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE), 7, 9)),
             new Gossip.AskDigest(1, 50),
             new Gossip.Digested(RIGHT));
     int refused = 0;

@@ -3,9 +3,12 @@ package io.tidemark.origin.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tidemark.api.write.Receipt;
+import io.tidemark.api.write.Submission;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Rope;
+import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -41,6 +44,57 @@ class ManyWritersTest {
     Rope state = member.ledger.capture();
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(state.length() / 4);
     assertThat(state.length()).isGreaterThan(16_000_000);
+  }
+
+  private static Proposal.Save faulty(String writer, long seq, List<Receipt.Fault> faults) {
+    return new Proposal.Save(new Claim.Numbered(writer, seq, seq), List.of(), true, faults);
+  }
+
+  @Test
+  void theWritersWithTheMostFaultsLoseTheirOldestAndARetryOfThoseIsRefused() {
+    List<Receipt.Fault> most =
+        IntStream.range(0, Submission.MAX_PARTS)
+            .mapToObj(part -> new Receipt.Fault(part, 0, RowEditor.Outcome.NOT_A_NUMBER))
+            .toList();
+    Proposal modest = faulty("modest", 1, most.subList(0, 2));
+    List<Outcome> modestAnswer = member.apply(modest);
+    var restarted = new TestLedger();
+    List<Outcome> lastAnswer = List.of();
+    for (int seq = 1; seq <= 700; seq++) {
+      if (seq == 400) {
+        restarted.ledger.restore(member.ledger.snapshot());
+      }
+      for (String writer : List.of("a", "b")) {
+        lastAnswer = member.apply(faulty(writer, seq, most));
+        if (seq >= 400) {
+          restarted.apply(faulty(writer, seq, most));
+        }
+      }
+    }
+
+    assertThat(member.ledger.capture().length()).isLessThan((int) Writers.FAULT_BYTES + 100_000);
+    assertThat(member.apply(modest)).isEqualTo(modestAnswer);
+    assertThat(member.apply(faulty("b", 700, most))).isEqualTo(lastAnswer);
+    assertThat(member.apply(faulty("b", 1, most)).getFirst())
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.NUMBER_TOO_OLD));
+    for (int seq = 1; seq <= 700; seq += 7) {
+      Proposal retry = faulty("a", seq, List.of());
+      assertThat(restarted.apply(retry)).isEqualTo(member.apply(retry));
+    }
+  }
+
+  @Test
+  void aWriteAfterASnapshotCopiesLittleOfItsWritersHistory() {
+    var history = WriterHistory.seeded(Writers.KEPT, Writers.KEPT, new long[Writers.KEPT], 0);
+    var receipt = new Receipt(0, 1, List.of());
+    history.add(1, receipt, 0);
+    history.encode(new Rope.Builder());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    history.add(2, receipt, 0);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(4000);
   }
 
   @Test

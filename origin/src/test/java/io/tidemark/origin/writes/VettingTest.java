@@ -56,7 +56,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private final List<Change> log = new ArrayList<>();
   private final Set<Claim> spent = new HashSet<>();
   private final WriterQueues queues =
-      new WriterQueues(this, this, slowChecks::add, this, this, this::propose);
+      new WriterQueues(this, this, slowChecks::add, this, this, this::propose, 4L << 30);
   private Runnable beforeView = () -> {};
   private final Map<String, Long> numbers = new HashMap<>();
   private final Set<Claim> early = new HashSet<>();
@@ -421,6 +421,19 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
+  void aLeaderWithASmallHeapTakesTheLargestWriteAloneAndSmallOnesBesideIt() {
+    load();
+    var small = new WriterQueues(this, this, slowChecks::add, this, this, this::propose, 1L << 29);
+    Change[] most = new Change[Limits.WRITE_CHANGES];
+    Arrays.fill(most, Change.delete("k".repeat(Limits.WRITE_BYTES / most.length - 8)));
+    IntStream.range(0, 3).forEach(i -> small.submit(write("w" + i, most)));
+    small.submit(write("small", COUNT));
+    runAll();
+
+    assertThat(verdictsAfter(0)).containsExactly(Reason.BUSY, Reason.BUSY, null, null);
+  }
+
+  @Test
   void aBugInTheCheckIsNotTakenForABusyTable() {
     load();
     beforeView =
@@ -505,6 +518,15 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     verdicts(write(set("wider", "v".repeat(3 << 20))));
 
     assertThat(verdictsAfter(0)).containsExactly(Reason.TABLE_BEHIND, Reason.ROW_TOO_LARGE);
+  }
+
+  @Test
+  @ExpectedToFail("with no table, nothing tells this from a write that would overfill its row")
+  void whileTheTableLoadsNewTagsThatFitAreSaved() {
+    verdicts(write(set("small", "v")));
+    pass(Duration.ofMillis(50));
+
+    assertThat(verdictsAfter(0)).hasSize(1).containsOnlyNulls();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.tidemark.simkit.Simulation;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,25 @@ class DiskRoomStoriesTest {
       SimDisk disk = origin.host.disk();
       disk.capacity(disk.usedBytes() + bytes);
     }
+  }
+
+  @Test
+  void aSnapshotIsNotSentToAMajorityThatIsBelowItsReserve() throws Exception {
+    fleet.start();
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+    publishSixMegabytes();
+    leaveFree(900 << 10);
+    sim.runFor(ofSeconds(2));
+
+    SimDisk disk = fleet.origins().getLast().host.disk();
+    var leastFree = new AtomicLong(Long.MAX_VALUE);
+    long capacity = disk.usedBytes() + disk.freeBytes();
+    sim.afterEachEvent(() -> leastFree.accumulateAndGet(capacity - disk.usedBytes(), Math::min));
+
+    cutAtTheFirstOrigin();
+    sim.runFor(ofSeconds(5));
+
+    assertThat(leastFree.get()).as("what is left for the journal").isGreaterThan(400 << 10);
   }
 
   @Test

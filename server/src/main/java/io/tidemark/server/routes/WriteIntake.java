@@ -6,11 +6,12 @@ import io.tidemark.core.Write;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Takes writes in. Each counts against its port's memory as it is once parsed, which can be 50
@@ -25,8 +26,7 @@ public final class WriteIntake {
   /** What the objects of a parsed change or part take, besides its bytes. */
   private static final long ITEM_BYTES = 160;
 
-  /** Such a body never comes on a connection's loop, so it may wait for its turn. */
-  private static final int LARGE_BYTES = 1 << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   /** The rest lasts this many times as long as the refused write took to parse. */
   private static final int REST_FACTOR = 8;
@@ -36,17 +36,26 @@ public final class WriteIntake {
 
   private final Function<Proposal.Save, CompletableFuture<Outcome>> saver;
   private final LongSupplier clock;
-  private final Semaphore parsing = new Semaphore(1, true);
-  private volatile long restUntilNanos;
+  private final LargeWrites large;
 
   public WriteIntake(Function<Proposal.Save, CompletableFuture<Outcome>> saver) {
-    this(saver, System::nanoTime);
+    this(saver, System::nanoTime, PATIENCE);
   }
 
-  WriteIntake(Function<Proposal.Save, CompletableFuture<Outcome>> saver, LongSupplier clock) {
+  WriteIntake(
+      Function<Proposal.Save, CompletableFuture<Outcome>> saver,
+      LongSupplier clock,
+      Duration patience) {
     this.saver = saver;
     this.clock = clock;
-    restUntilNanos = clock.getAsLong();
+    this.large = new LargeWrites(clock, patience);
+  }
+
+  /** Throws if a body of this size would be refused now, so that it need not be kept. */
+  void requireRoom(long bodyBytes) {
+    if (bodyBytes >= LargeWrites.LARGE_BYTES && large.isFull()) {
+      throw WriteRoutes.error(Router.BUSY);
+    }
   }
 
   /**
@@ -56,39 +65,47 @@ public final class WriteIntake {
    */
   CompletableFuture<Outcome> submit(
       byte[] body, boolean json, LongConsumer hold, Function<byte[], Proposal.Save> parser) {
-    long most = mostBytes(body, json);
-    hold.accept(most);
-    Function<byte[], CompletableFuture<Outcome>> take =
-        parser.andThen(save -> {
-          int items = Write.count(save.parts()) + save.parts().size();
-          hold.accept(Math.min(0, save.weight() + ITEM_BYTES * items - most));
-          return saver.apply(save);
-        });
-    return body.length < LARGE_BYTES ? take.apply(body) : inTurn(body, take);
+    Supplier<Proposal.Save> parse =
+        () -> {
+          long most = mostBytes(body, json);
+          hold.accept(most);
+          Proposal.Save save = parser.apply(body);
+          hold.accept(Math.min(0, parsedBytes(save) - most));
+          return save;
+        };
+    return body.length < LargeWrites.LARGE_BYTES
+        ? saver.apply(parse.get())
+        : inTurn(body.length, parse);
   }
 
   /**
    * Large writes that are parsed only to be refused would take the cores from those that could be
-   * saved. So they are parsed one at a time, and after a refusal not at all for a while.
+   * saved. So after a refusal none is parsed for a while.
    */
-  private CompletableFuture<Outcome> inTurn(
-      byte[] body, Function<byte[], CompletableFuture<Outcome>> take) {
-    parsing.acquireUninterruptibly();
+  private CompletableFuture<Outcome> inTurn(int bodyBytes, Supplier<Proposal.Save> parse) {
+    if (!large.awaitTurn(bodyBytes)) {
+      return CompletableFuture.completedFuture(Router.BUSY);
+    }
     try {
       long began = clock.getAsLong();
-      if (began - restUntilNanos < 0) {
-        return CompletableFuture.completedFuture(Router.BUSY);
-      }
-      CompletableFuture<Outcome> outcome = take.apply(body);
+      Proposal.Save save = parse.get();
+      long bytes = parsedBytes(save);
+      CompletableFuture<Outcome> outcome = saver.apply(save);
       long restNanos = Math.min(REST_FACTOR * (clock.getAsLong() - began), MOST_REST_NANOS);
+      large.addUnderWay(bytes);
       return outcome.whenComplete((ended, _) -> {
         if (Router.BUSY.equals(ended) || Router.UNKNOWN.equals(ended)) {
-          restUntilNanos = clock.getAsLong() + restNanos;
+          large.rest(restNanos);
         }
+        large.addUnderWay(-bytes);
       });
     } finally {
-      parsing.release();
+      large.endTurn();
     }
+  }
+
+  private static long parsedBytes(Proposal.Save save) {
+    return save.weight() + ITEM_BYTES * (Write.count(save.parts()) + save.parts().size());
   }
 
   /** The most that parsing this body can take. */

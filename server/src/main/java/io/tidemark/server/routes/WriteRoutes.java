@@ -104,8 +104,8 @@ public final class WriteRoutes {
             Permission.WRITE,
             request -> {
               String type = request.header("Content-Type");
-              return withLeader(
-                  kind.answer(type, request.bytes(bodyBytes(path, type)), request::hold).get());
+              byte[] body = request.bytes(bodyBytes(path, type), intake::requireRoom);
+              return withLeader(kind.answer(type, body, request::hold).get());
             }));
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
     server.get(

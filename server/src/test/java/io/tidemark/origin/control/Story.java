@@ -151,7 +151,7 @@ public final class Story implements Clock {
         () -> head,
         name ->
             new OriginStanding(
-                Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of(), 0),
+                Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of(), 0, 0),
         () -> sources,
         List::of,
         () -> null,

@@ -1,6 +1,7 @@
 package io.tidemark.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -14,9 +15,11 @@ import io.tidemark.net.MemoryBudget;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Outcome;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +30,7 @@ class WriteIntakeTest {
   private final AtomicLong nanos = new AtomicLong();
   private Outcome answer = TAKEN;
   private final WriteIntake intake =
-      new WriteIntake(_ -> CompletableFuture.completedFuture(answer), nanos::get);
+      new WriteIntake(_ -> CompletableFuture.completedFuture(answer), nanos::get, Duration.ZERO);
 
   private static byte[] deletes(int count) {
     String changes =
@@ -86,6 +89,57 @@ class WriteIntakeTest {
     assertThat(submit(deletes(1))).isEqualTo(TAKEN);
     nanos.addAndGet(1_000_000_000);
     assertThat(submit(LARGE)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void largeWritesGoOneAfterAnotherAndPastAShortLineAreRefusedUnread() throws Exception {
+    var underWay = new LinkedBlockingQueue<CompletableFuture<Outcome>>();
+    var slow =
+        new WriteIntake(
+            _ -> {
+              var outcome = new CompletableFuture<Outcome>();
+              underWay.add(outcome);
+              return outcome;
+            },
+            nanos::get,
+            Duration.ofMinutes(1));
+    var answers = new LinkedBlockingQueue<Outcome>();
+    Runnable write =
+        () -> slow.submit(LARGE, true, _ -> {}, WriteBody::fromJson).thenAccept(answers::add);
+    write.run();
+    slow.requireRoom(LARGE.length);
+    // Seven of these bodies fill the line.
+    for (int i = 0; i < 10; i++) {
+      Thread.startVirtualThread(write);
+    }
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(answers.poll(20, SECONDS)).isEqualTo(Router.BUSY);
+    }
+    assertThat(underWay).hasSize(1);
+    assertThatThrownBy(() -> slow.requireRoom(LARGE.length)).isInstanceOf(ApiException.class);
+    slow.requireRoom(1000);
+    slow.submit(deletes(1), true, _ -> {}, WriteBody::fromJson);
+    assertThat(underWay).hasSize(2);
+
+    for (int i = 0; i < 9; i++) {
+      underWay.poll(20, SECONDS).complete(TAKEN);
+    }
+    for (int i = 0; i < 8; i++) {
+      assertThat(answers.poll(20, SECONDS)).isEqualTo(TAKEN);
+    }
+    slow.requireRoom(LARGE.length);
+  }
+
+  @Test
+  void aLargeWriteWaitsOnlySoLongAndOneThatIsMalformedKeepsNoTurn() {
+    var stuck = new WriteIntake(_ -> new CompletableFuture<>(), nanos::get, Duration.ofMillis(10));
+    assertThatThrownBy(() -> stuck.submit(new byte[2 << 20], true, _ -> {}, WriteBody::fromJson))
+        .isInstanceOf(RuntimeException.class);
+
+    assertThat(stuck.submit(LARGE, true, _ -> {}, WriteBody::fromJson)).isNotDone();
+    assertThat(stuck.submit(LARGE, true, _ -> {}, _ -> fail("it was parsed")))
+        .isCompletedWithValue(Router.BUSY);
   }
 
   @Test

@@ -10,12 +10,12 @@
 
 **That ended the collapse, but feeding all took 30 to 50 s.** A profile put handshakes at about a fifth of the core, and sending at most of the rest. Two more causes:
 
-- Each early child lacked up to 2 MiB, and was sent all that it had room for, in frames of its own. The turnstile's rounds waited behind that: in one run three children came in during 8 s. A `Backlog` now sends such children a frame each in turn, and gives way after every megabyte. With that alone, all were fed 19 s after the last arrived, in one run.
+- Each early child lacked up to 2 MiB, and was sent all that it had room for, in frames of its own. The turnstile's rounds waited behind that: in one run nine children came in during 8 s. A `Backlog` now sends such children a frame each in turn, and gives way after every megabyte. With that alone, all were fed 19 s after the last arrived, in one run.
 - A round let in four callers however long it took, and one if it was 200 ms late. So the children that were in kept the others out. A round now lets in one more for each 10 ms that the last was late, up to 48.
 
-With both, the script held in two runs of two, with 99% fed 15 to 20 s after the last arrived, on a heavily loaded machine. The core is full throughout, so a much slower one would still miss the 20 s.
+With both, the script held in three runs of three, with 99% fed about 15 to 20 s after the last arrived, on a heavily loaded machine. The core is full throughout, so a much slower one would still miss the 20 s.
 
-**Tried and dropped.** With the turnstile but accepting at nice 10, one run had 3,298 connections dropped as silent; on the new loop, none. Twelve callers a round and a second of lateness fed about 1,870 where four fed 1,540 to 1,730, but 1,399 connections were dropped as silent. Later, falling back to one caller after a round 200 ms late failed three runs of five, and to four after 500 ms one of three: the frames make those rounds late, not the handshakes.
+**Tried and dropped.** With the turnstile but accepting at nice 10, one run had 3,298 connections dropped as silent; on the new loop, none. Twelve callers a round and a second of lateness fed about 1,870 where four fed 1,540 to 1,730, but 1,399 connections were dropped as silent. Later, falling back to one caller after a round 200 ms late failed three runs of six, and to four after 500 ms one of three: the frames make those rounds late, not the handshakes.
 
 **Test.** `BacklogTest`, `TurnstileTest`, and `TransportTest.socketsThatTakeLongToReadLeaveTasksTheirShareOfTheLoop`, which fails without the longer turns. The script's control, 25 children a second, holds.
 

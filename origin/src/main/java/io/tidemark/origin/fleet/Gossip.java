@@ -15,6 +15,12 @@ record Gossip(String from, Body body) {
 
   record Reports(List<Report> reports) implements Body {}
 
+  /** Reports from a third origin that the receiver does not hear. They go no further. */
+  record PassedOn(Reports reports) implements Body {}
+
+  /** The origins whose frames reach the sender. */
+  record Hears(List<String> origins) implements Body {}
+
   record Stands(OriginStanding standing) implements Body {}
 
   /** Asks for a {@link Digested}, which comes only if the peer has that state's digest. */
@@ -29,6 +35,8 @@ record Gossip(String from, Body body) {
       case Stands m -> m.standing().encode(out.u8(1));
       case AskDigest m -> out.u8(2).varint(m.version()).varint(m.position());
       case Digested m -> m.digest().encode(out.u8(3));
+      case PassedOn m -> out.u8(4).list(m.reports().reports(), Report::encode);
+      case Hears m -> out.u8(5).list(m.origins(), (name, to) -> to.string(name));
     }
     return out.toBytes();
   }
@@ -44,6 +52,8 @@ record Gossip(String from, Body body) {
       case 1 -> new Stands(OriginStanding.decode(in));
       case 2 -> new AskDigest(in.varint(), in.varint());
       case 3 -> new Digested(StateDigest.decode(in));
+      case 4 -> new PassedOn(new Reports(in.list(Report::decode)));
+      case 5 -> new Hears(in.list(Decoder::string));
       default -> throw new MalformedException("unknown control frame");
     };
   }

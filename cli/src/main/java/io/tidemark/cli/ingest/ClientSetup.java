@@ -95,6 +95,8 @@ final class ClientSetup {
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
     properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+    // With a rack it would read a follower, which may have compacted more than the leader has.
+    properties.remove(ConsumerConfig.CLIENT_RACK_CONFIG);
     return properties;
   }
 

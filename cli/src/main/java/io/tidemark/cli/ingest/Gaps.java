@@ -4,15 +4,22 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Accounts for the offsets that the consumer passed without handing out a record. Those that are
- * still in Kafka's log belong to transactions: their markers, and records that were aborted. Any
- * other was dropped by compaction, and may have held a change. The topic's settings cannot tell the
- * two apart, as they may have changed since.
+ * Accounts for the offsets that the consumer passed without handing out a record. Those that the
+ * leader still has must be markers of transactions, or records that were aborted. Any that it lacks
+ * was dropped by compaction, and may have held a change. The topic's settings cannot tell the two
+ * apart, as they may have changed since.
  */
 final class Gaps {
   record Range(long first, long last) {}
@@ -22,9 +29,16 @@ final class Gaps {
 
   private Gaps() {}
 
-  /** The offsets above {@code after}, up to {@code through}, that Kafka has dropped, in order. */
+  /**
+   * The offsets above {@code after}, up to {@code through}, that Kafka has dropped, in order.
+   *
+   * @param leader as {@link Leader#fetch}
+   */
   static Deque<Range> dropped(
-      Leader leader, long after, List<ConsumerRecord<byte[], byte[]>> records, long through) {
+      LongFunction<@Nullable PartitionData> leader,
+      long after,
+      List<ConsumerRecord<byte[], byte[]>> records,
+      long through) {
     var gaps = new Gaps();
     var seen = new ArrayList<>(records.stream().map(ConsumerRecord::offset).toList());
     seen.add(through + 1);
@@ -36,7 +50,7 @@ final class Gaps {
       next = Math.max(next, offset + 1);
     }
     while (!gaps.open.isEmpty()) {
-      Records stored = leader.fetch(gaps.open.getFirst().first);
+      PartitionData stored = leader.apply(gaps.open.getFirst().first);
       if (stored != null) {
         gaps.explain(stored);
       }
@@ -44,12 +58,26 @@ final class Gaps {
     return gaps.dropped;
   }
 
-  private void explain(Records stored) {
+  private void explain(PartitionData stored) {
     Range before = open.getFirst();
-    for (var batch : stored.batches()) {
+    var aborted =
+        new ArrayList<>(Objects.requireNonNullElse(stored.abortedTransactions(), List.of()));
+    for (var batch : FetchResponse.recordsOrFail(stored).batches()) {
+      Predicate<AbortedTransaction> covers =
+          each ->
+              each.producerId() == batch.producerId() && each.firstOffset() <= batch.lastOffset();
+      boolean hidden =
+          batch.isControlBatch() || (batch.isTransactional() && aborted.stream().anyMatch(covers));
+      if (batch.isControlBatch()) {
+        aborted.removeIf(covers);
+      }
       for (var record : batch) {
         dropBefore(record.offset());
-        takeBefore(record.offset() + 1);
+        if (!takeBefore(record.offset() + 1).isEmpty() && !hidden) {
+          throw new NotLeaderOrFollowerException(
+              "the consumer read a replica that lacks offset %d, which the leader has"
+                  .formatted(record.offset()));
+        }
       }
       // Compaction keeps a batch's last offset, even where it leaves no record in it.
       dropBefore(batch.nextOffset());

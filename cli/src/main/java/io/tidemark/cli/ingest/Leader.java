@@ -16,6 +16,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -24,7 +25,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -146,13 +146,15 @@ record Leader(
   }
 
   /**
-   * The log as it is stored from an offset on, with the markers of transactions and their aborted
-   * records. Null if a quota held the answer back.
+   * The log as it is stored from an offset on, with the markers of transactions, their aborted
+   * records and a list of those. Null if a quota held the answer back.
    */
-  @Nullable Records fetch(long offset) {
+  @Nullable PartitionData fetch(long offset) {
     var from = new FetchRequest.PartitionData(topicId, offset, -1, FETCH_BYTES, Optional.of(epoch));
     short version = topicId.equals(Uuid.ZERO_UUID) ? FETCH_BY_NAME : ApiKeys.FETCH.latestVersion();
-    var request = FetchRequest.Builder.forConsumer(version, 0, 0, Map.of(id, from));
+    var request =
+        FetchRequest.Builder.forConsumer(version, 0, 0, Map.of(id, from))
+            .isolationLevel(IsolationLevel.READ_COMMITTED);
     FetchResponse answer = Topic.await(brokers.ask(node, request, FetchResponse.class));
     answer.error().maybeThrow();
     if (answer.data().responses().isEmpty()) {
@@ -164,6 +166,6 @@ record Leader(
       throw new NotLeaderOrFollowerException("the leader of " + id + " lacks offset " + offset);
     }
     error.maybeThrow();
-    return FetchResponse.recordsOrFail(partition);
+    return partition;
   }
 }

@@ -117,7 +117,7 @@ final class Partition {
     long through = offset;
     long bytes = 0;
     Deque<Gaps.Range> dropped =
-        Gaps.dropped(leader, offset, records, next == null ? offset : next.offset() - 1);
+        Gaps.dropped(leader::fetch, offset, records, next == null ? offset : next.offset() - 1);
     if (!dropped.isEmpty()) {
       feed.maySkip(id, dropped.getFirst().first(), dropped.getFirst().last(), ", by compaction");
     }

@@ -8,6 +8,6 @@
 
 **Fix.** Work that touches no disk has threads of its own (`Env.computers`): unpacking chunks and sealed log, learning codebooks, and giving memory back.
 
-**Test.** `HungWorkersTest` failed before the fix. The independent script broke before it and holds with it, as does its control.
+**Test.** `HungWorkersTest` failed before the fix. The independent script broke before it and holds with it, as does its control. A second one, in which such a subscriber did not adopt a restored log, holds too.
 
 **Cost.** One more pool for each loop, whose threads start only when they are needed.

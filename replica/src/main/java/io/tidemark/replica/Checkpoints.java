@@ -368,8 +368,9 @@ final class Checkpoints implements Keeper {
 
   @Override
   public List<Problem> problems() {
-    return problem.isEmpty()
+    String ofDisk = problem.isEmpty() ? lastServed.unsaved() : problem;
+    return ofDisk.isEmpty()
         ? Problem.Kind.TABLE.of(lastServed.problem())
-        : Problem.Kind.DISK.of(problem);
+        : Problem.Kind.DISK.of(ofDisk);
   }
 }

@@ -40,4 +40,9 @@ interface LastServed {
   default boolean took(Step step) {
     return false;
   }
+
+  /** Has a disk that missed a switch try again. Never fails, and waits only for a moment. */
+  default CompletableFuture<Void> saveIfMissed() {
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -433,6 +433,12 @@ public final class Replica {
     return running && table.loaded() && !parts.integrity().diverged();
   }
 
+  /** Gives the disk a last chance to note what is served, as the process may be about to end. */
+  CompletableFuture<Void> noteServed() {
+    return CompletableFuture.supplyAsync(keeper.lastServed()::saveIfMissed, parts.env().loop())
+        .thenCompose(saved -> saved);
+  }
+
   /** Stops, and closes the table. */
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(

@@ -31,7 +31,7 @@ final class ServedFile implements LastServed {
   /** How long a slow disk may hold up a switch. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private static final Duration RETRY = Duration.ofSeconds(10);
+  private static final Duration RETRY = Duration.ofSeconds(1);
 
   private final ReplicaParts parts;
   private final Env env;
@@ -45,6 +45,7 @@ final class ServedFile implements LastServed {
   private boolean spoilt;
   private boolean served;
   private boolean retrying;
+  private String unsaved = "";
 
   ServedFile(
       ReplicaParts parts,
@@ -205,8 +206,12 @@ final class ServedFile implements LastServed {
         saves
             .thenCompose(_ -> env.offload(() -> write(latest)))
             .handle((_, error) -> {
+              unsaved =
+                  error == null
+                      ? ""
+                      : "could not note the served version: " + Failures.describe(error);
               if (error != null && !retrying) {
-                log.debug("could not note the served version: {}", Failures.describe(error));
+                log.debug(unsaved);
                 retrying = true;
                 env.loop().schedule(env.jitter(RETRY), this::retry);
               }
@@ -216,7 +221,20 @@ final class ServedFile implements LastServed {
 
   private void retry() {
     retrying = false;
-    save();
+    var _ = saveIfMissed();
+  }
+
+  @Override
+  public CompletableFuture<Void> saveIfMissed() {
+    if (!unsaved.isEmpty()) {
+      save();
+    }
+    return saves.isDone() ? saves : patiently(saves);
+  }
+
+  /** Why a restart would not know of the last switch; empty if it would. */
+  String unsaved() {
+    return unsaved;
   }
 
   private ServedNote write(ServedNote latest) throws IOException {

@@ -99,11 +99,13 @@ public final class Subscription {
 
   /** Leaves the fleet's count, but stays current. */
   public CompletableFuture<Void> announceLeaving() {
-    return follower.announceLeaving();
+    return CompletableFuture.allOf(follower.announceLeaving(), replica.noteServed());
   }
 
   /** Leaves the fleet's count, and stops. */
   public CompletableFuture<Void> leave() {
-    return follower.leave().thenCompose(_ -> replica.close()).whenComplete((_, _) -> bulk.close());
+    return CompletableFuture.allOf(follower.leave(), replica.noteServed())
+        .thenCompose(_ -> replica.close())
+        .whenComplete((_, _) -> bulk.close());
   }
 }

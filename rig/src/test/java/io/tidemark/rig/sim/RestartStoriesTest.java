@@ -157,6 +157,28 @@ class RestartStoriesTest {
         .isFalse();
   }
 
+  @ParameterizedTest(name = "it stops cleanly: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRollbackThatTheDiskMissedIsNotedOnceItIsMended(boolean cleanly) {
+    takeVersion(2);
+    sim.runUntil(fleet::isSettled, ofSeconds(30));
+    sim.runFor(ofSeconds(2));
+    canary.host.disk().broken(true);
+    fleet.rollBack(true);
+    sim.runUntil(() -> canary.health().version() == 3, ofSeconds(60));
+    canary.host.disk().broken(false);
+    if (cleanly) {
+      sim.runUntil(canary.subscription().announceLeaving()::isDone, ofSeconds(5));
+    } else {
+      sim.runUntil(() -> canary.health().problems().isEmpty(), ofSeconds(60));
+    }
+    canary.host.kill();
+    restartCutOff();
+    assertThat(ready() && canary.health().version() == 2)
+        .as("it serves the undone build")
+        .isFalse();
+  }
+
   @Test
   void withItsLastVersionBeyondRebuildingItServesTheSoundOneBefore() {
     takeVersion(2);

@@ -20,6 +20,11 @@ public abstract class Action implements Callable<Integer> {
     return json || (parent != null && parent.userObject() instanceof Action above && above.json());
   }
 
+  /** Whether a flag is on the command line, and not taken from the environment. */
+  protected final boolean isGiven(String flag) {
+    return spec.commandLine().getParseResult().hasMatchedOption(flag);
+  }
+
   /** Standard output. */
   protected final PrintWriter out() {
     return spec.commandLine().getOut();

@@ -78,7 +78,8 @@ class WriteCommandTest {
   @Test
   void followingSavesWhatCameBeforeABadLine() throws IOException {
     long head = origin.head();
-    var outcome = write(DELETE + DELETE + "oops\n" + DELETE, "--follow");
+    Path feed = Files.writeString(dir.resolve("feed.jsonl"), DELETE + DELETE + "oops\n" + DELETE);
+    var outcome = origin.run("write", feed, "--follow");
 
     assertThat(outcome.err()).contains("line 3: ", "only the lines up to 2 were saved");
     assertThat(origin.head()).isEqualTo(head + 2);

@@ -91,8 +91,7 @@ final class EarlierRuns {
 
   /** Those that share a trait with the input, and any other that it mostly repeats. */
   List<Earlier> list() throws IOException {
-    var found = new ArrayList<Earlier>();
-    near.forEach(key -> found.addAll(read(key)));
+    var found = new ArrayList<>(near());
     var judged = new ArrayList<>(found.stream().map(Earlier::sketch).toList());
     for (long key : far) {
       for (Earlier run : read(key)) {
@@ -105,6 +104,11 @@ final class EarlierRuns {
       }
     }
     return found;
+  }
+
+  /** Those that share a trait with the input. */
+  List<Earlier> near() {
+    return near.stream().flatMap(key -> read(key).stream()).toList();
   }
 
   private List<Earlier> read(long key) {

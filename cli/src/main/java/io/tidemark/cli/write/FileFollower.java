@@ -27,12 +27,14 @@ final class FileFollower {
 
   private final Folder folder;
   private final Marker marker;
+  private final RunIndex runs;
   private final FeedProof proof;
   private final boolean again;
   private final Consumer<String> progress;
 
   FileFollower(
-      Path path, Marker marker, FeedProof proof, boolean again, Consumer<String> progress) {
+      Path path, Marker marker, RunIndex runs, FeedProof proof, boolean again, Consumer<String> progress) {
+    this.runs = runs;
     this.again = again;
     this.folder = new Folder(path);
     this.marker = marker;
@@ -43,15 +45,20 @@ final class FileFollower {
   /**
    * Ends only by throwing.
    *
-   * @param noneMissing the user's word that no rotated file has been removed unread so far
+   * @param resume the user's word that no rotated file has been removed unread so far, and that
+   *     lines which a run has saved are these
    */
-  void run(boolean noneMissing) throws IOException, InterruptedException {
+  void run(boolean resume) throws IOException, InterruptedException {
     Bookmark bookmark = marker.read();
     Place beginning = null;
-    for (boolean trusts = noneMissing; ; trusts = false) {
+    for (boolean trusts = resume; ; trusts = false) {
       try {
         String note = surePlace(bookmark);
-        Place place = note == null ? begin(bookmark, beginning) : Place.fromNote(note);
+        Place place = note == null ? begin(bookmark, beginning, resume) : Place.fromNote(note);
+        Place unsaved = pastRuns(place, resume);
+        if (!unsaved.equals(place)) {
+          marker.move(unsaved.toNote(), List.of());
+        }
         if (proof.start()) {
           progress.accept(
               "reads count the lag of this file from now on, until `tidemark sources retire %s`"
@@ -60,7 +67,7 @@ final class FileFollower {
         try (var tail =
             new Tail(
                 folder,
-                place,
+                unsaved,
                 (next, changes) -> marker.move(next.toNote(), changes),
                 progress,
                 System::nanoTime)) {
@@ -96,14 +103,19 @@ final class FileFollower {
     return sure.isEmpty() ? null : sure;
   }
 
-  private Place begin(Bookmark unknown, @Nullable Place beginning) throws IOException {
+  private Place pastRuns(Place place, boolean resume) throws IOException {
+    return again ? place : new Loaded(folder, runs, resume).skip(place);
+  }
+
+  private Place begin(Bookmark unknown, @Nullable Place beginning, boolean resume) throws IOException {
     if (!marker.isGone()) {
-      Place place = Tail.start(folder);
+      Place place = pastRuns(Tail.start(folder), resume);
       marker.move(place.toNote(), List.of());
       progress.accept(
-          "following %s from its first line%s"
+          "following %s from %s%s"
               .formatted(
                   folder.path,
+                  place.current().line() == 0 ? "its first line" : "line " + (place.current().line() + 1),
                   place.finished().isEmpty() ? "" : ", and none of the files rotated before"));
       return place;
     } else if (beginning == null || !marker.wentBack(unknown)) {

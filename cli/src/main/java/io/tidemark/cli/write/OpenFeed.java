@@ -160,7 +160,12 @@ final class OpenFeed implements Closeable {
       while (end > 0 && bytes[end - 1] != '\n') {
         end--;
       }
-      if (end > 0 || bytes.length < most) {
+      if (end > 0 && most > Sender.PIECE_BYTES) {
+        // A long line goes alone, as all that was read with it may be too much for one write.
+        int length = 0;
+        while (bytes[length++] != '\n') {}
+        return new Lines.Block(mark.line() + 1, Arrays.copyOf(bytes, length), length);
+      } else if (end > 0 || bytes.length < most) {
         return new Lines.Block(mark.line() + 1, bytes, end == 0 && ended ? bytes.length : end);
       }
     }

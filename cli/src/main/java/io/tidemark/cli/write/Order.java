@@ -18,6 +18,7 @@ enum Order implements Comparator<FeedFile> {
   TIMES;
 
   private static final Pattern NUMBER = Pattern.compile("\\d{1,5}");
+  private static final Pattern PADDED = Pattern.compile("0\\d{1,4}");
   private static final Pattern DATE = Pattern.compile("(19|20)\\d\\d.{2,}|\\d{10}");
 
   /** The order of names that these files, which follow each other, bear out; or else the times. */
@@ -28,6 +29,11 @@ enum Order implements Comparator<FeedFile> {
       }
     }
     return TIMES;
+  }
+
+  /** Whether the numbers may be hours, days or months, which start over. Those are padded. */
+  static boolean mayWrap(List<FeedFile> files) {
+    return files.stream().anyMatch(file -> PADDED.matcher(file.rank()).matches());
   }
 
   static boolean isLaterDate(FeedFile file, FeedFile than) {

@@ -33,17 +33,22 @@ record Piece(
     }
     // Before a bad line, the mark is at the end of the last good one.
     long lastLine = bad == null ? Long.MAX_VALUE : lines.isEmpty() ? 0 : lines.getLast().number();
+    return new Piece(
+        lines,
+        through(feed, mark, block, lastLine),
+        bad,
+        bad != null && block.bytes()[block.length() - 1] != '\n',
+        mark.offset() + block.bytes().length);
+  }
+
+  /** The mark after a line of the block that follows it, or after the whole block. */
+  static Mark through(OpenFeed feed, Mark mark, Lines.Block block, long lastLine)
+      throws IOException {
     long line = mark.line();
     int taken = 0;
     while (taken < block.length() && line < lastLine) {
       line += block.bytes()[taken++] == '\n' ? 1 : 0;
     }
-    Mark end = taken == 0 ? mark : feed.moved(mark, mark.offset() + taken, line);
-    return new Piece(
-        lines,
-        end,
-        bad,
-        bad != null && block.bytes()[block.length() - 1] != '\n',
-        mark.offset() + block.bytes().length);
+    return taken == 0 ? mark : feed.moved(mark, mark.offset() + taken, line);
   }
 }

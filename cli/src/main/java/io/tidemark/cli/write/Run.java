@@ -31,6 +31,11 @@ final class Run {
     RESUME
   }
 
+  /** Throws if the input must not be saved. */
+  interface Veto {
+    void check() throws IOException;
+  }
+
   private final Spool input;
   private final Function<String, Marker> markers;
   private final Relatives relatives;
@@ -71,8 +76,16 @@ final class Run {
 
   /** Saves what is left, and reports before it finishes: a kill in between then repeats nothing. */
   void save(Consumer<Sender> report) throws IOException, InterruptedException {
+    save(() -> {}, report);
+  }
+
+  /** The veto is asked before the run makes itself known to others, and again after. */
+  void save(Veto veto, Consumer<Sender> report) throws IOException, InterruptedException {
     try {
-      saveFrom(first(), report);
+      veto.check();
+      Bookmark first = first();
+      veto.check();
+      saveFrom(first, report);
     } catch (UnavailableException e) {
       throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
     }

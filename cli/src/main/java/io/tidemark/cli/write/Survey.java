@@ -21,6 +21,7 @@ final class Survey {
   private final OpenFeeds feeds;
   private final Folder.@Nullable Listing before;
   private final List<FeedFile> unknown;
+  private final boolean wraps;
 
   /** Every rotated file, the oldest first as far as is known. */
   private final List<FeedFile> all;
@@ -39,12 +40,14 @@ final class Survey {
     this.listing = listing;
     this.before = before;
     this.feeds = feeds;
-    this.unknown = Order.NAMES.sorted(listing.rotated());
+    this.wraps = Order.mayWrap(listing.rotated());
+    Order usual = wraps ? Order.TIMES : Order.NAMES;
+    this.unknown = usual.sorted(listing.rotated());
     for (Mark mark : place.finished()) {
       finished.add(byInode(mark));
     }
-    Order shown = Order.shownBy(known());
-    this.all = (shown == Order.TIMES ? Order.NAMES : shown).sorted(listing.rotated());
+    Order shown = shown();
+    this.all = (shown == Order.TIMES ? usual : shown).sorted(listing.rotated());
     for (Likeness likeness : List.<Likeness>of(this::hasItsTime, this::hasItsLines)) {
       for (int i = finished.size() - 1; i >= 0; i--) {
         Mark mark = place.marks().get(i);
@@ -90,9 +93,14 @@ final class Survey {
   /** Where this finished file would lie among the others, and before the current one. */
   private List<FeedFile> between(int index) {
     var files = new LinkedHashSet<>(between(index, all));
-    if (Order.shownBy(known()) == Order.TIMES) {
+    if (shown() == Order.TIMES) {
       // Nothing shows yet which way the numbers count.
       files.addAll(between(index, Order.TIMES.sorted(all)));
+      // Compressing may give a file a new time, but the older ones are compressed first.
+      if (all.stream()
+          .anyMatch(file -> !file.isPacked() && file.id().isSurely(place.current().file()))) {
+        unknown.stream().filter(FeedFile::isPacked).forEach(files::add);
+      }
     }
     return List.copyOf(files);
   }
@@ -158,6 +166,10 @@ final class Survey {
     return null;
   }
 
+  private Order shown() {
+    return wraps ? Order.TIMES : Order.shownBy(known());
+  }
+
   private List<FeedFile> known() {
     return finished.stream().map(Spot::file).filter(Objects::nonNull).toList();
   }
@@ -197,9 +209,9 @@ final class Survey {
   /** The current file, if it has been rotated, and those that came after it; the oldest first. */
   List<FeedFile> newer() throws IOException, Doubt {
     List<FeedFile> known = known();
-    Order shown = Order.shownBy(known);
+    Order shown = shown();
     List<FeedFile> newer = unknown.stream().filter(file -> isNewer(file, known, shown)).toList();
-    if (shown.ranks(newer)) {
+    if (wraps || shown.ranks(newer)) {
       return shown.sorted(newer);
     }
     // Copying a file back or touching it changes its time, and names can count either way.

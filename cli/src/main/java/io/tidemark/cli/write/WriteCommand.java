@@ -1,7 +1,5 @@
 package io.tidemark.cli.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.cli.Action;
@@ -11,8 +9,6 @@ import io.tidemark.client.Saved;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Encoder;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
@@ -26,9 +22,9 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,7 +82,7 @@ public final class WriteCommand extends Action {
   @Option(
       names = "--resume",
       description =
-          "The input is mended or has grown: go on after the lines that an earlier run has saved. With --follow: no rotated file was removed unread.")
+          "The input is mended or has grown: go on after the lines that an earlier run has saved. With --follow, also: no rotated file was removed unread.")
   boolean resume;
 
   @Option(
@@ -110,18 +106,7 @@ public final class WriteCommand extends Action {
     Path path = file == null || file.toString().equals("-") ? null : file.toAbsolutePath();
     // A file that has just been rotated may be missing for a moment.
     if (follow && path != null && (Files.isRegularFile(path) || Files.notExists(path))) {
-      Path real = path.resolveSibling("").toRealPath().resolve(path.getFileName());
-      String bookmark = bookmark(Bookmark.OF_FILE, real.toString().getBytes(UTF_8));
-      try (Origins origins = cluster.connect();
-          var proof = new FeedProof(origins, real, bookmark)) {
-        new FileFollower(
-                real,
-                new Marker(courier(origins), timeout(), bookmark, erased),
-                proof,
-                again,
-                this::progress)
-            .run(resume);
-      }
+      followFile(real(path));
     }
     try (InputStream in = path == null ? System.in : Files.newInputStream(path)) {
       if (follow && resume) {
@@ -136,6 +121,37 @@ public final class WriteCommand extends Action {
       }
     }
     return 0;
+  }
+
+  private static Path real(Path path) throws IOException {
+    return path.resolveSibling("").toRealPath().resolve(path.getFileName());
+  }
+
+  private void followFile(Path real) throws IOException, InterruptedException {
+    try (Origins origins = cluster.connect()) {
+      RunIndex runs = index(courier(origins), index -> index.ofFollower(real));
+      if (!runs.name().equals(name)) {
+        throw usage(
+            "TIDEMARK_NAME is set, and may be a node's. Say whose file this is: --name NAME if each machine has its own at this path, or --name '' if not");
+      }
+      String bookmark = runs.ofFollower(real);
+      try (var proof = new FeedProof(origins, real, bookmark)) {
+        new FileFollower(real, runs.markers().apply(bookmark), runs, proof, again, this::progress)
+            .run(resume);
+      }
+    }
+  }
+
+  /**
+   * TIDEMARK_NAME also names nodes, and so differs from pod to pod. It counts only for an input
+   * that has a bookmark under it.
+   */
+  private RunIndex index(Courier courier, Function<RunIndex, String> own) {
+    Function<String, Marker> markers = bookmark -> new Marker(courier, timeout(), bookmark, erased);
+    var named = new RunIndex(name, markers);
+    return name.isEmpty() || isGiven("--name") || markers.apply(own.apply(named)).read().note() != null
+        ? named
+        : new RunIndex("", markers);
   }
 
   private void whole(InputStream in, @Nullable Path path) throws IOException, InterruptedException {
@@ -163,9 +179,8 @@ public final class WriteCommand extends Action {
       } else {
         try (Origins origins = cluster.connect()) {
           var courier = courier(origins);
-          Function<String, Marker> markers =
-              bookmark -> new Marker(courier, timeout(), bookmark, erased);
-          var relatives = new Relatives(markers.apply(bookmark("start/", spool.first())));
+          byte[] bytes = digest.digest();
+          RunIndex runs = index(courier, index -> index.ofRun(bytes));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
           boolean command = path == null && spool.fitsOneWrite();
           boolean meant = again || command;
@@ -173,25 +188,29 @@ public final class WriteCommand extends Action {
           var run =
               new Run(
                   spool,
-                  bookmark(Bookmark.OF_RUN, digest.digest()),
-                  markers,
-                  relatives,
-                  command || !spool.hasIncrements()
-                      ? null
-                      : new EarlierRuns(spool, traits(spool, path), name, markers),
+                  runs.ofRun(bytes),
+                  runs.markers(),
+                  runs.relatives(spool),
+                  command || !spool.hasIncrements() ? null : runs.earlier(spool, path),
                   repeat,
                   this::progress);
           courier.onNewLog(run::onNewLog);
-          run.save(sender -> report(sender, false));
+          run.save(
+              () -> {
+                if (path != null && Files.isRegularFile(path) && spool.hasIncrements() && !again) {
+                  requireUnfollowed(real(path), runs);
+                }
+              },
+              sender -> report(sender, false));
         }
       }
     }
   }
 
-  private static List<byte[]> traits(Spool input, @Nullable Path path) {
-    return path == null
-        ? List.of(input.first())
-        : List.of(path.normalize().toString().getBytes(UTF_8), input.first());
+  private void requireUnfollowed(Path real, RunIndex runs) throws IOException {
+    for (RunIndex each : Stream.of(runs, new RunIndex(name, runs.markers())).distinct().toList()) {
+      Followed.requireNot(real, path -> each.markers().apply(each.ofFollower(path)));
+    }
   }
 
   private Duration timeout() {
@@ -208,10 +227,6 @@ public final class WriteCommand extends Action {
     Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
     Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
     return builder.connect();
-  }
-
-  private String bookmark(String kind, byte[] input) {
-    return kind + ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
   }
 
   private static MessageDigest sha256() {

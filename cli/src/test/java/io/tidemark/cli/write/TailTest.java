@@ -59,6 +59,41 @@ class TailTest extends FeedStory {
   }
 
   @Test
+  void aLongLineIsSavedApartFromTheBacklogBehindIt() throws IOException {
+    follow();
+    String shortLine = new String(line("a"), UTF_8);
+    Files.writeString(feed, " ".repeat(1 << 20) + shortLine.repeat(5));
+    assertThat(isLevelAfterOneStep()).isFalse();
+    assertThat(saved).hasSize(1);
+    follow();
+    assertThat(saved).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1229 1230 1231 0101 0102 0103 0104, false",
+    "1229 1230 1231 0101 0102 0103 0104, true",
+    "21 22 23 00 09 10 11, false",
+    "23 00 01 02 03 04 05, true",
+  })
+  void numbersThatStartOverAreReadInOrder(String ranks, boolean packs) throws IOException {
+    String[] rank = ranks.split(" ", -1);
+    for (int i = 0; i < rank.length; i++) {
+      append(feed, "a" + i, "b" + i);
+      if (i < 3) {
+        followFor(5);
+        stop();
+      }
+      Path old = rename(rotated(rank[i]));
+      if (packs) {
+        pack(old);
+      }
+    }
+    append(feed, "last");
+    assertAllSavedOnce();
+  }
+
+  @Test
   void aFileWithMoreThanOnePieceLeftIsNotLevel() throws IOException {
     follow();
     Files.writeString(feed, new String(line("a"), UTF_8).repeat(15_000));
@@ -293,6 +328,25 @@ class TailTest extends FeedStory {
       follow();
       pack(old);
       followFor(6);
+    }
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void soAreThoseThatAreCompressedLateAndGetANewTime(boolean recurs, boolean down)
+      throws IOException {
+    assumeThat(born(feed)).isNotEqualTo(Files.getLastModifiedTime(feed));
+    for (int number = 1; number < 8; number++) {
+      append(feed, "a-" + number, recurs ? "a-" + number : "b", "c");
+      follow();
+      if (down) {
+        stop();
+      }
+      rename(dir.resolve("feed." + number + ".jsonl"));
+      if (number > 1) {
+        stamp(pack(dir.resolve("feed." + (number - 1) + ".jsonl")));
+      }
     }
     assertAllSavedOnce();
   }

@@ -111,7 +111,9 @@ public final class HttpServer implements AutoCloseable {
     var connection = new HttpConnection(channel, unread);
     var sizes =
         new HttpDecoderConfig().setMaxInitialLineLength(16 << 10).setMaxHeaderSize(16 << 10);
-    channel.pipeline().addLast(new HttpServerCodec(sizes.setMaxChunkSize(64 << 10)), connection);
+    // Netty would close at 128 pipelined requests. The connection bounds them by not reading on.
+    var codec = new HttpServerCodec(sizes.setMaxChunkSize(64 << 10), Integer.MAX_VALUE);
+    channel.pipeline().addLast(codec, connection);
     Thread.startVirtualThread(new Conversation(connection, limits, memory, new Gate(tls)));
   }
 

@@ -300,6 +300,12 @@ class HttpServerTest {
   }
 
   @Test
+  void aLongPipelineIsAnsweredToItsEnd() throws IOException {
+    String answers = raw(server, "GET /nothing HTTP/1.1\n\n".repeat(1000) + "nonsense\n\n");
+    assertThat(answers.split("not_found", -1)).hasSize(1001);
+  }
+
+  @Test
   void aWebPageCannotDriveANodeButCurlCan() throws IOException {
     String own = "Host: " + server.address();
     String json = "\nContent-Type: application/json";

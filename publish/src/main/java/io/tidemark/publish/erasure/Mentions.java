@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the set-aside records that name any of some keys. They were set aside because they cannot
@@ -22,6 +23,11 @@ import java.util.stream.Stream;
  */
 final class Mentions {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|(.))");
+  private static final Pattern INDEX = Pattern.compile("^changes\\[\\d+]");
+  private static final Pattern INCREMENT = Pattern.compile("\"op\"\\s*:\\s*\"increment\"");
+
+  /** A long one may be an id in the wrong field. */
+  private static final Pattern AMOUNT = Pattern.compile("(?<=\"by\")\\s*:\\s*-?\\d{1,3}(?=\\s*[,}])");
 
   private final boolean anyCopy;
   private final Set<String> words = new HashSet<>();
@@ -46,11 +52,20 @@ final class Mentions {
   }
 
   static boolean anyText(Unusable record, Predicate<String> test) {
+    String message = INDEX.matcher(record.message()).replaceFirst("");
     return record.hasCopy()
-        && Stream.of(record.key(), record.value(), record.message().getBytes(UTF_8))
+        && Stream.of(record.key(), withoutAmounts(record.value()), message.getBytes(UTF_8))
             .filter(Objects::nonNull)
             .flatMap(bytes -> Stream.of(latin(bytes), unescaped(bytes)).distinct())
             .anyMatch(test);
+  }
+
+  /** Or the key {@code 1} would be found in most increments. */
+  private static byte @Nullable [] withoutAmounts(byte @Nullable [] value) {
+    if (value == null || !INCREMENT.matcher(latin(value)).find()) {
+      return value;
+    }
+    return AMOUNT.matcher(latin(value)).replaceAll(" ").getBytes(ISO_8859_1);
   }
 
   private boolean hasWord(String text) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class MentionsTest {
   private static boolean names(String value, String key) {
-    var record = new Unusable(0, 0, 1, "malformed", "", null, value.getBytes(UTF_8));
+    var record = new Unusable(0, 0, 1, "malformed", "changes[1]: no", null, value.getBytes(UTF_8));
     var mentions = new Mentions(Stream.of(record));
     mentions.seek(key.getBytes(UTF_8));
     ErasureList none = ErasureList.empty(new UUID(1, 2));
@@ -28,6 +28,15 @@ class MentionsTest {
     assertThat(names("{\"key\": \"user-1\", broken", "user-1")).isTrue();
     assertThat(names("{\"key\": \"Zo\\u00eb\\/\\\"x\"", "Zo\u00eb/\"x")).isTrue();
     assertThat(names("{\"key\": {\"base64\": \"dXNlci0x\"}", "user-1")).isTrue();
+  }
+
+  @Test
+  void anAmountOrTheIndexInAnErrorIsNoKey() {
+    String increment = "{\"op\": \"increment\", \"key\": %s, \"name\": \"n\", \"by\": %d}";
+    assertThat(names(increment.formatted("\"u\"", 1), "1")).isFalse();
+    assertThat(names(increment.formatted("1", 1), "1")).isTrue();
+    assertThat(names(increment.formatted("\"u\"", 4711), "4711")).isTrue();
+    assertThat(names("{\"op\": \"edit\", \"by\": 1}", "1")).isTrue();
   }
 
   @Test

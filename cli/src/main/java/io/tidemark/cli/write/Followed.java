@@ -1,0 +1,94 @@
+package io.tidemark.cli.write;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.cli.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Keeps a run from a file whose lines a follower has saved, or will. See also {@link Loaded}. */
+final class Followed {
+  private Followed() {}
+
+  /**
+   * Throws if the file is followed, or was rotated from a followed path.
+   *
+   * @param file with its folder's real path
+   * @param followers gives the marker of a path's follower
+   */
+  static void requireNot(Path file, Function<Path, Marker> followers) throws IOException {
+    for (Path path : pathsOf(file)) {
+      var folder = new Folder(path);
+      FeedFile listed = folder.describe(file);
+      if (listed == null || (listed.rank().isEmpty() && !path.equals(file))) {
+        continue;
+      }
+      String note = followers.apply(path).read().place();
+      if (note == null) {
+        continue;
+      } else if (note.startsWith(Bookmark.UNSURE)) {
+        throw refusal(path, 0);
+      }
+      Place place = Place.fromNote(note);
+      if (path.equals(file) || !isBefore(listed, place)) {
+        throw refusal(path, savedLine(listed, place));
+      }
+    }
+  }
+
+  /** Its own, and those whose name a number or date may have been put into. */
+  private static Set<Path> pathsOf(Path file) {
+    String name = file.getFileName().toString();
+    String ending = name.substring(Math.max(0, name.lastIndexOf('.')));
+    var paths = new LinkedHashSet<>(Set.of(file));
+    for (int end = 1; end < name.length(); end++) {
+      if (Character.isDigit(name.charAt(end)) && end > 1) {
+        paths.add(file.resolveSibling(name.substring(0, end - 1)));
+        paths.add(file.resolveSibling(name.substring(0, end - 1) + ending));
+      }
+    }
+    return paths;
+  }
+
+  /** Whether it had been rotated before the following began, and so is never read. */
+  private static boolean isBefore(FeedFile file, Place place) {
+    for (Mark mark : place.marks()) {
+      if (file.id().mayBe(mark.file()) && mark.state() != Mark.State.EARLIER) {
+        return false;
+      }
+    }
+    return (place.reach() == Place.Reach.ALL && file.modifiedMillis() <= place.horizonMillis())
+        || place.finished().stream()
+            .filter(mark -> mark.state() == Mark.State.EARLIER)
+            .anyMatch(mark -> mark.modifiedMillis() == file.modifiedMillis());
+  }
+
+  /** 0 unless the file surely starts with saved lines. */
+  private static long savedLine(FeedFile file, Place place) throws IOException {
+    if (!file.isReadable()) {
+      return 0;
+    }
+    try (OpenFeed feed = OpenFeed.open(file)) {
+      for (Mark mark : place.marks().reversed()) {
+        if (mark.state() != Mark.State.EARLIER
+            && (mark.telling() || file.id().isSurely(mark.file()))
+            && feed.holds(mark)) {
+          return mark.line();
+        }
+      }
+    }
+    return 0;
+  }
+
+  private static Failure refusal(Path path, long line) {
+    return new Failure(
+        "nothing was saved: `write --follow %s` %s, and saves the rest when it runs. If it will not read this file again, write only the lines that are not saved, with --again. If that path is no longer followed, write its new files under a --name"
+            .formatted(
+                path,
+                line == 0
+                    ? "may have saved some of these lines"
+                    : "has saved the lines up to " + line));
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidemark.cli.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the bookmarks of the inputs under one {@code --name}. */
+record RunIndex(String name, Function<String, Marker> markers) {
+  String ofRun(byte[] digest) {
+    return bookmark(Bookmark.OF_RUN, digest);
+  }
+
+  String ofFollower(Path real) {
+    return bookmark(Bookmark.OF_FILE, real.toString().getBytes(UTF_8));
+  }
+
+  private String bookmark(String kind, byte[] input) {
+    return kind + ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
+  }
+
+  Relatives relatives(Spool input) {
+    return new Relatives(markers.apply(bookmark("start/", input.first())));
+  }
+
+  EarlierRuns earlier(Spool input, @Nullable Path path) throws IOException {
+    return new EarlierRuns(input, traits(input, path), name, markers);
+  }
+
+  /** Whether a run is known at the path, or with the first change. It needs no more input. */
+  boolean hasAny(Spool start, Path path) throws IOException {
+    return !relatives(start).list().isEmpty() || !earlier(start, path).near().isEmpty();
+  }
+
+  private static List<byte[]> traits(Spool input, @Nullable Path path) {
+    return path == null
+        ? List.of(input.first())
+        : List.of(path.normalize().toString().getBytes(UTF_8), input.first());
+  }
+}

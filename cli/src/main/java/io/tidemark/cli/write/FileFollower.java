@@ -33,7 +33,12 @@ final class FileFollower {
   private final Consumer<String> progress;
 
   FileFollower(
-      Path path, Marker marker, RunIndex runs, FeedProof proof, boolean again, Consumer<String> progress) {
+      Path path,
+      Marker marker,
+      RunIndex runs,
+      FeedProof proof,
+      boolean again,
+      Consumer<String> progress) {
     this.runs = runs;
     this.again = again;
     this.folder = new Folder(path);
@@ -107,7 +112,8 @@ final class FileFollower {
     return again ? place : new Loaded(folder, runs, resume).skip(place);
   }
 
-  private Place begin(Bookmark unknown, @Nullable Place beginning, boolean resume) throws IOException {
+  private Place begin(Bookmark unknown, @Nullable Place beginning, boolean resume)
+      throws IOException {
     if (!marker.isGone()) {
       Place place = pastRuns(Tail.start(folder), resume);
       marker.move(place.toNote(), List.of());
@@ -115,7 +121,9 @@ final class FileFollower {
           "following %s from %s%s"
               .formatted(
                   folder.path,
-                  place.current().line() == 0 ? "its first line" : "line " + (place.current().line() + 1),
+                  place.current().line() == 0
+                      ? "its first line"
+                      : "line " + (place.current().line() + 1),
                   place.finished().isEmpty() ? "" : ", and none of the files rotated before"));
       return place;
     } else if (beginning == null || !marker.wentBack(unknown)) {

@@ -90,7 +90,6 @@ final class Loaded {
     return piece;
   }
 
-  
   private Mark after(OpenFeed feed, Mark start, long line) throws IOException {
     Mark mark = start;
     while (mark.line() < line) {

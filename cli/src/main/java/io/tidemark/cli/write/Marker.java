@@ -5,6 +5,7 @@ import io.tidemark.api.write.BookmarkedWrite;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one bookmark at the origins, and moves it along with the changes that it saves. */
@@ -136,6 +138,16 @@ final class Marker {
 
   private Decoder deliver(BookmarkedWrite write, Duration patience) {
     Call call = Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes());
-    return new Decoder(carrier.deliver(call, carrier.nanos() + patience.toNanos(), () -> {}));
+    var doubtful = new AtomicBoolean();
+    try {
+      return new Decoder(
+          carrier.deliver(call, carrier.nanos() + patience.toNanos(), () -> doubtful.set(true)));
+    } catch (RefusedException refusal) {
+      // One that blames a change comes from the log, which gives it to every copy of the write.
+      if (write.seq() == 0 || !doubtful.get() || !refusal.field("change", "").isEmpty()) {
+        throw refusal;
+      }
+      throw Carrier.refusedInDoubt(refusal);
+    }
   }
 }

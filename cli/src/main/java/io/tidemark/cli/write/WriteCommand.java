@@ -149,7 +149,9 @@ public final class WriteCommand extends Action {
   private RunIndex index(Courier courier, Function<RunIndex, String> own) {
     Function<String, Marker> markers = bookmark -> new Marker(courier, timeout(), bookmark, erased);
     var named = new RunIndex(name, markers);
-    return name.isEmpty() || isGiven("--name") || markers.apply(own.apply(named)).read().note() != null
+    return name.isEmpty()
+            || isGiven("--name")
+            || markers.apply(own.apply(named)).read().note() != null
         ? named
         : new RunIndex("", markers);
   }

@@ -24,6 +24,14 @@ public interface Carrier {
         null);
   }
 
+  /** The failure of a call that was refused, after an attempt that may have been saved. */
+  static UnavailableException refusedInDoubt(RefusedException refusal) {
+    return new UnavailableException(
+        "the write may or may not be saved, as an earlier try got no answer (%s)"
+            .formatted(refusal.getMessage()),
+        refusal);
+  }
+
   /**
    * Starts a call, which as a rule reaches the leader after those started before it.
    *

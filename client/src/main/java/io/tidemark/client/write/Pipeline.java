@@ -136,7 +136,7 @@ public final class Pipeline {
   private Session session(long deadlineNanos) {
     if (session == null || sessionSpent) {
       var next = new Session(carrier, deadlineNanos, () -> losses.wentBack(atSessionStart));
-      if (session != null && session.wasLostBefore(next)) {
+      if (session != null && session.expiredWithLosses()) {
         losses.wentBack(atSessionStart);
       }
       atSessionStart = losses.confirmed();

@@ -3,16 +3,15 @@ package io.tidemark.client.write;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
-import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
@@ -25,13 +24,12 @@ final class Session {
   /** The refusal of a request that came before its turn, as one does behind a retry. */
   static final String SKIPPED = "skipped_number";
 
+  private static final String EXPIRED = "writer_expired";
+
   /** A request that certainly saved nothing, and that another session could send. */
   static final class Expired extends RuntimeException {
     private static final long serialVersionUID = 1L;
   }
-
-  /** Allows for the clocks of this process and the origins. */
-  private static final Duration CLOCK_SLACK = Duration.ofMinutes(1);
 
   private final Carrier carrier;
   private final Runnable onWentBack;
@@ -40,12 +38,12 @@ final class Session {
   private long seq;
   private volatile boolean ended;
 
-  /**
-   * When the latest request that was saved was made, so no later than the origins last used the id.
-   */
-  private volatile long savedMillis;
+  /** The highest number that was confirmed with any change. */
+  private final AtomicLong savedSeq = new AtomicLong();
 
-  private volatile boolean unknownTooSoon;
+  /** The number that the origins expected when they let the id expire; 0 if they have not said. */
+  private volatile long expiredAtSeq;
+
   private volatile boolean disordered;
 
   /**
@@ -73,15 +71,9 @@ final class Session {
     return ended;
   }
 
-  /**
-   * Whether the same log has given the next id, and cannot have forgotten this one by its rules.
-   */
-  boolean wasLostBefore(Session next) {
-    return unknownTooSoon && log().equals(next.log());
-  }
-
-  private String log() {
-    return writer.substring(0, writer.lastIndexOf('/') + 1);
+  /** Whether the id has expired in a log that lacks changes which were confirmed under it. */
+  boolean expiredWithLosses() {
+    return expiredAtSeq > 0 && expiredAtSeq <= savedSeq.get();
   }
 
   /** Sends the writes under the next number. For one calling thread. */
@@ -110,7 +102,7 @@ final class Session {
     /** Completes when this is next sent, or has ended: either gives the one behind it a chance. */
     private CompletableFuture<@Nullable Void> nextMove = new CompletableFuture<>();
 
-    private final long madeMillis = System.currentTimeMillis();
+    private final long number = seq;
     private volatile boolean doubtful;
 
     void attempt(Call call, long deadlineNanos, @Nullable Request before) {
@@ -122,7 +114,7 @@ final class Session {
           .thenApply(bytes -> Decoder.whole(bytes, Receipt::decode))
           .whenComplete((given, failure) -> {
             if (failure == null) {
-              savedMillis = madeMillis;
+              savedSeq.accumulateAndGet(given.count() > 0 ? number : 0, Math::max);
               receipt.complete(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;
@@ -130,8 +122,9 @@ final class Session {
               return;
             } else {
               if (Failures.cause(failure) instanceof RefusedException refusal) {
-                long idleMillis = System.currentTimeMillis() - savedMillis;
-                unknownTooSoon |= idleMillis + CLOCK_SLACK.toMillis() < keptIdleMillis(refusal);
+                if (refusal.code().equals(EXPIRED)) {
+                  expiredAtSeq = Long.parseLong(refusal.field("next_seq", "0"));
+                }
                 // Only origins that went back have the number before unused, or give an id twice.
                 if ((due && isSkip(refusal)) || refusal.code().equals("reused_number")) {
                   onWentBack.run();
@@ -163,13 +156,9 @@ final class Session {
         return failure;
       }
       if (doubtful || isSkip(refusal)) {
-        return new UnavailableException(
-            "the write may or may not be saved, as an earlier try got no answer ("
-                + refusal.getMessage()
-                + ")",
-            refusal);
+        return Carrier.refusedInDoubt(refusal);
       }
-      return refusal.code().equals("writer_expired") ? new Expired() : refusal;
+      return refusal.code().equals(EXPIRED) ? new Expired() : refusal;
     }
 
     void awaitEnd() {
@@ -180,11 +169,6 @@ final class Session {
         // Its own callers hear of that.
       }
     }
-  }
-
-  /** From the refusal of an expired id: the origins forget none that has been idle for less. */
-  private static long keptIdleMillis(RefusedException refusal) {
-    return Long.parseLong(refusal.field("kept_idle_ms", "0"));
   }
 
   private static boolean isSkip(Throwable failure) {

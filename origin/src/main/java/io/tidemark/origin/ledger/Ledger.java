@@ -54,6 +54,7 @@ public final class Ledger {
 
   private Bookmarks bookmarks = new Bookmarks();
   private Writers writers = new Writers();
+  private Refusals refusals = new Refusals();
   private Sources sources = new Sources();
   private Herald herald = new Herald();
   private @Nullable Seed seed;
@@ -81,7 +82,7 @@ public final class Ledger {
     index = entryIndex;
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
-    writers.expire(wallMillis);
+    writers.beginEntry(wallMillis, entry.format() <= Entry.FORMAT_3);
     if (sources.beginEntry(entry.format(), seed != null, control) && seed != null) {
       // Earlier releases did not note which changes were copied, so any may be direct.
       seed =
@@ -114,7 +115,7 @@ public final class Ledger {
           herald.saved(save.claim(), head > before, senders());
         }
       } else if (proposals.get(i) instanceof Proposal.Decline decline) {
-        outcomes[i] = Objects.requireNonNullElse(settle(decline.claim(), entry), decline.refusal());
+        outcomes[i] = decline(decline, entry);
       }
     }
     if (head > after) {
@@ -186,8 +187,13 @@ public final class Ledger {
     if (seed != null && !seed.finished()) {
       return Seed.UNFINISHED;
     }
+    Outcome settled = settleTurn(claim, entry);
+    return settled != null ? settled : refusals.earlier(claim);
+  }
+
+  private @Nullable Outcome settleTurn(Claim claim, Entry entry) {
     return switch (claim) {
-      case Claim.Numbered numbered -> writers.settle(numbered, entry.namedWriters());
+      case Claim.Numbered numbered -> writers.settle(numbered, entry.namedWriters(), logId);
       case Claim.Offsets offsets -> sources.settle(offsets);
       case Claim.Marked marked -> bookmarks.settle(marked, index);
       case Claim.Copied copied -> {
@@ -198,7 +204,16 @@ public final class Ledger {
     };
   }
 
+  private Outcome decline(Proposal.Decline decline, Entry entry) {
+    Outcome settled = settle(decline.claim(), entry);
+    if (settled == null && !sources.earlier()) {
+      refusals.add(decline.claim(), decline.refusal());
+    }
+    return Objects.requireNonNullElse(settled, decline.refusal());
+  }
+
   private Outcome save(Proposal.Save save, Entry entry, List<Write> saved) {
+    refusals.saved(save.claim());
     long after = head;
     boolean copy = save.claim() instanceof Claim.Copied;
     List<Write> parts =
@@ -408,6 +423,7 @@ public final class Ledger {
     bookmarks.encode(out);
     handover.encode(out.list(erasings, Erasing::encode));
     restarts.encode(out);
+    refusals.encode(out);
     byte[] rest = control.snapshot();
     out.varint(rest.length);
     return rope.share(rest, rest.length).build();
@@ -427,7 +443,7 @@ public final class Ledger {
       marks = in.list(Decoder::varint);
       // The heap need not have room for the old writers beside the new.
       writers = new Writers();
-      writers = Writers.decode(in);
+      writers = Writers.decode(in, format <= Entry.FORMAT_3);
       sources = Sources.decode(in, format);
       if (format > OLD_FORMAT) {
         seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
@@ -438,6 +454,7 @@ public final class Ledger {
       erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
       handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;
       restarts = format > Entry.FORMAT_3 ? Restarts.decode(in) : new Restarts();
+      refusals = format > Entry.FORMAT_3 ? Refusals.decode(in) : new Refusals();
       control.restore(in.bytes());
     }
   }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class Writers {
   static final int GENERATED_CAP = 20_000;
   static final Duration GENERATED_LIFE = Duration.ofHours(24);
 
+  private static final Pattern SERIAL = Pattern.compile("/(\\d{1,18})(?:-\\p{XDigit}+)?$");
+
   /** For all writers together, as each write that is remembered may have had 8,192 faults. */
   static final long FAULT_BYTES = 32L << 20;
 
@@ -34,28 +38,37 @@ final class Writers {
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, WriterHistory> generated = new LinkedHashMap<>();
 
+  private ExpiredIds expired = new ExpiredIds();
   private long opened;
   private long faultBytes;
 
-  /** Of the entry that is being applied. */
-  private long nowMillis;
+  /** Whether the entry that is being applied is of an earlier release, which listed no ids. */
+  private boolean earlier;
 
   String open(UUID logId, long drawn, long nowMillis) {
     if (generated.size() >= GENERATED_CAP) {
       forgetIdlest();
     }
-    String id =
-        GENERATED_PREFIX
-            + logId
-            + "/"
-            + ++opened
-            + (drawn == 0 ? "" : "-" + Long.toHexString(drawn));
+    String id = prefix(logId) + ++opened + (drawn == 0 ? "" : "-" + Long.toHexString(drawn));
+    if (earlier) {
+      expired.unlistedThrough(opened);
+    }
     generated.put(id, new WriterHistory(Submission.NUMBERS_KEPT, nowMillis));
     return id;
   }
 
-  void expire(long nowMillis) {
-    this.nowMillis = nowMillis;
+  private static String prefix(@Nullable UUID logId) {
+    return GENERATED_PREFIX + logId + "/";
+  }
+
+  /** An id's place among those of its log, from 1; 0 if it is not well formed. */
+  private static long serial(String id) {
+    Matcher serial = SERIAL.matcher(id);
+    return serial.find() ? Long.parseLong(serial.group(1)) : 0;
+  }
+
+  void beginEntry(long nowMillis, boolean ofEarlierRelease) {
+    earlier = ofEarlierRelease;
     long before = nowMillis - GENERATED_LIFE.toMillis();
     while (!generated.isEmpty() && generated.firstEntry().getValue().usedAtMillis() < before) {
       forgetIdlest();
@@ -63,7 +76,11 @@ final class Writers {
   }
 
   private void forgetIdlest() {
-    faultBytes -= generated.pollFirstEntry().getValue().faultBytes();
+    Map.Entry<String, WriterHistory> idlest = generated.pollFirstEntry();
+    faultBytes -= idlest.getValue().faultBytes();
+    if (!earlier) {
+      expired.add(idlest.getKey(), serial(idlest.getKey()), idlest.getValue().lastSeq());
+    }
   }
 
   long lastSeq(String writer) {
@@ -72,7 +89,7 @@ final class Writers {
   }
 
   /** The outcome that the claim alone settles, or null if this is the writer's next write. */
-  @Nullable Outcome settle(Claim.Numbered claim, int namedCap) {
+  @Nullable Outcome settle(Claim.Numbered claim, int namedCap, @Nullable UUID logId) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
@@ -82,7 +99,9 @@ final class Writers {
       return new Outcome.Refused(
           Reason.WRITER_EXPIRED,
           "this generated writer id has expired; take a new one",
-          keptIdleMillis());
+          claim.writer().startsWith(prefix(logId))
+              ? expired.nextSeq(claim.writer(), serial(claim.writer()))
+              : ExpiredIds.UNKNOWN);
     }
     if (named.size() >= namedCap) {
       return new Outcome.Refused(
@@ -92,13 +111,6 @@ final class Writers {
               + " named writers is reached; reuse a name or raise --max-writers");
     }
     return new WriterHistory(KEPT, 0).settle(claim);
-  }
-
-  /** No id has been forgotten that has been idle for less than this. */
-  private long keptIdleMillis() {
-    return generated.size() < GENERATED_CAP
-        ? GENERATED_LIFE.toMillis()
-        : Math.max(0, nowMillis - generated.firstEntry().getValue().usedAtMillis());
   }
 
   /** Records a write that {@link #settle} let through. */
@@ -160,9 +172,11 @@ final class Writers {
         history.encode(rope);
       });
     }
+    expired.encode(out);
   }
 
-  static Writers decode(Decoder in) {
+  /** {@code old} is as an earlier release wrote it. */
+  static Writers decode(Decoder in, boolean old) {
     var writers = new Writers();
     writers.opened = in.varint();
     for (int left = in.count(); left > 0; left--) {
@@ -172,6 +186,11 @@ final class Writers {
       writers.generated.put(in.string(), WriterHistory.decode(in, Submission.NUMBERS_KEPT));
     }
     writers.faultBytes = writers.all().mapToLong(WriterHistory::faultBytes).sum();
+    if (old) {
+      writers.expired.unlistedThrough(writers.opened);
+    } else {
+      writers.expired = ExpiredIds.decode(in);
+    }
     return writers;
   }
 }

@@ -27,7 +27,8 @@ final class Mentions {
   private static final Pattern INCREMENT = Pattern.compile("\"op\"\\s*:\\s*\"increment\"");
 
   /** A long one may be an id in the wrong field. */
-  private static final Pattern AMOUNT = Pattern.compile("(?<=\"by\")\\s*:\\s*-?\\d{1,3}(?=\\s*[,}])");
+  private static final Pattern AMOUNT =
+      Pattern.compile("(?<=\"by\")\\s*:\\s*-?\\d{1,3}(?=\\s*[,}])");
 
   private final boolean anyCopy;
   private final Set<String> words = new HashSet<>();

@@ -343,7 +343,8 @@ public final class WriteRoutes {
     return switch (reason) {
       case SKIPPED_NUMBER, REUSED_NUMBER, NUMBER_TOO_OLD ->
           error.with("next_seq", refused.number());
-      case WRITER_EXPIRED -> error.with("kept_idle_ms", refused.number());
+      case WRITER_EXPIRED ->
+          refused.number() == 0 ? error : error.with("next_seq", refused.number());
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE, KEY_ERASED ->
           withFaults(error.with("change", refused.number()), refused.faults());

@@ -1,0 +1,92 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.origin.ledger.Outcome.Reason;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that were refused for what a row held, until their sender saves another. The row can
+ * be mended, and a copy of the write may still lie in a paused origin or a proxy. It gets the same
+ * refusal, so that "nothing was saved" stays true.
+ *
+ * <p>A source's writes are not kept, as it has no other way to send those records.
+ */
+final class Refusals {
+  static final int CAP = 10_000;
+
+  private static final Set<Reason> FINAL =
+      Set.of(Reason.NOT_A_NUMBER, Reason.OVERFLOW, Reason.ROW_TOO_LARGE, Reason.KEY_ERASED);
+
+  private record Sent(String sender, long fingerprint) {
+    static @Nullable Sent of(Claim claim) {
+      return switch (claim) {
+        case Claim.Numbered c -> new Sent("writer " + c.writer(), c.fingerprint());
+        case Claim.Marked c -> new Sent("bookmark " + c.name(), c.fingerprint());
+        case Claim.Offsets _, Claim.Copied _, Claim.Resolve _ -> null;
+      };
+    }
+  }
+
+  /** By fingerprint. The sender that was refused longest ago comes first. */
+  private final LinkedHashMap<String, Map<Long, Outcome.Refused>> bySender = new LinkedHashMap<>();
+
+  private int count;
+
+  /** For a claim that is its sender's next. */
+  Outcome.@Nullable Refused earlier(Claim claim) {
+    Sent sent = count == 0 ? null : Sent.of(claim);
+    Outcome.Refused refusal =
+        sent == null ? null : bySender.getOrDefault(sent.sender, Map.of()).get(sent.fingerprint);
+    return refusal == null || !(claim instanceof Claim.Numbered)
+        ? refusal
+        : new Outcome.Refused(
+            refusal.reason(),
+            refusal.message()
+                + ". That answer is final for this number: to try the same changes anew, fill it with an empty list and send them under the next",
+            refusal.number());
+  }
+
+  /** For a claim that is its sender's next, and has no earlier refusal. */
+  void add(Claim claim, Outcome.Refused refusal) {
+    Sent sent = Sent.of(claim);
+    if (sent != null && FINAL.contains(refusal.reason())) {
+      put(sent, refusal);
+      if (count > CAP) {
+        count -= bySender.pollFirstEntry().getValue().size();
+      }
+    }
+  }
+
+  private void put(Sent sent, Outcome.Refused refusal) {
+    var own = bySender.computeIfAbsent(sent.sender, _ -> new TreeMap<>());
+    bySender.putLast(sent.sender, own);
+    count += own.put(sent.fingerprint, refusal) == null ? 1 : 0;
+  }
+
+  /** The sender has moved on, which by itself keeps its late copies out. */
+  void saved(Claim claim) {
+    Sent sent = count == 0 ? null : Sent.of(claim);
+    var own = sent == null ? null : bySender.remove(sent.sender);
+    count -= own == null ? 0 : own.size();
+  }
+
+  void encode(Encoder out) {
+    out.varint(count);
+    bySender.forEach((sender, own) ->
+        own.forEach(
+            (fingerprint, refusal) -> refusal.encodeFields(out.string(sender).i64(fingerprint))));
+  }
+
+  static Refusals decode(Decoder in) {
+    var refusals = new Refusals();
+    for (int left = in.count(); left > 0; left--) {
+      refusals.put(new Sent(in.string(), in.i64()), Outcome.Refused.decodeFields(in));
+    }
+    return refusals;
+  }
+}

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What can happen while a standby takes a new table. Each test begins with both at one build. */
@@ -625,12 +624,89 @@ class ReloadTest {
     standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
     publish("good", 1);
     ok(reload(link.url()));
-    publish("next", 1);
-    ok(reload(link.url()));
-    awaitRow("next", 1);
     ok(primary.run("rollback", "--wait"));
+    ok(primary.run("rollback", "--to", 2, "--wait"));
     ok(reload(link.url()));
     awaitRow("good", 1);
+
+    // Its job may have read an earlier cut, or a warehouse.
+    publish("next", 0);
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    awaitRow("good", 1);
+  }
+
+  @Test
+  void aBuildAfterARollbackThereDoesNotDropTheStandbysOwnWrites() throws IOException {
+    standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
+    publish("holding", 1);
+    ok(reload(link.url(), "--drop-direct-writes"));
+    publish("next", 1);
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+
+    ok(primary.run("rollback", "--to", 1, "--wait"));
+    publish("lacking", 0);
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    awaitRow("holding", 1);
+  }
+
+  private static void prove(OneOrigin origin, String feed, String source) {
+    String token = origin.call(Call.post("/v1/feeds/token")).path("token").asString();
+    String proof = "{\"feed\": \"%s\", \"token\": \"%s\", \"ends\": {\"%s\": -1}}";
+    origin.call(
+        Call.post("/v1/feeds/proof").json(proof.formatted(feed, token, source).getBytes(UTF_8)));
+  }
+
+  @Test
+  void theWayBackTakesAFilesFeedAlong() throws Exception {
+    followFile(dir.resolve("feed.jsonl"), standby, 1);
+    prove(standby, "u", "u-0");
+    ok(standby.run("follow", "--from", link.url(), "--send-erasures-back"));
+    assertThat(feedsAt(standby)).containsExactly("tidemark.followed", "u");
+    assertThat(feedsAt(primary)).singleElement().asString().startsWith("feed.jsonl@");
+  }
+
+  @Test
+  void aRestoredStandbyTakesOverAsTheStandbyWould() throws IOException {
+    publishStartingASource("next");
+    primary.write(
+        """
+        {"source": "u-0", "after": -1, "through": 0, "changes": [],
+         "unusable": [{"offset": 0, "error": "bad"}]}\
+        """);
+    prove(primary, "file", "file");
+    ok(reload(link.url()));
+    awaitRow("next", 100);
+    assertRestoredTakeover("holding", "0");
+    ok(standby.run("rollback", "--wait"));
+    assertRestoredTakeover("lacking", "100");
+  }
+
+  private void assertRestoredTakeover(String name, String started) throws IOException {
+    ok(standby.run("backup", "--to", dir.resolve(name + "-backup")));
+    try (var restored = new OneOrigin(dir.resolve(name))) {
+      ok(restored.run("restore", "--from", dir.resolve(name + "-backup")));
+      ok(restored.run("sources", "retire", "tidemark.followed"));
+      assertThat(feedsAt(restored)).containsExactly("file");
+      assertThat(restored.call(Call.get("/v1/sources")).findValuesAsString("unresolved"))
+          .containsExactly(started, "0", "1");
+    }
+  }
+
+  @Test
+  void anEmptyClusterWaitsForAPrimaryThatIsAway() throws IOException {
+    try (var late = new OneOrigin(dir.resolve("late"))) {
+      for (int i = 0; i < 3; i++) {
+        link.before(
+            "/v1/sources",
+            () -> {
+              throw new IllegalStateException("hangs up");
+            });
+      }
+      Outcome outcome = ok(late.run("follow", "--from", link.url(), "--until-end"));
+      assertThat(outcome.err()).contains("retrying");
+      assertThat(late.rows()).containsExactly(row("good", 0));
+    }
   }
 
   @Test
@@ -675,8 +751,32 @@ class ReloadTest {
     try {
       await().atMost(Duration.ofMinutes(1)).until(() -> !feedsAt(standby).isEmpty());
       await().during(Duration.ofSeconds(1)).until(() -> !proved.call());
-      declareFeed(standby, "z", "z-0");
-      await().atMost(Duration.ofMinutes(1)).until(proved);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            prove(standby, "z", "z-0");
+            return proved.call();
+          });
+      // Another source's proof does not stand in for it.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            prove(standby, "v", "v-0");
+            return lagMs() > 1500;
+          });
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void thePrimarysOwnFollowerNeverCountsAsMoved() throws Exception {
+    List<String> words = List.of("follow", "--from", primary.url(), "--origin", standby.url());
+    Process follower = Launcher.launch(words, dir.resolve("said"));
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> lagMs() < 1000);
+      declareFeed(primary, "tidemark.followed", "tidemark.followed");
+      await().atMost(Duration.ofSeconds(30)).until(() -> lagMs() > 1500);
     } finally {
       follower.destroyForcibly().waitFor();
     }
@@ -692,14 +792,12 @@ class ReloadTest {
   }
 
   @Test
-  @ExpectedToFail("a backup has a feed only in its sources' cursors, and a file's has none")
   void aRestoreKnowsThatAFollowedFileIsAFeed() throws Exception {
     followFile(dir.resolve("feed.jsonl"), primary, 3);
     assertRestoreDeclares(feedsAt(primary).getFirst(), primary);
   }
 
   @Test
-  @ExpectedToFail("a standby's backup lacks what its primary has handed over")
   void aRestoreOfAStandbyKnowsThePrimarysFeeds() throws IOException {
     count(primary, 0);
     declareFeed(primary, "t", "t-0");

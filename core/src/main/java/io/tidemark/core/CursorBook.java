@@ -13,6 +13,8 @@ public final class CursorBook {
   private final Map<String, Cursors.Source> sources = new TreeMap<>();
   private final Map<String, Cursors.Writer> writers = new TreeMap<>();
   private final Map<String, Cursors.Bookmark> bookmarks = new TreeMap<>();
+  private final Map<String, DeclaredFeed> feeds = new TreeMap<>();
+  private final Map<String, Standing> standings = new TreeMap<>();
   private long position;
   private @Nullable Long lastErasure;
   private List<Erasing> erasings;
@@ -64,6 +66,13 @@ public final class CursorBook {
       // One with no note is finished or forgotten.
       bookmarks.compute(bookmark.name(), (_, _) -> bookmark.note().isEmpty() ? null : bookmark);
     }
+    for (DeclaredFeed feed : stated.feeds()) {
+      feeds.compute(feed.name(), (_, _) -> feed.ended() ? null : feed);
+    }
+    for (Standing there : stated.standings()) {
+      standings.compute(
+          there.source(), (name, _) -> there.equals(Standing.none(name)) ? null : there);
+    }
     position = stated.position();
   }
 
@@ -89,6 +98,8 @@ public final class CursorBook {
         lastErasure,
         sourceless,
         erasings,
-        restarts);
+        restarts,
+        List.copyOf(feeds.values()),
+        List.copyOf(standings.values()));
   }
 }

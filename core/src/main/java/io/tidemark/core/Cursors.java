@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     that is unknown, and in what a batch states
  * @param erasings some of those batches, oldest first and with the latest; empty if that is unknown
  * @param restarts the latest, oldest first; in what a batch states, only its own
+ * @param feeds those whose lag staleness covers
+ * @param standings what a standby takes over when its follower is retired
  */
 public record Cursors(
     long position,
@@ -28,7 +31,9 @@ public record Cursors(
     @Nullable Long lastErasure,
     @Nullable Boolean sourceless,
     List<Erasing> erasings,
-    List<Restart> restarts) {
+    List<Restart> restarts,
+    List<DeclaredFeed> feeds,
+    List<Standing> standings) {
   /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
   private static final int PLAIN_FORMAT = 1;
 
@@ -38,14 +43,18 @@ public record Cursors(
     sources = List.copyOf(sources);
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
-    // The JSON of release 0.2.0 has neither.
+    // The JSON of release 0.2.0 has none of these.
     restarts = List.copyOf(Objects.requireNonNullElse(restarts, List.of()));
     erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
+    feeds = List.copyOf(Objects.requireNonNullElse(feeds, List.of()));
+    standings = List.copyOf(Objects.requireNonNullElse(standings, List.of()));
   }
 
   public Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
-    this(position, sources, writers, bookmarks, null, null, List.of(), List.of());
+    this(
+        position, sources, writers, bookmarks, null, null, List.of(), List.of(), List.of(),
+        List.of());
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -211,21 +220,73 @@ public record Cursors(
   }
 
   public Cursors withLastErasure(@Nullable Long end, List<Erasing> batches) {
-    return new Cursors(position, sources, writers, bookmarks, end, sourceless, batches, restarts);
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        end,
+        sourceless,
+        batches,
+        restarts,
+        feeds,
+        standings);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
-    return new Cursors(position, sources, writers, bookmarks, lastErasure, any, erasings, restarts);
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        any,
+        erasings,
+        restarts,
+        feeds,
+        standings);
   }
 
   public Cursors withSources(List<Source> others) {
     return new Cursors(
-        position, others, writers, bookmarks, lastErasure, sourceless, erasings, restarts);
+        position,
+        others,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        restarts,
+        feeds,
+        standings);
   }
 
   public Cursors withRestarts(List<Restart> latest) {
     return new Cursors(
-        position, sources, writers, bookmarks, lastErasure, sourceless, erasings, latest);
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        latest,
+        feeds,
+        standings);
+  }
+
+  public Cursors withFeeds(List<DeclaredFeed> declared, List<Standing> followed) {
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        restarts,
+        declared,
+        followed);
   }
 
   /** Whether other cursors of this log show that it did not come through these. */
@@ -237,13 +298,17 @@ public record Cursors(
 
   /** How many there are, of all kinds. */
   public int count() {
-    return sources.size() + writers.size() + bookmarks.size();
+    return sources.size() + writers.size() + bookmarks.size() + feeds.size() + standings.size();
   }
 
   /** The same in one part or more, each with at most this many of a kind. */
   public List<Cursors> split(int most) {
     var parts = new ArrayList<Cursors>();
-    int longest = Math.max(sources.size(), Math.max(writers.size(), bookmarks.size()));
+    int longest =
+        Stream.of(sources, writers, bookmarks, feeds, standings)
+            .mapToInt(List::size)
+            .max()
+            .orElseThrow();
     for (int from = 0; from == 0 || from < longest; from += most) {
       parts.add(
           new Cursors(
@@ -254,7 +319,9 @@ public record Cursors(
               null,
               sourceless,
               List.of(),
-              List.of()));
+              List.of(),
+              slice(feeds, from, most),
+              slice(standings, from, most)));
     }
     return parts;
   }
@@ -268,6 +335,8 @@ public record Cursors(
         sourceless == null
             && erasings.isEmpty()
             && restarts.isEmpty()
+            && feeds.isEmpty()
+            && standings.isEmpty()
             && sources.stream().allMatch(each -> each.past == null);
     out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
     out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
@@ -275,6 +344,7 @@ public record Cursors(
     if (!plain) {
       out.optional(sourceless, (any, to) -> to.bool(any));
       out.list(erasings, Erasing::encode).list(restarts, Restart::encode);
+      out.list(feeds, DeclaredFeed::encode).list(standings, Standing::encode);
     }
   }
 
@@ -288,6 +358,8 @@ public record Cursors(
         in.optional(Decoder::varint),
         plain ? null : in.optional(Decoder::bool),
         plain ? List.of() : in.list(Erasing::decode),
-        plain ? List.of() : in.list(Restart::decode));
+        plain ? List.of() : in.list(Restart::decode),
+        plain ? List.of() : in.list(DeclaredFeed::decode),
+        plain ? List.of() : in.list(Standing::decode));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.api.write;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import java.util.List;
 import java.util.UUID;
@@ -64,23 +65,6 @@ public record Copy(
     /** As release 0.2.0 wrote it. */
     public static Reach decodeUnmarked(Decoder in) {
       return new Reach(in.string(), in.string(), in.varint(), in.bool());
-    }
-  }
-
-  /**
-   * What a takeover must know of one of the other cluster's sources, beside its offset.
-   *
-   * @param feed the continuous feed that it belongs to; or empty
-   * @param unresolved how many of its records are set aside there
-   * @param startedBy see {@link io.tidemark.core.SourcePast}, as for the floor
-   */
-  public record Standing(String source, String feed, long unresolved, long startedBy, long floor) {
-    public void encode(Encoder out) {
-      out.string(source).string(feed).varint(unresolved).varint(startedBy).varint(floor + 1);
-    }
-
-    public static Standing decode(Decoder in) {
-      return new Standing(in.string(), in.string(), in.varint(), in.varint(), in.varint() - 1);
     }
   }
 

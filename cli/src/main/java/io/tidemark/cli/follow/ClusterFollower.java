@@ -62,13 +62,26 @@ final class ClusterFollower {
   private long pausedUntilNanos = System.nanoTime();
 
   ClusterFollower(Upstream upstream, Origins origins, Options options, Consumer<String> progress)
-      throws IOException {
+      throws InterruptedException {
     this.upstream = upstream;
     this.origins = origins;
     this.options = options;
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
-    log = tables.begin();
+    log = begin();
+  }
+
+  private UUID begin() throws InterruptedException {
+    for (boolean failing = false; ; failing = true) {
+      try {
+        return tables.begin();
+      } catch (IOException | UnavailableException e) {
+        if (!failing) {
+          progress.accept("retrying, after " + Failures.describe(e));
+        }
+        Thread.sleep(FIRST_PAUSE);
+      }
+    }
   }
 
   /**
@@ -76,7 +89,7 @@ final class ClusterFollower {
    * version that is served here.
    */
   Map<String, Long> ends() throws IOException, InterruptedException {
-    upstream.awaitFeeds(origins);
+    new FeedWait(upstream, new Upstream(origins)).await();
     Place place = Objects.requireNonNullElseGet(reached, this::savedPlace);
     Taken taken = Taken.read(origins);
     Upstream.Look look = look(taken);
@@ -194,7 +207,8 @@ final class ClusterFollower {
       copying.bookmarks().list(state.position(), state.bookmarks());
       copying.copy(upstream.look(), state.position(), false);
       long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
-      long direct = options.dropDirectWrites() ? 0 : tables.lastDirectWrite(state, taken);
+      Tables.DirectWrites direct =
+          options.dropDirectWrites() ? Tables.DirectWrites.NONE : tables.directWrites(taken);
       Map<String, Long> stamped = stampByOffsets(state);
       reloadingByOffsets = stamped != null;
       reloading =

@@ -8,6 +8,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.client.write.Courier;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,8 +35,8 @@ final class Copier {
   /** The sources that this cluster has. A stamp can start one that never writes. */
   private final Set<String> known = new HashSet<>();
 
-  private List<Copy.Standing> standings = List.of();
-  private @Nullable List<Copy.Standing> sent;
+  private List<Standing> standings = List.of();
+  private @Nullable List<Standing> sent;
   private Place place;
   private long contactNanos = System.nanoTime();
 

@@ -5,12 +5,17 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
+import io.tidemark.cli.Ticket;
+import io.tidemark.cli.write.FeedProof;
 import io.tidemark.cli.write.FileNotes;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
+import io.tidemark.formats.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,6 +35,8 @@ record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
     }
     LogCursors head =
         Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
+    List<String> feeds =
+        new Upstream(origins).feeds().stream().map(feed -> feed.path("name").asString()).toList();
     for (Cursors.Bookmark listed : head.cursors().bookmarks()) {
       if (Copy.isCarried(listed)) {
         Bookmark here = Bookmark.decode(FarBookmark.read(origins, listed.name()));
@@ -39,9 +46,31 @@ record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
           String there = move(listed.name(), note, told);
           sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 2, there));
         }
+        feeds.stream()
+            .filter(feed -> FeedProof.isOf(feed, listed.name()))
+            .forEach(feed -> moveFeed(feed, theirs.hasNonNull("chain")));
       }
     }
     return sent;
+  }
+
+  /**
+   * A file's feed goes with its place, or staleness here would grow until its writer came back.
+   *
+   * @param provesThere false for release 0.2.0, whose writers prove nothing
+   */
+  private void moveFeed(String feed, boolean provesThere) {
+    if (provesThere) {
+      byte[] declared = Json.bytes(Json.object("feed", feed, "ends", Map.of(feed, -1)));
+      upstream.origins().call(Call.post("/v1/feeds/proof").json(declared));
+    }
+    try {
+      Ticket.once(origins, Call.post("/v1/sources/retire").query("name", feed));
+    } catch (RefusedException e) {
+      if (!e.code().equals("no_such_source")) { // A retry finds it gone.
+        throw e;
+      }
+    }
   }
 
   /** Returns the note that the followed cluster then has. */

@@ -88,9 +88,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
    *
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
-   * @param direct the position of the last write made here that it must not drop; or 0
    */
-  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets, long direct)
+  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets, DirectWrites direct)
       throws IOException {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
@@ -100,8 +99,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       if (published == null || !download(state, file.path())) {
         return;
       }
-      if (direct > 0) {
-        requireSameRows(file.path(), at, direct);
+      if (direct.areOpen()) {
+        requireSameRows(file.path(), at, direct.last());
       }
       Upstream.Look look = upstream.look();
       Upstream.requireLog(state.log(), look.log());
@@ -112,7 +111,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
         return;
       }
       List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
-      String id = Taken.id(state, published, at);
+      String id = Taken.id(state, published, direct.areOpen() ? direct.settled() : at);
       upload(
           PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false)
               .following(state.version()),
@@ -180,25 +179,27 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   }
 
   /**
-   * The position of the last write with no source that was made here and that this state may lack;
-   * or 0. Such a write reaches the followed cluster only in a build, which a rollback takes away.
+   * Writes with no source that were made here, which a followed table may lack. They reach the
+   * followed cluster only inside a build, and nothing shows which later tables have them. So a
+   * table with equal rows settles none: only the operator does.
+   *
+   * @param last the position of the latest; 0 if there is none
+   * @param settled the position through which the operator has settled them for that table
    */
-  long lastDirectWrite(Baseline state, Taken taken) {
+  record DirectWrites(long last, long settled) {
+    static final DirectWrites NONE = new DirectWrites(0, 0);
+
+    boolean areOpen() {
+      return last > settled;
+    }
+  }
+
+  /** A rollback there, live or not, opens again those that were settled for a later table. */
+  DirectWrites directWrites(Taken taken) {
     long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
-    if (last == 0) {
-      return 0;
-    }
-    Upstream.Look look = upstream.look();
-    long held = taken.at(taken.version());
-    // A build that follows a rollback need not have what that took away.
-    for (long version = taken.version() + 1; version <= state.version(); version++) {
-      long restored = upstream.rollbackOf(look, version);
-      while (restored != 0) {
-        held = Math.min(held, taken.at(restored));
-        restored = taken.ats().containsKey(restored) ? 0 : upstream.rollbackOf(look, restored);
-      }
-    }
-    return last > held ? last : 0;
+    return last == 0
+        ? DirectWrites.NONE
+        : new DirectWrites(last, taken.settledAt(upstream.oldestRestoredSince(taken.version())));
   }
 
   /** A table that equals this cluster's drops nothing, as on the way back from an upgrade. */
@@ -206,7 +207,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     if (Taken.read(origins).served() == 0
         || !ExportedRows.in(table).digest().equals(ExportedRows.at(origins, at).digest())) {
       throw new Failure(
-          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table differs from its own, so it may lack them. Send there any that it lacks, or give them up. Then run this once with --reload --drop-direct-writes --until-end"
+          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table differs from its own, so it may lack them. Make sure that it has them, or send them there, or give them up. Then run this once with --reload --drop-direct-writes --until-end"
               .formatted(direct));
     }
   }

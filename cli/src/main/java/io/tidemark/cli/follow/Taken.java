@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
  * @param version the last that was published here; 0 before the first
  * @param publishedMillis when that was published there, which tells it from another with its
  *     number; null if release 0.2.0 took it
- * @param ats for followed versions, the position here that the table stood at
+ * @param settled for followed versions, the position here through which no direct write was left
+ *     for the table to keep
  * @param served the one that subscribers here are given, which is an older one after a halt or a
  *     rollback here; 0 if there is none
  * @param numbers for followed versions that were not stopped here, their latest numbers here
@@ -29,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 record Taken(
     long version,
     @Nullable Long publishedMillis,
-    NavigableMap<Long, Long> ats,
+    NavigableMap<Long, Long> settled,
     long served,
     Map<Long, Long> numbers) {
   /** As a rule this many of a cluster's newest versions say all. */
@@ -39,9 +40,9 @@ record Taken(
       Pattern.compile(Copy.SEED + "-v(\\d+)-at-\\d+(?:-of-(\\d+)-here-(\\d+))?");
 
   /** The id under which a table is published here. */
-  static String id(Baseline state, long publishedMillis, long at) {
+  static String id(Baseline state, long publishedMillis, long settled) {
     return "%s-v%s-at-%s-of-%s-here-%s"
-        .formatted(Copy.SEED, state.version(), state.position(), publishedMillis, at);
+        .formatted(Copy.SEED, state.version(), state.position(), publishedMillis, settled);
   }
 
   static Taken read(Origins origins) {
@@ -53,8 +54,8 @@ record Taken(
     JsonNode list = Replies.tree(origins.call(Call.get("/v1/versions").query("last", last)));
     var standsFor = new HashMap<Long, Long>();
     var numbers = new HashMap<Long, Long>();
-    var ats = new TreeMap<Long, Long>();
-    var newest = new Taken(0, null, ats, 0, Map.of());
+    var settled = new TreeMap<Long, Long>();
+    var newest = new Taken(0, null, settled, 0, Map.of());
     long served = 0;
     for (JsonNode own : list.path("versions")) {
       Matcher id = ID.matcher(own.path("id").asString(""));
@@ -66,8 +67,8 @@ record Taken(
         followed = Long.parseLong(id.group(1));
         if (followed >= newest.version) {
           Long published = id.group(2) == null ? null : Long.valueOf(id.group(2));
-          ats.put(followed, Long.valueOf(Objects.requireNonNullElse(id.group(3), "0")));
-          newest = new Taken(followed, published, ats, 0, Map.of());
+          settled.put(followed, Long.valueOf(Objects.requireNonNullElse(id.group(3), "0")));
+          newest = new Taken(followed, published, settled, 0, Map.of());
         }
       }
       standsFor.put(own.path("version").asLong(), followed);
@@ -77,12 +78,12 @@ record Taken(
         numbers.put(followed, own.path("version").asLong());
       }
     }
-    return new Taken(newest.version, newest.publishedMillis, ats, served, numbers);
+    return new Taken(newest.version, newest.publishedMillis, settled, served, numbers);
   }
 
-  /** The position here of the last table that was taken up to that followed version; or 0. */
-  long at(long followed) {
-    Map.Entry<Long, Long> table = ats.floorEntry(followed);
+  /** That position for the last table that was taken up to this followed version; or 0. */
+  long settledAt(long followed) {
+    Map.Entry<Long, Long> table = settled.floorEntry(followed);
     return table == null ? 0 : table.getValue();
   }
 

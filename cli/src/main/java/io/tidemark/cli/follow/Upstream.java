@@ -9,12 +9,12 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Standing;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -31,8 +31,6 @@ final class Upstream {
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
   private static final Duration LOG_PATIENCE = Duration.ofSeconds(2);
-
-  private static final Duration FEED_POLL = Duration.ofMillis(25);
 
   /** Heads closer together than this are not worth remembering. */
   private static final long HEAD_SPACING = 1_000;
@@ -121,22 +119,22 @@ final class Upstream {
   }
 
   /** Of its sources and those of its feeds, the ones of which there is anything to say. */
-  List<Copy.Standing> standings(Look look) {
-    var all = new TreeMap<String, Copy.Standing>();
+  List<Standing> standings(Look look) {
+    var all = new TreeMap<String, Standing>();
     var feeds = new HashMap<String, String>();
     JsonNode answer = getIfKnown(look, "/v1/feeds");
     for (JsonNode feed : answer == null ? List.<JsonNode>of() : answer.path("feeds")) {
       feed.path("sources")
           .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
-    feeds.forEach((name, feed) -> all.put(name, new Copy.Standing(name, feed, 0, 0, -1)));
+    feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
     for (Source each : look.sources()) {
       long startedBy = Objects.requireNonNullElse(each.startedBy(), 0L);
       if (each.unresolved() > 0 || startedBy > 0) {
         String feed = feeds.getOrDefault(each.name(), "");
         all.put(
             each.name(),
-            new Copy.Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
+            new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
     all.remove(Copy.SOURCE); // It may itself follow a cluster.
@@ -230,6 +228,22 @@ final class Upstream {
     return version(look, version).path("rollback_of").asLong(0);
   }
 
+  /** The oldest table that a version after this one restores; this one if none is older. */
+  long oldestRestoredSince(long version) {
+    long oldest = version;
+    long next = version + 1;
+    for (JsonNode each : get(look().origin(), "/v1/versions").path("versions")) {
+      long number = each.path("version").asLong();
+      if (number > next) {
+        return 0; // One that is no longer listed may have restored any.
+      } else if (number == next) {
+        oldest = Math.min(oldest, each.path("rollback_of").asLong(version));
+        next++;
+      }
+    }
+    return oldest;
+  }
+
   /** Whether its live version is its newest, and no rollback. */
   private boolean servesNewestBuild(Look look) {
     JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
@@ -274,44 +288,10 @@ final class Upstream {
     }
   }
 
-  /**
-   * Returns once its own continuous feeds are known to be caught up to the time of this call. Those
-   * that have moved to the following cluster count in that one's staleness, and are not waited for.
-   */
-  void awaitFeeds(Origins following) throws InterruptedException {
-    long start = System.nanoTime();
-    while (true) {
-      long waitedMs = (System.nanoTime() - start) / 1_000_000;
-      Long lagMs = feedLagMs(following);
-      if (lagMs != null && lagMs <= waitedMs) {
-        return;
-      }
-      Thread.sleep(FEED_POLL);
-    }
-  }
-
-  /** The worst of them, or null if one is unknown. */
-  private @Nullable Long feedLagMs(Origins following) {
+  /** Its continuous feeds. Release 0.1 has none. */
+  List<JsonNode> feeds() {
     JsonNode answer = getIfKnown("/v1/feeds");
-    if (answer == null || answer.path("feeds").isEmpty()) {
-      return 0L;
-    }
-    var moved = new HashSet<JsonNode>();
-    for (JsonNode own : Replies.tree(following.call(Call.get("/v1/feeds"))).path("feeds")) {
-      own.path("sources").forEach(moved::add);
-    }
-    long worst = 0;
-    for (JsonNode feed : answer.path("feeds")) {
-      JsonNode sources = feed.path("sources");
-      if (!sources.isEmpty() && sources.valueStream().allMatch(moved::contains)) {
-        continue;
-      }
-      if (!feed.path("lag_ms").isNumber()) {
-        return null;
-      }
-      worst = Math.max(worst, feed.path("lag_ms").asLong());
-    }
-    return worst;
+    return answer == null ? List.of() : answer.path("feeds").valueStream().toList();
   }
 
   /** Null if its release lacks the path. */

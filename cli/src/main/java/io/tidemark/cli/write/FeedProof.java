@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * is dead or behind. A file has no offsets that the origins know, so its one source stays empty,
  * and each proof waits until the follower has saved all that the file had.
  */
-final class FeedProof implements AutoCloseable {
+public final class FeedProof implements AutoCloseable {
   /** Leaves room for the rest of a feed's name, in any script. */
   private static final int NAME_CHARACTERS = 50;
 
@@ -30,10 +30,16 @@ final class FeedProof implements AutoCloseable {
   FeedProof(Origins origins, Path file, String bookmark) {
     this.origins = origins;
     int[] start = file.getFileName().toString().codePoints().limit(NAME_CHARACTERS).toArray();
-    name =
-        new String(start, 0, start.length)
-            + "@"
-            + bookmark.substring(bookmark.length() - HASH_DIGITS);
+    name = new String(start, 0, start.length) + ending(bookmark);
+  }
+
+  private static String ending(String bookmark) {
+    return "@" + bookmark.substring(Math.max(0, bookmark.length() - HASH_DIGITS));
+  }
+
+  /** Whether this is the feed of the file with that bookmark. */
+  public static boolean isOf(String feed, String bookmark) {
+    return feed.endsWith(ending(bookmark));
   }
 
   /** Declares the feed, unless that is done, and returns whether it did. */

@@ -7,6 +7,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Standing;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ public sealed interface Claim {
       List<Copy.Reach> sources,
       List<Cursors.Bookmark> bookmarks,
       boolean allowsDoubles,
-      @Nullable List<Copy.Standing> standings)
+      @Nullable List<Standing> standings)
       implements Claim {
     public Copied(Offsets own, List<Copy.Reach> sources) {
       this(own, sources, List.of(), false, null);
@@ -137,7 +138,7 @@ public sealed interface Claim {
         out.list(c.sources, Copy.Reach::encode)
             .list(c.bookmarks, Cursors.Bookmark::encode)
             .bool(c.allowsDoubles);
-        out.optional(c.standings, (all, to) -> to.list(all, Copy.Standing::encode));
+        out.optional(c.standings, (all, to) -> to.list(all, Standing::encode));
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
     }
@@ -173,7 +174,7 @@ public sealed interface Claim {
             in.list(Copy.Reach::decode),
             in.list(Cursors.Bookmark::decode),
             in.bool(),
-            in.optional(each -> each.list(Copy.Standing::decode)));
+            in.optional(each -> each.list(Standing::decode)));
       }
       default -> throw new MalformedException("unknown kind of claim");
     };

@@ -1,6 +1,7 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Cursors;
+import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.PeerClock;
@@ -125,6 +126,24 @@ public final class Feeds {
     if (!source.feed().isEmpty() && !source.retired()) {
       take(new Proposal.Proof(source.feed(), List.of(source.name()), Moment.NONE));
     }
+  }
+
+  void seed(DeclaredFeed feed) {
+    take(new Proposal.Proof(feed.name(), feed.sources(), Moment.NONE));
+  }
+
+  boolean has(String name) {
+    return byName.containsKey(name);
+  }
+
+  DeclaredFeed cursor(String name) {
+    Feed feed = byName.get(name);
+    return new DeclaredFeed(
+        name, feed == null ? List.of() : List.copyOf(feed.sources), feed == null);
+  }
+
+  List<DeclaredFeed> cursors() {
+    return byName.keySet().stream().map(this::cursor).toList();
   }
 
   /** The lag of the one that lags most; zero if there is none. */

@@ -1,25 +1,83 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.api.write.Copy;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
  * What the followed cluster last said of its sources. That cluster answers for it while it is
  * followed, and this one from the moment that the follower is retired.
  */
-record Handover(List<Copy.Standing> standings) {
-  static final Handover NONE = new Handover(List.of());
+final class Handover {
+  /** In cursors, the start of a source that no table here holds yet, or the newest does not. */
+  private static final long NOT_HERE = SourcePast.LACKING - 1;
+
+  private final Map<String, Standing> standings = new TreeMap<>();
+
+  /** Returns the sources whose standings have changed. */
+  Set<String> replace(List<Standing> latest) {
+    var before = new TreeMap<>(standings);
+    standings.clear();
+    latest.forEach(there -> standings.put(there.source(), there));
+    var changed = new TreeSet<>(before.keySet());
+    changed.addAll(standings.keySet());
+    changed.removeIf(name -> Objects.equals(before.get(name), standings.get(name)));
+    return changed;
+  }
+
+  /** The sources whose cursors depend on the newest version here. */
+  List<String> startedByBuilds() {
+    return standings.values().stream()
+        .filter(Standing::startsInBuild)
+        .map(Standing::source)
+        .toList();
+  }
+
+  Standing cursor(String name, Sources sources) {
+    Standing there = standings.getOrDefault(name, Standing.none(name));
+    if (!there.startsInBuild()) {
+      return there;
+    }
+    long here = sources.firstSince(there.startedBy());
+    return there.withStart(here <= sources.build() ? here : NOT_HERE);
+  }
+
+  List<Standing> cursors(Sources sources) {
+    return standings.keySet().stream()
+        .map(name -> cursor(name, sources))
+        .filter(there -> !there.equals(Standing.none(there.source())))
+        .toList();
+  }
+
+  /**
+   * Takes over a former log's cursors. A restored cluster follows none, so its table counts as the
+   * followed version 1, and any that it lacks as version 2.
+   *
+   * @param version that of the table in the former log
+   */
+  void seed(List<Standing> cursors, long version, Sources sources) {
+    for (Standing there : cursors) {
+      sources.followedVersion(1, 1);
+      standings.put(
+          there.source(),
+          there.startsInBuild() ? there.withStart(there.startedBy() <= version ? 1 : 2) : there);
+    }
+  }
 
   /**
    * @param moved hears of each source whose cursor may have changed
    */
   void takeOver(Sources sources, Feeds feeds, Consumer<String> moved) {
-    for (Copy.Standing there : standings) {
+    for (Standing there : standings.values()) {
       String name = there.source();
       if (!there.feed().isEmpty() && feeds.feedOf(name).isEmpty() && !sources.isRetired(name)) {
         feeds.take(new Proposal.Proof(there.feed(), List.of(name), Moment.NONE));
@@ -31,7 +89,7 @@ record Handover(List<Copy.Standing> standings) {
     }
   }
 
-  private static void markGaps(Copy.Standing there, Sources sources) {
+  private static void markGaps(Standing there, Sources sources) {
     String name = there.source();
     if (there.unresolved() > 0) {
       String message =
@@ -43,7 +101,7 @@ record Handover(List<Copy.Standing> standings) {
           sources);
     }
     // After a rollback there, these are among its unresolved records.
-    if (there.startedBy() > 0 && there.startedBy() != SourcePast.LACKING && there.floor() >= 0) {
+    if (there.startsInBuild()) {
       Coverage coverage = sources.coverage(name);
       coverage.passedUnread(there.floor());
       coverage.startedBy(sources.firstSince(there.startedBy()));
@@ -65,10 +123,12 @@ record Handover(List<Copy.Standing> standings) {
   }
 
   void encode(Encoder out) {
-    out.list(standings, Copy.Standing::encode);
+    out.list(standings.values(), Standing::encode);
   }
 
   static Handover decode(Decoder in) {
-    return new Handover(in.list(Copy.Standing::decode));
+    var handover = new Handover();
+    handover.replace(in.list(Standing::decode));
+    return handover;
   }
 }

@@ -23,6 +23,8 @@ final class Herald {
   private final Moved sources = new Moved();
   private final Moved writers = new Moved();
   private final Moved bookmarks = new Moved();
+  private final Moved feeds = new Moved();
+  private final Moved standings = new Moved();
 
   /** The names of one kind whose cursors have moved since they were last looked at. */
   private static final class Moved {
@@ -94,6 +96,16 @@ final class Herald {
     sources.add(source, false);
   }
 
+  /** Notes a feed that was declared or retired, or whose sources have changed. */
+  void declared(String feed) {
+    feeds.add(feed, false);
+  }
+
+  /** Notes a source whose standing in the followed cluster has changed. */
+  void stands(String source) {
+    standings.add(source, false);
+  }
+
   void forgot(String bookmark) {
     bookmarks.add(bookmark, false);
   }
@@ -107,21 +119,36 @@ final class Herald {
     var numbers =
         writers.take(_ -> true).stream().map(name -> senders.writers().cursor(name, 1)).toList();
     var places = bookmarks.take(_ -> true).stream().map(senders.bookmarks()::cursor).toList();
-    return new Batch.Contents(writes, new Cursors(head, surprises, numbers, places));
+    var declared = feeds.take(_ -> true).stream().map(senders.feeds()::cursor).toList();
+    var followed =
+        standings.take(_ -> true).stream()
+            .map(name -> senders.handover().cursor(name, senders.sources()))
+            .toList();
+    return new Batch.Contents(
+        writes, new Cursors(head, surprises, numbers, places).withFeeds(declared, followed));
   }
 
   void encode(Encoder out) {
     // The rest of the book depends on whether this member began from an earlier release's snapshot.
     Cursors book = told.cursors();
     new Cursors(book.position(), book.sources(), List.of()).encode(out);
-    for (Moved moved : List.of(sources, writers, bookmarks)) {
+    for (Moved moved : kinds(/* old= */ false)) {
       out.list(moved.quiet, (name, to) -> to.string(name));
     }
   }
 
-  static Herald decode(Decoder in) {
+  private List<Moved> kinds(boolean old) {
+    return old
+        ? List.of(sources, writers, bookmarks)
+        : List.of(sources, writers, bookmarks, feeds, standings);
+  }
+
+  /**
+   * @param old whether release 0.2.0 wrote it
+   */
+  static Herald decode(Decoder in, boolean old) {
     var herald = new Herald(Cursors.decode(in));
-    for (Moved moved : List.of(herald.sources, herald.writers, herald.bookmarks)) {
+    for (Moved moved : herald.kinds(old)) {
       moved.quiet.addAll(in.list(Decoder::string));
     }
     return herald;

@@ -7,11 +7,13 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Erasing;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Standing;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -59,7 +61,7 @@ public final class Ledger {
   private Herald herald = new Herald();
   private @Nullable Seed seed;
   private Feeds feeds = new Feeds();
-  private Handover handover = Handover.NONE;
+  private Handover handover = new Handover();
   private Restarts restarts = new Restarts();
   private List<Long> marks = List.of();
   private @Nullable UUID logId;
@@ -83,7 +85,11 @@ public final class Ledger {
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.beginEntry(wallMillis, entry.format() <= Entry.FORMAT_3);
-    if (sources.beginEntry(entry.format(), seed != null, control) && seed != null) {
+    boolean upgrades = sources.beginEntry(entry.format(), seed != null, control);
+    if (upgrades) {
+      feeds.list().forEach(feed -> herald.declared(feed.name()));
+    }
+    if (upgrades && seed != null) {
       // Earlier releases did not note which changes were copied, so any may be direct.
       seed =
           seed.withDirect(
@@ -138,6 +144,7 @@ public final class Ledger {
     if (markDue) {
       mark();
     }
+    long version = sources.version();
     for (int i = 0; i < outcomes.length; i++) {
       outcomes[i] =
           switch (proposals.get(i)) {
@@ -160,6 +167,9 @@ public final class Ledger {
                         command.bytes(),
                         new ReplicatedState.Context(id, index, head, wallMillis, gate())));
           };
+    }
+    if (sources.version() != version) {
+      handover.startedByBuilds().forEach(herald::stands);
     }
     return List.of(outcomes);
   }
@@ -237,8 +247,10 @@ public final class Ledger {
       case Claim.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
         copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(herald::forgot));
-        List<Copy.Standing> standings = copied.standings();
-        handover = standings == null ? handover : new Handover(standings);
+        List<Standing> standings = copied.standings();
+        if (standings != null) {
+          handover.replace(standings).forEach(herald::stands);
+        }
       }
       case Claim.Resolve resolve -> new Replays(sources, control).resolve(resolve, parts, head);
     }
@@ -246,14 +258,34 @@ public final class Ledger {
   }
 
   private Outcome prove(Proposal.Proof proof) {
+    boolean news = !feeds.has(proof.feed()) || !proof.newSources().isEmpty();
+    List<DeclaredFeed> before = news ? feeds.cursors() : List.of();
     Outcome refusal = sources.earlier() ? feeds.takeEarlier(proof) : feeds.take(proof);
+    if (news) {
+      heraldFeedsSince(before);
+    }
     proof.newSources().stream().filter(sources::has).forEach(herald::described);
     return Objects.requireNonNullElse(refusal, new Outcome.Answered(index, new byte[0]));
+  }
+
+  /** An earlier release's batches state no feeds. */
+  private void heraldFeedsSince(List<DeclaredFeed> before) {
+    if (!sources.earlier()) {
+      Set<DeclaredFeed> old = Set.copyOf(before);
+      feeds.cursors().stream()
+          .filter(feed -> !old.contains(feed))
+          .forEach(feed -> herald.declared(feed.name()));
+      before.stream()
+          .map(DeclaredFeed::name)
+          .filter(name -> !feeds.has(name))
+          .forEach(herald::declared);
+    }
   }
 
   /** Retires a source, or a feed with its sources. */
   private Outcome retire(String name) {
     boolean isSource = !sources.earlier() && (sources.has(name) || !feeds.feedOf(name).isEmpty());
+    List<DeclaredFeed> before = feeds.cursors();
     var names = new ArrayList<>(feeds.retire(name, isSource));
     if (names.isEmpty() && !sources.has(name)) {
       return new Outcome.Refused(
@@ -263,8 +295,9 @@ public final class Ledger {
     names.add(name);
     if (name.equals(Copy.SOURCE)) {
       handover.takeOver(sources, feeds, herald::described);
-      handover = Handover.NONE;
+      handover.replace(List.of()).forEach(herald::stands);
     }
+    heraldFeedsSince(before);
     for (String source : names) {
       if (sources.retire(source)) {
         herald.described(source);
@@ -294,7 +327,7 @@ public final class Ledger {
       return Seed.notEmpty(seed, head);
     }
     if (!seed.finished()) {
-      senders().seed(sow.cursors(), wallMillis);
+      senders().seed(sow.cursors(), sow.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
   }
@@ -308,7 +341,7 @@ public final class Ledger {
   }
 
   private Senders senders() {
-    return new Senders(sources, feeds, writers, bookmarks);
+    return new Senders(sources, feeds, writers, bookmarks, handover);
   }
 
   private void mark() {
@@ -447,12 +480,12 @@ public final class Ledger {
       sources = Sources.decode(in, format);
       if (format > OLD_FORMAT) {
         seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
-        herald = Herald.decode(in);
+        herald = Herald.decode(in, format <= Entry.FORMAT_3);
         feeds = Feeds.decode(in);
         bookmarks = Bookmarks.decode(in, format <= Entry.FORMAT_3);
       }
       erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
-      handover = format > Entry.FORMAT_3 ? Handover.decode(in) : Handover.NONE;
+      handover = format > Entry.FORMAT_3 ? Handover.decode(in) : new Handover();
       restarts = format > Entry.FORMAT_3 ? Restarts.decode(in) : new Restarts();
       refusals = format > Entry.FORMAT_3 ? Refusals.decode(in) : new Refusals();
       control.restore(in.bytes());

@@ -4,13 +4,18 @@ import io.tidemark.core.Cursors;
 import java.util.List;
 
 /** The parts of the ledger that keep a cursor for someone, seen together. */
-record Senders(Sources sources, Feeds feeds, Writers writers, Bookmarks bookmarks) {
+record Senders(
+    Sources sources, Feeds feeds, Writers writers, Bookmarks bookmarks, Handover handover) {
   /** With one fingerprint they are brief, as subscribers get them: what is set aside is counted. */
   Cursors cursors(long head, int fingerprints) {
     List<Cursors.Source> all =
         sources.list().stream().map(source -> source(source.name(), fingerprints > 1)).toList();
-    return new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
-        .withSourceless(sources.anySourceless());
+    Cursors cursors =
+        new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
+            .withSourceless(sources.anySourceless());
+    return sources.earlier()
+        ? cursors
+        : cursors.withFeeds(feeds.cursors(), handover.cursors(sources));
   }
 
   Cursors.Source source(String name) {
@@ -21,9 +26,11 @@ record Senders(Sources sources, Feeds feeds, Writers writers, Bookmarks bookmark
     return sources.cursor(name, feeds.feedOf(name), whole);
   }
 
-  void seed(Cursors cursors, long nowMillis) {
+  void seed(Cursors cursors, long version, long nowMillis) {
     sources.seed(cursors, nowMillis);
+    cursors.feeds().forEach(feeds::seed);
     cursors.sources().forEach(feeds::seed);
+    handover.seed(cursors.standings(), version, sources);
     cursors.bookmarks().forEach(bookmarks::seed);
     cursors.writers().forEach(writer -> writers.seed(writer, nowMillis));
   }

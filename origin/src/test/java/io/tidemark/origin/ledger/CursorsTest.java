@@ -2,17 +2,20 @@ package io.tidemark.origin.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,30 @@ class CursorsTest {
         .orElse(new Proposal.Retire(name));
   }
 
+  private static Proposal copy(TestLedger log, Standing there) {
+    long at = log.ledger.offset(Copy.SOURCE);
+    var own = new Claim.Offsets(Copy.SOURCE, at, at + 1, 0, "");
+    var claim = new Claim.Copied(own, List.of(), List.of(), false, List.of(there));
+    return new Proposal.Save(claim, List.of(), false, List.of());
+  }
+
+  @Test
+  void aFeedWhoseSourcesNeverWriteComesAlongInASubscribersCursors() {
+    var former = new TestLedger();
+    var book = new CursorBook(former.ledger.cursors(1));
+    former.apply(
+        new Proposal.Proof("file", List.of("file"), Moment.NONE),
+        new Proposal.Proof("ended", List.of(), Moment.NONE),
+        new Proposal.Retire("ended"));
+    former.apply(numbered("w", 1, 1, ONE));
+    book.apply(former.batches.getFirst().contents());
+
+    var log = new TestLedger();
+    book.cursors().split(1).forEach(part -> log.apply(new Proposal.Sow("a", FORMER, part)));
+    assertThat(log.ledger.feeds())
+        .containsExactly(new Feeds.Feed("file", Set.of("file"), Moment.NONE));
+  }
+
   @Test
   void whatIsSetAsideComesAlongWholeOrIsAtLeastCounted() {
     var former = new TestLedger();
@@ -89,7 +116,10 @@ class CursorsTest {
       Cursors.Source known = new CursorBook(steady.ledger.cursors(1)).source(name);
       long seq = steady.ledger.lastSeq(name) + random.nextInt(2);
       Proposal proposal =
-          switch (random.nextInt(11)) {
+          switch (random.nextInt(14)) {
+            case 11 -> new Proposal.Proof("f" + name, List.of(name, "silent"), Moment.NONE);
+            case 12 -> new Proposal.Retire(random.nextBoolean() ? "f" + name : Copy.SOURCE);
+            case 13 -> copy(steady, new Standing(name, "f", random.nextInt(3), 0, -1));
             case 9 -> junk(name, known == null ? -1 : known.offset());
             case 10 -> replay(steady, name);
             case 0 -> new Proposal.Retire(name);

@@ -4,6 +4,7 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import io.tidemark.formats.FormatException;
 import io.tidemark.origin.ledger.Claim;
@@ -30,8 +31,7 @@ final class CopyBody {
       }
     }
     named.remove(Copy.SOURCE);
-    for (Copy.Standing there :
-        Objects.requireNonNullElse(copy.standings(), List.<Copy.Standing>of())) {
+    for (Standing there : Objects.requireNonNullElse(copy.standings(), List.<Standing>of())) {
       WriteBody.checkedName("source", there.source());
       require(
           there.feed().isEmpty()

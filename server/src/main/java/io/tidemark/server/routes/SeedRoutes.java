@@ -3,8 +3,10 @@ package io.tidemark.server.routes;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Standing;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -116,6 +118,13 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
     }
     for (Cursors.Bookmark bookmark : cursors.bookmarks()) {
       sound &= isName(bookmark.name()) && bookmark.seq() >= 0 && bookmark.note() != null;
+    }
+    for (DeclaredFeed feed : cursors.feeds()) {
+      sound &= isName(feed.name()) && feed.sources().stream().allMatch(SeedRoutes::isName);
+    }
+    for (Standing there : cursors.standings()) {
+      sound &= isName(there.source()) && there.feed() != null && there.unresolved() >= 0;
+      sound &= there.startedBy() >= 0 && there.floor() >= -1;
     }
     if (!sound) {
       throw ApiException.badRequest("these are not cursors as /v1/cursors gives them");

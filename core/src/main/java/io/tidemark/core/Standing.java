@@ -1,0 +1,33 @@
+package io.tidemark.core;
+
+/**
+ * What a takeover must know of one of the followed cluster's sources, beside its offset.
+ *
+ * @param feed the continuous feed that it belongs to; or empty
+ * @param unresolved how many of its records are set aside there
+ * @param startedBy see {@link SourcePast}, as for the floor. A copy gives that cluster's version,
+ *     and {@link Cursors} give this one's
+ */
+public record Standing(String source, String feed, long unresolved, long startedBy, long floor) {
+  /** Of a source of which there is nothing to say. */
+  public static Standing none(String source) {
+    return new Standing(source, "", 0, 0, -1);
+  }
+
+  /** Whether the source's first records are in a build there, and are not counted as unresolved. */
+  public boolean startsInBuild() {
+    return startedBy > 0 && startedBy != SourcePast.LACKING && floor >= 0;
+  }
+
+  public Standing withStart(long version) {
+    return new Standing(source, feed, unresolved, version, floor);
+  }
+
+  public void encode(Encoder out) {
+    out.string(source).string(feed).varint(unresolved).varint(startedBy).varint(floor + 1);
+  }
+
+  public static Standing decode(Decoder in) {
+    return new Standing(in.string(), in.string(), in.varint(), in.varint(), in.varint() - 1);
+  }
+}

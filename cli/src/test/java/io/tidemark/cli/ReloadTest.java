@@ -652,9 +652,10 @@ class ReloadTest {
 
   private static void prove(OneOrigin origin, String feed, String source) {
     String token = origin.call(Call.post("/v1/feeds/token")).path("token").asString();
-    String proof = "{\"feed\": \"%s\", \"token\": \"%s\", \"ends\": {\"%s\": -1}}";
-    origin.call(
-        Call.post("/v1/feeds/proof").json(proof.formatted(feed, token, source).getBytes(UTF_8)));
+    String proof =
+        "{\"feed\": \"%s\", \"token\": \"%s\", \"ends\": {\"%s\": -1}}"
+            .formatted(feed, token, source);
+    origin.call(Call.post("/v1/feeds/proof").json(proof.getBytes(UTF_8)));
   }
 
   @Test
@@ -779,6 +780,26 @@ class ReloadTest {
       await().atMost(Duration.ofSeconds(30)).until(() -> lagMs() > 1500);
     } finally {
       follower.destroyForcibly().waitFor();
+    }
+  }
+
+  private static long ageMs(OneOrigin origin) {
+    return origin.call(Call.get("/v1/fleet")).path("version_age_ms").asLong();
+  }
+
+  @Test
+  void aTableKeepsItsAgeWhenItIsFollowedAndRestored() throws IOException {
+    await().atMost(Duration.ofSeconds(30)).until(() -> ageMs(primary) > 3000);
+    publish("bad", 0);
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    awaitRow("good", 0);
+    assertThat(ageMs(standby)).isBetween(3000L, ageMs(primary) + 60_000);
+
+    ok(standby.run("backup", "--to", dir.resolve("backup")));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      assertThat(ageMs(restored)).isBetween(3000L, ageMs(primary) + 60_000);
     }
   }
 

@@ -83,7 +83,13 @@ final class Application {
   }
 
   private Terms terms(Basis basis) {
-    return new Terms(request.id(), 0, request.hold(), request.oneWave(), basis);
+    return new Terms(
+        request.id(),
+        0,
+        request.hold(),
+        request.oneWave(),
+        basis,
+        Objects.requireNonNullElse(request.ageMs(), 0L));
   }
 
   private Premises premises(long position) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param chain the log's chain at {@code at}, if a stamp file gives it
  * @param followed its version in the cluster that this one follows; null for any other table
  * @param epochs for some sources, the leader epoch of the record at the offset
+ * @param ageMs how long ago the table was built, if another cluster has served it
  */
 public record PublishRequest(
     String id,
@@ -31,7 +32,8 @@ public record PublishRequest(
     boolean oneWave,
     @Nullable String chain,
     @Nullable Long followed,
-    @Nullable Map<String, Integer> epochs) {
+    @Nullable Map<String, Integer> epochs,
+    @Nullable Long ageMs) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -43,6 +45,9 @@ public record PublishRequest(
     }
     if (epochs != null && Map.copyOf(epochs).values().stream().anyMatch(epoch -> epoch < 0)) {
       throw new IllegalArgumentException("a leader epoch must be 0 or more");
+    }
+    if (ageMs != null && (ageMs < 0 || ageMs > System.currentTimeMillis())) {
+      throw new IllegalArgumentException("an age must be 0 or more, and start after 1970");
     }
     files = List.copyOf(files);
     force = Set.copyOf(force);
@@ -60,7 +65,21 @@ public record PublishRequest(
       boolean dryRun,
       boolean hold,
       boolean oneWave) {
-    this(id, at, offsets, logId, files, expectRows, force, dryRun, hold, oneWave, null, null, null);
+    this(
+        id,
+        at,
+        offsets,
+        logId,
+        files,
+        expectRows,
+        force,
+        dryRun,
+        hold,
+        oneWave,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
@@ -78,7 +97,8 @@ public record PublishRequest(
         oneWave,
         chain,
         version,
-        epochs);
+        epochs,
+        ageMs);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -88,7 +108,8 @@ public record PublishRequest(
       @Nullable Map<String, Long> offsets,
       List<String> files,
       @Nullable Long rows,
-      boolean oneWave) {
+      boolean oneWave,
+      long ageMs) {
     return new PublishRequest(
         id,
         at,
@@ -99,7 +120,11 @@ public record PublishRequest(
         Set.of(Guess.values()),
         /* dryRun= */ false,
         /* hold= */ false,
-        oneWave);
+        oneWave,
+        null,
+        null,
+        null,
+        ageMs);
   }
 
   public boolean forces(Guess guess) {

@@ -2,6 +2,8 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.core.Cursors;
 import io.tidemark.formats.Json;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param taken by the clock of the machine that took it
  * @param from the URL of the origin or subscriber that gave the rows
  * @param erasures how many keys its list of erasures holds; null if it has no list
+ * @param ageMs how old its table was when it was taken; null if that is unknown
  */
 record Backup(
     int format,
@@ -23,12 +26,19 @@ record Backup(
     String taken,
     String from,
     Cursors cursors,
-    @Nullable Integer erasures) {
+    @Nullable Integer erasures,
+    @Nullable Long ageMs) {
   static final int OLDEST_FORMAT = 1;
   static final int FORMAT = 2;
 
   Backup withErasures(int keys) {
-    return new Backup(format, logId, version, position, rows, taken, from, cursors, keys);
+    return new Backup(format, logId, version, position, rows, taken, from, cursors, keys, ageMs);
+  }
+
+  /** How long ago its table was built, at least. */
+  long ageNowMillis() {
+    long since = Duration.between(Instant.parse(taken), Instant.now()).toMillis();
+    return Objects.requireNonNullElse(ageMs, 0L) + Math.max(0, since);
   }
 
   /** For people. */

@@ -148,8 +148,10 @@ public final class BackupCommand extends Action {
         throw new Failure("the origins do not all have one log: check --origin");
       }
       long version = Long.parseLong(Objects.requireNonNull(reply.header("Tidemark-Version")));
+      long builtNanos = System.nanoTime() - 1_000_000 * TableAge.millis(origins, reply.server());
       long rows = folder.writeRows(WholeLines.of(origins, export, reply));
-      return describe(head, version, rows, erased, reply);
+      return describe(
+          head, version, rows, erased, (System.nanoTime() - builtNanos) / 1_000_000, reply);
     }
   }
 
@@ -168,7 +170,12 @@ public final class BackupCommand extends Action {
       }
       long rows = folder.writeRows(WholeLines.exactly(header.path("rows").asLong(), lines));
       return describe(
-          Replies.as(LogCursors.class, header), header.path("version").asLong(), rows, null, reply);
+          Replies.as(LogCursors.class, header),
+          header.path("version").asLong(),
+          rows,
+          null,
+          null,
+          reply);
     }
   }
 
@@ -184,7 +191,12 @@ public final class BackupCommand extends Action {
   }
 
   private static Backup describe(
-      LogCursors at, long version, long rows, @Nullable Integer erased, Reply reply) {
+      LogCursors at,
+      long version,
+      long rows,
+      @Nullable Integer erased,
+      @Nullable Long ageMs,
+      Reply reply) {
     return new Backup(
         Backup.FORMAT,
         at.logId(),
@@ -194,6 +206,7 @@ public final class BackupCommand extends Action {
         Instant.now().toString(),
         reply.server().toString(),
         at.cursors(),
-        erased);
+        erased,
+        ageMs);
   }
 }

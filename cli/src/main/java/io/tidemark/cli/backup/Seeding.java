@@ -54,7 +54,9 @@ public final class Seeding {
       ErasureTransfer.sow(origins, id, plan.erasures());
     }
     List<String> places = table.stream().map(TableFile::placePrefix).toList();
-    var request = PublishRequest.trusted(id, 0, null, places, backup.rows(), /* oneWave= */ true);
+    var request =
+        PublishRequest.trusted(
+            id, 0, null, places, backup.rows(), /* oneWave= */ true, backup.ageNowMillis());
     new Upload(origins, TIMEOUT, "The cluster takes no writes until this is run again", progress)
         .publish(request, table, TableOptions.DEFAULTS);
     origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));

@@ -7,6 +7,7 @@ import io.tidemark.cli.Replies;
 import io.tidemark.cli.WholeLines;
 import io.tidemark.cli.backup.ErasureTransfer;
 import io.tidemark.cli.backup.Seeding;
+import io.tidemark.cli.backup.TableAge;
 import io.tidemark.cli.pipeline.Upload;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -110,10 +111,11 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
           || Taken.read(origins).version() >= state.version()) {
         return;
       }
+      long ageMs = TableAge.millis(upstream.origins(), look.origin());
       List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
       String id = Taken.id(state, published, direct.areOpen() ? direct.settled() : at);
       upload(
-          PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false)
+          PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false, ageMs)
               .following(state.version()),
           table);
     }

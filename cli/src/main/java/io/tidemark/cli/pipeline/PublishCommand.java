@@ -227,7 +227,8 @@ public final class PublishCommand extends Action {
         oneWave,
         stamp.chain(),
         null,
-        stamp.epochs());
+        stamp.epochs(),
+        null);
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

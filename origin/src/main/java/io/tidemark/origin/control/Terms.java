@@ -12,25 +12,42 @@ import org.jspecify.annotations.Nullable;
  * @param hold whether the rollout pauses after the canaries
  * @param oneWave whether the whole fleet switches at once, without canaries
  * @param basis null for a rollback, and for a version that 0.1.0 published
+ * @param ageMillis how old its table was by then, if that was restored or followed
  */
 public record Terms(
-    String id, long rollbackOf, boolean hold, boolean oneWave, @Nullable Basis basis) {
+    String id,
+    long rollbackOf,
+    boolean hold,
+    boolean oneWave,
+    @Nullable Basis basis,
+    long ageMillis) {
   private static final int ONE_WAVE = 1;
   private static final int HAS_BASIS = 2;
+  private static final int HAS_AGE = 4;
+
+  public Terms(String id, long rollbackOf, boolean hold, boolean oneWave, @Nullable Basis basis) {
+    this(id, rollbackOf, hold, oneWave, basis, 0);
+  }
 
   public Terms(String id, long rollbackOf, boolean hold, boolean oneWave) {
     this(id, rollbackOf, hold, oneWave, null);
   }
 
   Terms with(Basis other) {
-    return new Terms(id, rollbackOf, hold, oneWave, other);
+    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis);
   }
 
   void encode(Encoder out) {
     out.string(id).varint(rollbackOf).bool(hold);
-    out.varint((oneWave ? ONE_WAVE : 0) | (basis == null ? 0 : HAS_BASIS));
+    out.varint(
+        (oneWave ? ONE_WAVE : 0)
+            | (basis == null ? 0 : HAS_BASIS)
+            | (ageMillis == 0 ? 0 : HAS_AGE));
     if (basis != null) {
       basis.encode(out);
+    }
+    if (ageMillis != 0) {
+      out.varint(ageMillis);
     }
   }
 
@@ -39,8 +56,14 @@ public record Terms(
     String id = in.string();
     long rollbackOf = in.varint();
     boolean hold = in.bool();
-    int flags = in.upTo(ONE_WAVE | HAS_BASIS);
+    int flags = in.upTo(ONE_WAVE | HAS_BASIS | HAS_AGE);
     Basis basis = (flags & HAS_BASIS) == 0 ? null : Basis.decode(in);
-    return new Terms(id, rollbackOf, hold, (flags & ONE_WAVE) != 0, basis);
+    return new Terms(
+        id,
+        rollbackOf,
+        hold,
+        (flags & ONE_WAVE) != 0,
+        basis,
+        (flags & HAS_AGE) == 0 ? 0 : in.varint());
   }
 }

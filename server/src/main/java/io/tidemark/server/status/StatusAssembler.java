@@ -155,7 +155,9 @@ public record StatusAssembler(
     return history
         .get(version.terms().rollbackOf())
         .map(restored -> ageMillis(history, restored))
-        .orElseGet(() -> Math.max(0, wallMillis.getAsLong() - version.publishedMillis()));
+        .orElseGet(() ->
+            Math.max(0, wallMillis.getAsLong() - version.publishedMillis())
+                + version.terms().ageMillis());
   }
 
   private FleetStatus.Origin origin(Node node, Catalog catalog) {

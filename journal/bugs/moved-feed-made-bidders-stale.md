@@ -6,10 +6,10 @@
 
 **Cause.** The follower waited for the old cluster's dead feed, although the same feed proved itself on the new one.
 
-**Fix.** It passes over a feed whose sources all belong to feeds here, as their lag counts here already. On the way back, the manual now retires a followed file's feed where it has left.
+**Fix.** It waits until each feed has proved in either cluster. On the way back, `--send-erasures-back` moves a followed file's feed with its place.
 
-**Tried and dropped.** Nothing.
+**Tried and dropped.** Passing over every feed whose sources a feed here has declared. If the followed cluster was itself a standby, its `tidemark.followed` passed for this one's, and its lag was hidden.
 
-**Test.** `ReloadTest.aFeedThatHasMovedIsNotAwaitedAtThePrimary`, which also checks that it waits until then. The finder's script, with release 0.2.0 and Kafka, now reads 101 ms.
+**Test.** `ReloadTest.aFeedThatHasMovedIsNotAwaitedAtThePrimary`, which also checks that it waits before and after; `.thePrimarysOwnFollower…`; `.theWayBackTakesAFilesFeedAlong`.
 
-**Cost.** One more request each time that the follower looks at the other cluster's feeds.
+**Cost.** One more request each time that a feed of the other cluster is late.

@@ -13,3 +13,7 @@
 **Cost.** Writes that were given up with `--drop-direct-writes` are asked about again after a rollback to a table from before them.
 
 **The build after that rollback** still dropped them, as a later independent test showed: only the live version was asked whether it is a rollback. Now every version since the last one taken is, and so is any rollback that it restores. `ReloadTest.norDoesTheBuildAfterThatRollback` shows the first. The finder's script kept 0 of 10 increments, and now keeps all.
+
+**A build with no rollback before it** could still drop them: its job may read an earlier cut, or a warehouse. The list of versions does not say what a build read. So a table with equal rows is now taken but settles nothing, and every later table is compared until the operator gives `--drop-direct-writes`. `ReloadTest.aTableThatHolds…` shows it, in place of its step that expected the next build to be taken. The cost is that the way back's follower stops at the old cluster's next build.
+
+**Still open.** The old cluster itself takes such a build, as its log knows nothing of those writes, and release 0.2.0 cannot be changed. `ReloadTest.aBuildByOffsetsAlone…` is expected to fail.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A backup's files, and a restore's refusals and retries. */
@@ -110,6 +111,19 @@ class BackupTest {
       Files.writeString(stamp, ofCut.substring(0, ofCut.length() - 1) + offsets);
       Outcome published = restored.run("publish", build);
       assertThat(published.code()).as(published.err()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a subscriber is not told when its table was built")
+  void aSubscribersBackupKnowsItsTablesAge(@TempDir Path own) throws Exception {
+    try (var sidecar =
+        SidecarNode.start(
+            NodeOptions.loopback(own.resolve("bidder"), "bidder", List.of(former.url())))) {
+      awaitVersion(sidecar, 1);
+      former.run("backup", "--to", own.resolve("rescue"), "--subscriber", sidecar.node().http());
+      JsonNode described = Replies.tree(Files.readAllBytes(own.resolve("rescue/backup.json")));
+      assertThat(described.path("age_ms").asLong(0)).isPositive();
     }
   }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing of an erased key comes back through a restore, and nothing else is lost to it. */
 class ErasedRestoreTest {
@@ -247,6 +248,19 @@ class ErasedRestoreTest {
       ok(restored.run("write", Files.writeString(dir.resolve("other.jsonl"), add("carl"))));
       assertThat(restored.rows())
           .containsExactlyInAnyOrder(row("ann", 1), row("bob", 2), row("carl", 2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a Writer's change that is sent again looks just like a new one")
+  void aWriterThatSendsAgainDoesNotBringAnErasedRowBack() throws IOException {
+    Path backup = backUp();
+    write(former, Change.increment("ann", "n", 1));
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      write(restored, Change.increment("ann", "n", 1));
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
     }
   }
 

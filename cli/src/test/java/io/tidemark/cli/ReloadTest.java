@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Erased;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What can happen while a standby takes a new table. Each test begins with both at one build. */
@@ -617,6 +621,9 @@ class ReloadTest {
     publish("fourth", 0);
     ok(reload(link.url()));
     awaitRow("fourth", 0);
+    ok(primary.run("rollback", "--wait"));
+    ok(reload(link.url()));
+    awaitRow("third", 0);
   }
 
   @Test
@@ -640,11 +647,7 @@ class ReloadTest {
     standby.write("{\"writer\": \"w\", \"seq\": 1, \"changes\": [{" + ADD + "}]}");
     publish("holding", 1);
     ok(reload(link.url(), "--drop-direct-writes"));
-    publish("next", 1);
     ok(primary.run("rollback", "--wait"));
-    ok(reload(link.url()));
-
-    ok(primary.run("rollback", "--to", 1, "--wait"));
     publish("lacking", 0);
     assertThat(reload(link.url()).err()).contains("has taken writes with no source");
     awaitRow("holding", 1);
@@ -781,6 +784,43 @@ class ReloadTest {
     } finally {
       follower.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  @ExpectedToFail("they came in a build, so the old cluster's log does not know of them")
+  void aBuildByOffsetsAloneAfterTheWayBackKeepsTheDirectWrites() throws IOException {
+    write(standby, 1, "{" + ADD + "}");
+    ok(standby.run("follow", "--from", link.url(), "--send-erasures-back"));
+    publish("good", 1);
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": -1}");
+    Path file = Files.writeString(dir.resolve("night.jsonl"), row("next", 0));
+    primary.run("publish", file, "--at-offsets", offsets, "--wait");
+    assertThat(primary.rows()).doesNotContain(row("next", 0));
+  }
+
+  @Test
+  @ExpectedToFail("its writes have the form by which the way back hands a file over")
+  void aFileThatAWriterOfReleaseTwoTookOnHereStopsTheCopyToo() throws Exception {
+    Path feed = dir.resolve("feed.jsonl");
+    followFile(feed, primary, 3);
+    ok(reload(link.url()));
+    JsonNode at = standby.call(Call.get("/v1/cursors")).at("/cursors/bookmarks/0");
+    List<Change> line = List.of(Change.increment("u", "n", 1));
+    var write =
+        new BookmarkedWrite(
+            at.path("name").asString(),
+            at.path("seq").asLong() + 1,
+            null,
+            "line 4",
+            1,
+            Erased.ASK,
+            line);
+    try (var origins = new Origins(List.of(standby.url()), null)) {
+      origins.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
+    }
+    followFile(feed, primary, 4);
+    reload(link.url());
+    assertThat(standby.rows()).containsExactly(row("good", 4));
   }
 
   private static long ageMs(OneOrigin origin) {

@@ -28,6 +28,11 @@ final class Shard {
   long lastTombstoneStep;
 
   /**
+   * The step by which enough tombstones had piled up for a rebuild that is still to come, or -1.
+   */
+  long piledUpStep = -1;
+
+  /**
    * The same shard of another version, with an index of its own. Twins share the images of equal
    * rows, and an image is retired by the last of the two to let go of it.
    */

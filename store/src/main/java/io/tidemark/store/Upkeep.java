@@ -63,8 +63,16 @@ final class Upkeep {
       }
       if ((shard.slots - shard.rows) * TOMBSTONE_SHARE <= shard.slots) {
         untidy.clear(i);
-      } else if (shard.lastTombstoneStep <= reclaimer.horizon()) {
-        untidy.clear(i);
+        shard.piledUpStep = -1;
+        continue;
+      }
+      // Later tombstones are not waited for: under overlapping views one is always in sight.
+      if (shard.piledUpStep < 0) {
+        shard.piledUpStep = shard.lastTombstoneStep;
+      }
+      if (shard.piledUpStep <= reclaimer.horizon()) {
+        untidy.set(i, shard.lastTombstoneStep > reclaimer.horizon());
+        shard.piledUpStep = -1;
         left -= cost(shard);
         writer.rebuild(shard, 0);
       }

@@ -66,6 +66,29 @@ class MemoryTest {
     }
   }
 
+  @Test
+  void keysThatComeAndGoLeaveNothingBehindThoughViewsOverlap() {
+    int each = 20_000;
+    List<TableView> views = List.of(table.newView(), table.newView());
+    views.forEach(TableView::open);
+    long early = 0;
+    for (int round = 0; round < 60; round++) {
+      var changes = new ArrayList<Change>();
+      for (int i = 0; i < each; i++) {
+        changes.add(put("session-" + round + "-" + i, 1));
+        changes.add(Change.delete("session-" + (round - 1) + "-" + i));
+      }
+      table.apply(changes, table.position() + changes.size());
+      views.get(round % 2).close();
+      views.get(round % 2).open();
+      settle(table);
+      early = round == 15 ? table.memoryBytes() : early;
+    }
+    assertThat(table.rows()).isEqualTo(each);
+    assertThat(table.memoryBytes()).isLessThan(early * 3 / 2);
+    views.forEach(TableView::close);
+  }
+
   private static Model model(int rows, int bytes) {
     var model = new Model();
     var tags = Map.of("v", "x".repeat(bytes));

@@ -7,3 +7,5 @@
   It was not isolated.
 - A subscriber went from 6.3-7.5% of a core to 7.9-8.6%. A write is now drafted before it is linked. That was not isolated either.
 - The `Writer` was timed on d25929b9: about 4% less in each pair, which is inside the spread. An earlier timing, on 8585cf91, showed [a real fault](bugs/callback-kept-other-futures-open.md).
+- Reads were timed on 930144eb, which checks each row. Medians in millions a second, 0.2.0 first: a match 1.79 and 1.45, with Zipf keys 2.60 and 1.58; a whole row 0.82 and 0.52,
+  with Zipf keys 1.03 and 0.50; only finding it, with Zipf keys, 4.37 and 2.46. A million rows take 333 MB, up from 323.

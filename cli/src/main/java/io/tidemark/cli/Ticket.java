@@ -11,7 +11,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Makes the calls of one operator's command. They act only while their ticket is open at the
- * origins, so none that a frozen origin reads late can act once this is closed.
+ * origins, so none that a frozen origin reads late can act once this is closed. A process that is
+ * told to stop closes it too.
  */
 public final class Ticket implements AutoCloseable {
   private static final String ENDED = "ticket_ended";
@@ -22,11 +23,14 @@ public final class Ticket implements AutoCloseable {
   private final Duration term;
 
   /** Null at origins of release 0.2.0, which have no tickets. */
-  private @Nullable String name;
+  private volatile @Nullable String name;
+
+  private final Thread onStop = new Thread(this::end, "tidemark-end-ticket");
+  private volatile boolean ended;
 
   private long askedNanos;
-  private long openedNanos;
-  private Duration lifetime;
+  private volatile long openedNanos;
+  private volatile Duration lifetime;
   private int opened;
 
   /** Whether it lapsed before its time, as when a new leader's clock steps forward. */
@@ -41,6 +45,15 @@ public final class Ticket implements AutoCloseable {
     term = retryFor.plus(longest.patience());
     lifetime = term;
     open();
+    try {
+      Runtime.getRuntime().addShutdownHook(onStop);
+    } catch (IllegalStateException stopping) {
+      throw stopped();
+    }
+  }
+
+  private static Failure stopped() {
+    return new Failure("the command was stopped");
   }
 
   /** Makes one call under a ticket of its own. */
@@ -57,13 +70,24 @@ public final class Ticket implements AutoCloseable {
     askedNanos = System.nanoTime();
     Call call = Call.post("/v1/tickets").retryFor(retryFor).query("lifetime_ms", term.toMillis());
     try {
-      name = UUID.fromString(Replies.tree(origins.call(call)).path("ticket").asString()).toString();
+      String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
+      openedNanos = System.nanoTime();
+      name = UUID.fromString(drawn).toString();
     } catch (RefusedException e) {
       if (e.status() != 404) {
         throw e;
       }
     }
-    openedNanos = System.nanoTime();
+  }
+
+  /** The call as one under this ticket, for a caller that sends it itself. */
+  public Call on(Call call) {
+    String open = name;
+    // In this order, no ticket is used that the stopping process has not ended.
+    if (ended) {
+      throw stopped();
+    }
+    return call.query("ticket", open);
   }
 
   public JsonNode call(Call call) {
@@ -72,7 +96,7 @@ public final class Ticket implements AutoCloseable {
         renew(call);
       }
       try {
-        return Replies.tree(origins.call(call.query("ticket", name)));
+        return Replies.tree(origins.call(on(call)));
       } catch (RefusedException e) {
         if (!e.code().equals(ENDED) || opened == MOST_TICKETS) {
           throw e;
@@ -113,6 +137,19 @@ public final class Ticket implements AutoCloseable {
   /** Returns once the ticket is ended, or has lapsed while no origin answered. */
   @Override
   public void close() {
+    try {
+      end();
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(onStop);
+      } catch (IllegalStateException stopping) {
+        // The hook is running, and a second end does no harm.
+      }
+    }
+  }
+
+  private void end() {
+    ended = true;
     if (name != null) {
       // The origins' time may run a tenth slow.
       Duration left =

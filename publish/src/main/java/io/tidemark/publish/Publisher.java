@@ -4,6 +4,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.net.FileTrees;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Rebuilder;
 import io.tidemark.origin.control.RefusedException;
@@ -76,8 +77,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
   }
 
   @Override
-  public Published rebuild(long number, Terms terms) throws IOException {
-    var job = new Job();
+  public Published rebuild(long number, Terms terms, Consent consent) throws IOException {
+    var job = new Job(consent);
     job.await(site.versions().sync());
     try (var lease = new LogLease(site, job)) {
       VersionHistory history = site.versions().history();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Logged;
@@ -69,7 +70,8 @@ class ErasedRowsTest {
       Model rolled;
       if (version > 2 && random.nextInt(3) == 0) {
         int target = random.nextInt(models.size());
-        new Publisher(origin.site).rebuild(version, new Terms("", target + 1, false, false));
+        new Publisher(origin.site)
+            .rebuild(version, new Terms("", target + 1, false, false), Consent.ASSUMED);
         rolled = models.get(target).between(log, positions.get(target), log.size());
       } else {
         rolled = publish();

@@ -16,6 +16,7 @@ import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
@@ -149,12 +150,12 @@ class PublicationTest {
 
     origin.spareBytes = 10;
     assertRefused(table(100, 12), Stamp.at(0), "above its reserve");
-    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback))
+    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback, Consent.ASSUMED))
         .hasMessageContaining("above its reserve");
     assertThat(origin.chunks.openWriters).hasValue(0);
 
     origin.spareBytes = 0;
-    assertThat(new Publisher(origin.site).rebuild(3, rollback).number())
+    assertThat(new Publisher(origin.site).rebuild(3, rollback, Consent.ASSUMED).number())
         .as("writes have stopped anyway")
         .isEqualTo(3);
   }

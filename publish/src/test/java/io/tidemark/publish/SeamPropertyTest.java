@@ -14,6 +14,7 @@ import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;
 import io.tidemark.formats.RowBuilder;
 import io.tidemark.formats.RowJson;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
@@ -233,7 +234,8 @@ class SeamPropertyTest {
 
   private void rollBack() throws IOException {
     long target = 1L + random.nextInt(models.size() - 1);
-    new Publisher(origin.site).rebuild(models.size() + 1, new Terms("", target, false, false));
+    new Publisher(origin.site)
+        .rebuild(models.size() + 1, new Terms("", target, false, false), Consent.ASSUMED);
     expect(state(target, log.size()));
   }
 

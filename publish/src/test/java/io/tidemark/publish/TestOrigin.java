@@ -292,7 +292,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Published> commit(NewVersion version, Premises premises) {
+  public CompletableFuture<Published> commit(NewVersion version, Premises premises, String ticket) {
     this.premises = premises;
     if (version.number() != published.size() + 1) {
       return CompletableFuture.failedFuture(new RefusedException("version_moved", "moved"));

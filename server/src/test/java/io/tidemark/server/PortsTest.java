@@ -153,6 +153,7 @@ class PortsTest {
         "POST /v1/publish/x/names",
         "POST /v1/publish/x/rows",
         "POST /v1/publish/x/end",
+        "POST /v1/publish/x/commit",
         "POST /v1/tickets",
         "POST /v1/tickets/x",
         "DELETE /v1/tickets/x",

@@ -127,7 +127,8 @@ final class Attempt {
           new UploadNames(
               event.path("names").asInt(0),
               list -> send(reply, Call.post(path + "/names").body(Call.BINARY, list)));
-      try (var uplink = new SliceSender(sender, System::nanoTime)) {
+      try (var uplink = new SliceSender(sender, System::nanoTime);
+          var confirmation = new Confirmation(origins, reply.server(), path)) {
         var learned =
             CompletableFuture.runAsync(
                 usePrints ? () -> learn(reply, path) : () -> {}, Thread::startVirtualThread);
@@ -139,7 +140,8 @@ final class Attempt {
             events,
             ready.thenRunAsync(
                 () -> upload(reply, path, names, uplink), Thread::startVirtualThread),
-            watcher);
+            watcher,
+            confirmation);
       }
     }
   }
@@ -173,6 +175,7 @@ final class Attempt {
   private Call request() {
     return Call.post("/v1/publish")
         .query("series", series)
+        .query("confirms", true)
         .json(Json.bytes(request))
         .patience(EVENT_PATIENCE);
   }
@@ -181,7 +184,11 @@ final class Attempt {
     return IntStream.range(0, rows.length()).mapToLong(rows::get).sum();
   }
 
-  private JsonNode follow(BufferedReader events, CompletableFuture<Void> upload, Watcher watcher)
+  private JsonNode follow(
+      BufferedReader events,
+      CompletableFuture<Void> upload,
+      Watcher watcher,
+      Confirmation confirmation)
       throws IOException {
     JsonNode event = next(events);
     for (; event.has("step"); event = next(events)) {
@@ -190,6 +197,9 @@ final class Attempt {
         watcher.progress(event.path("step").asString(), event.path("share").asDouble());
       } else {
         watcher.progress("uploading", table.progress());
+      }
+      if (event.has("confirm")) {
+        confirmation.give();
       }
     }
     return outcome(event);

@@ -7,21 +7,21 @@ import java.util.concurrent.Executor;
 public interface Rebuilder {
   /** Starts a {@link #rebuild}, and does not block. */
   interface Starter {
-    CompletableFuture<Published> start(long number, Terms terms);
+    CompletableFuture<Published> start(long number, Terms terms, Consent consent);
   }
 
   /**
    * Rolls version {@code terms.rollbackOf()} forward from its snapshot to now, and commits that as
-   * exactly version {@code number}. Blocks.
+   * exactly version {@code number}, once it has consent. Blocks.
    */
-  Published rebuild(long number, Terms terms) throws Exception;
+  Published rebuild(long number, Terms terms, Consent consent) throws Exception;
 
   default Starter on(Executor threads) {
-    return (number, terms) -> {
+    return (number, terms, consent) -> {
       var result = new CompletableFuture<Published>();
       threads.execute(() -> {
         try {
-          result.complete(rebuild(number, terms));
+          result.complete(rebuild(number, terms, consent));
         } catch (Exception | Error e) {
           result.completeExceptionally(e);
         }

@@ -18,6 +18,12 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
   static final Releases EMPTY = new Releases(VersionHistory.EMPTY, null);
   private static final int MAX_QUEUED = 32;
 
+  /**
+   * Starts the id of a rollback that commits only while a halt calls for it. Those of 0.2.0 start
+   * otherwise, so its entries replay as they first applied.
+   */
+  static final String AFTER_HALT = "halt@";
+
   Releases commit(NewVersion version, long nowMillis) {
     boolean again =
         history
@@ -35,6 +41,9 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     boolean rollback = version.terms().rollbackOf() != 0;
     if (!rollback) {
       checkRoom();
+    } else if (version.terms().id().startsWith(AFTER_HALT)
+        && !(needsRollback() && restoresLive(version.terms()))) {
+      throw new RefusedException("not_needed", "a later build has replaced the halted version");
     }
     var published =
         new Published(
@@ -85,7 +94,11 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
 
   /** Such a version needs no canaries, and halting it would only leave them on the bad table. */
   boolean restoresLive(Published version) {
-    return history.live().filter(live -> live.number() == version.terms().rollbackOf()).isPresent();
+    return restoresLive(version.terms());
+  }
+
+  private boolean restoresLive(Terms terms) {
+    return history.live().filter(live -> live.number() == terms.rollbackOf()).isPresent();
   }
 
   public List<Published> queued() {

@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Failures;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts rollbacks: those that operators ask for, and the one that follows a halt. Thread-safe. */
 public final class Rollbacks {
-  private record Job(String id, CompletableFuture<Published> result) {}
+  private record Job(String id, Consent consent, CompletableFuture<Published> result) {}
 
   /** How many ids keep their target. */
   private static final int REMEMBERED = 1_000;
+
+  /** A caller with a ticket asks again as soon as it is answered. */
+  private static final Duration POLLS_WITHIN = Duration.ofSeconds(10);
 
   private final ControlState state;
   private final Rebuilder.Starter rebuilder;
@@ -59,10 +63,16 @@ public final class Rollbacks {
     if (targets.size() > REMEMBERED) {
       targets.pollFirstEntry();
     }
+    Consent consent = Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN) : Consent.ASSUMED;
     CompletableFuture<Published> result =
-        builder.start(control.history().next(), new Terms(id, target, false, oneWave));
-    last = new Job(id, result);
+        builder.start(control.history().next(), new Terms(id, target, false, oneWave), consent);
+    last = new Job(id, consent, result);
     return result;
+  }
+
+  /** What the rollback with this id waits for, if it is being built here. */
+  public synchronized Consent consent(String id) {
+    return last != null && last.id().equals(id) ? last.consent() : Consent.ASSUMED;
   }
 
   /** The version that a rollback which was started here restores; 0 if it is not known. */
@@ -74,15 +84,15 @@ public final class Rollbacks {
    * Builds again whenever a publish takes the number. Were the operator to ask anew, the previous
    * version would by then be the one that they meant to leave.
    */
-  private CompletableFuture<Published> overtaking(long number, Terms terms) {
+  private CompletableFuture<Published> overtaking(long number, Terms terms, Consent consent) {
     return rebuilder
-        .start(number, terms)
+        .start(number, terms, consent)
         .exceptionallyCompose(error -> {
           long next = state.control().history().next();
           return next > number
                   && Failures.cause(error) instanceof RefusedException refused
                   && refused.code().equals("version_moved")
-              ? overtaking(next, terms)
+              ? overtaking(next, terms, consent)
               : CompletableFuture.failedFuture(error);
         });
   }
@@ -93,7 +103,7 @@ public final class Rollbacks {
     if (!control.releases().needsRollback()) {
       return CompletableFuture.completedFuture(null);
     }
-    String id = "halt-" + new UUID(random.nextLong(), random.nextLong());
+    String id = Releases.AFTER_HALT + new UUID(random.nextLong(), random.nextLong());
     return start(id, control.history().live().orElseThrow().number(), true, rebuilder);
   }
 }

@@ -27,6 +27,10 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
     return ROLLBACK + ticket;
   }
 
+  static boolean isRollbackId(String id) {
+    return id.startsWith(ROLLBACK);
+  }
+
   boolean isOpen(String name, long nowMillis) {
     return open(name, nowMillis).isPresent();
   }
@@ -71,7 +75,7 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
         Terms terms = c.version().terms();
         // A rollback that is called late has never acted, so its caller may take another ticket.
         if (terms.rollbackOf() != 0
-            && terms.id().startsWith(ROLLBACK)
+            && isRollbackId(terms.id())
             && history.withId(terms.id()).isEmpty()) {
           require(terms.id().substring(ROLLBACK.length()), nowMillis);
         }

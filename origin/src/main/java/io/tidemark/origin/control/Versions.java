@@ -73,8 +73,10 @@ public interface Versions {
    * code {@code version_moved} unless its number is {@link VersionHistory#next()}.
    *
    * @param premises judged in the same entry; null for a rollback
+   * @param ticket must be open in that entry, unless it is null
    */
-  CompletableFuture<Published> commit(NewVersion version, @Nullable Premises premises);
+  CompletableFuture<Published> commit(
+      NewVersion version, @Nullable Premises premises, @Nullable String ticket);
 
   /** Fails as the commit of such a build would now, and changes nothing. */
   CompletableFuture<?> trial(Terms terms, Premises premises);

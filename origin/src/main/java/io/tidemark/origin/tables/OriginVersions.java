@@ -208,8 +208,10 @@ public record OriginVersions(
   }
 
   @Override
-  public CompletableFuture<Published> commit(NewVersion version, @Nullable Premises premises) {
+  public CompletableFuture<Published> commit(
+      NewVersion version, @Nullable Premises premises, @Nullable String ticket) {
     return proposer
+        .under(ticket)
         .propose(new Command.Commit(version, premises))
         .thenApply(_ ->
             history()

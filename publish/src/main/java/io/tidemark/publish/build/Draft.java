@@ -5,8 +5,10 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.ledger.Premises;
+import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -166,7 +168,7 @@ public final class Draft implements AutoCloseable {
     return 1 + Objects.checkIndex(bases.indexOf(base), bases.size());
   }
 
-  /** Makes the chunks durable on a majority, and then publishes the version. */
+  /** Makes the chunks durable on a majority, and publishes the version on its caller's word. */
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
     Cursors cursors =
@@ -186,12 +188,20 @@ public final class Draft implements AutoCloseable {
     job.await(site.versions().preload(number, position));
     job.report("committing", 0);
     List<Transfer> deltas = List.copyOf(transfers.subList(1, transfers.size()));
-    return job.await(
-        site.versions()
-            .commit(
-                new NewVersion(
-                    number, transfers.getFirst(), deltas, totals().rows(), totals().bytes(), terms),
-                premises));
+    var version =
+        new NewVersion(
+            number, transfers.getFirst(), deltas, totals().rows(), totals().bytes(), terms);
+    while (true) {
+      String ticket = job.awaitConsent();
+      try {
+        return job.await(site.versions().commit(version, premises, ticket));
+      } catch (RefusedException e) {
+        // A caller that is still there can open another.
+        if (ticket == null || !e.code().equals(Proposal.Ticketed.LATE.reason().code())) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.control.Consent;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,6 +31,33 @@ public final class Job {
   private volatile @Nullable String cancelledFor;
   private final Map<String, Long> stepNanos = new LinkedHashMap<>();
   private long reportedNanos = System.nanoTime();
+  private final Consent consent;
+
+  public Job() {
+    this(Consent.ASSUMED);
+  }
+
+  public Job(Consent consent) {
+    this.consent = consent;
+  }
+
+  public Consent consent() {
+    return consent;
+  }
+
+  /** Asks the caller whether to commit, and returns the ticket to do it under, if it names one. */
+  @Nullable String awaitConsent() {
+    Optional<String> ticket =
+        await(
+            consent
+                .ask()
+                .exceptionally(_ -> {
+                  cancel("its caller did not confirm the commit");
+                  return Optional.empty();
+                }));
+    check();
+    return ticket.orElse(null);
+  }
 
   public Progress progress() {
     return progress;

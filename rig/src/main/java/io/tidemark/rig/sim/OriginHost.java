@@ -71,7 +71,7 @@ final class OriginHost extends Member {
     origin.failed().whenComplete((_, cause) -> failure = cause);
     origin.start(
         new Rollbacks(
-            origin.state(), (number, terms) -> fleet.pipeline().rollBack(born, number, terms)));
+            origin.state(), (number, terms, _) -> fleet.pipeline().rollBack(born, number, terms)));
   }
 
   /** An origin that cannot open its log exits, and its supervisor starts it again. */

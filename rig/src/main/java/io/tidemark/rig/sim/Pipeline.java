@@ -103,7 +103,7 @@ final class Pipeline {
             versions.replicate(
                 new Shipment("copy-" + terms.id()), all.stream().map(Transfer::manifest).toList()))
         .thenCompose(_ -> versions.preload(number, at.position()))
-        .thenCompose(_ -> versions.commit(version, null))
+        .thenCompose(_ -> versions.commit(version, null, null))
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Adoption;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Published;
@@ -94,6 +95,10 @@ public record AdminRoutes(
         rollbacks
             .start(name, request.queryLong("to", 0), request.queryFlag("one_wave"))
             .thenApply(Optional::of);
+    // Each request is the caller's word, and a 202 asks for the next. The id names the ticket.
+    Consent consent = rollbacks.consent(name);
+    consent.nextQuestion().thenRun(() -> built.complete(Optional.empty()));
+    consent.give(null);
     return ControlAnswers.await(
             polls
                 ? built.completeOnTimeout(Optional.empty(), ANSWER_SECONDS, TimeUnit.SECONDS)

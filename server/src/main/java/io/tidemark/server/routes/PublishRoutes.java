@@ -11,6 +11,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.Provenance;
@@ -43,7 +44,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Publishing over HTTP. The first request stays open and streams events as JSON Lines: the upload's
  * name, progress, and last a result or an error. The rows come beside it, in parallel requests.
- * When that connection ends, so does the publish, though its rows are kept a while for a retry.
+ * When that connection ends, so does the publish, though its rows are kept a while for a retry. The
+ * end may go unseen, so an event asks the command to confirm the commit, under a ticket.
  */
 public final class PublishRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(PublishRoutes.class);
@@ -54,6 +56,9 @@ public final class PublishRoutes {
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
 
   private static final Duration RESUMABLE = Duration.ofMinutes(10);
+
+  /** Long enough for the command to open a ticket through an election. */
+  private static final Duration CONFIRMS_WITHIN = Duration.ofSeconds(30);
 
   /** The longest that a request waits for prints, or for the attempt before it to stop. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -101,6 +106,7 @@ public final class PublishRoutes {
         Permission.PUBLISH,
         request -> take(request, Publication::add));
     http.post("/v1/publish/{upload}/end", Permission.PUBLISH, this::end);
+    http.post("/v1/publish/{upload}/commit", Permission.PUBLISH, this::confirm);
     http.delete("/v1/publish/{upload}", Permission.PUBLISH, this::withdraw);
   }
 
@@ -130,8 +136,8 @@ public final class PublishRoutes {
    * Stops the attempt before this one, which its command has given up on. The command names the
    * series, as it may never have heard the name of that attempt's upload.
    */
-  private Run begin(@Nullable String series) {
-    var run = new Run(new Job(), new CompletableFuture<>());
+  private Run begin(@Nullable String series, Consent consent) {
+    var run = new Run(new Job(consent), new CompletableFuture<>());
     if (series != null) {
       Run before = latestBySeries.put(series, run);
       run.ended().thenRun(() -> latestBySeries.remove(series, run));
@@ -158,7 +164,10 @@ public final class PublishRoutes {
   }
 
   private void serve(PublishRequest asked, Request request, OutputStream out) throws IOException {
-    Run run = begin(request.query("series"));
+    // The commands of 0.2.0 and before cannot confirm.
+    Consent consent =
+        request.queryFlag("confirms") ? Consent.within(CONFIRMS_WITHIN) : Consent.ASSUMED;
+    Run run = begin(request.query("series"), consent);
     if (!room.tryAcquire()) {
       run.ended().complete(true);
       throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");
@@ -192,15 +201,22 @@ public final class PublishRoutes {
           out,
           Json.object(
               "upload", name, "resumes", publication.resumes(), "names", publication.nameCount()));
+      int put = 0;
       while (request.isConnected()) {
-        Object event =
-            last.copy()
-                .completeOnTimeout(job.progress(), EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        send(out, event);
-        if (!(event instanceof Job.Progress)) {
+        CompletableFuture<?> next = consent.nextQuestion();
+        int question = consent.question();
+        if (question > put) {
+          send(out, Json.object("step", job.progress().step(), "share", 0, "confirm", question));
+          put = question;
+        }
+        CompletableFuture.anyOf(last, next)
+            .completeOnTimeout(false, EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+        if (last.isDone()) {
+          send(out, last.join());
           return;
         }
+        send(out, job.progress());
       }
     } finally {
       job.cancel();
@@ -302,6 +318,16 @@ public final class PublishRoutes {
       throw ApiException.badRequest("the rows' digest is missing: use this release's command");
     }
     upload(request).sentRows().complete(new Sent(request.queryLong("rows"), digest));
+    return Response.json(Map.of());
+  }
+
+  /** Safe to repeat. The events tell what became of it. */
+  private Response confirm(Request request) {
+    String ticket = TicketRoutes.of(request);
+    Upload upload = uploads.get(request.pathParameter("upload"));
+    if (upload != null) {
+      upload.job().consent().give(ticket);
+    }
     return Response.json(Map.of());
   }
 

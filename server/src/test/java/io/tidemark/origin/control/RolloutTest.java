@@ -12,9 +12,11 @@ import io.tidemark.server.status.Rollouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -475,7 +477,7 @@ class RolloutTest {
     story.refresh();
     var builds = new AtomicInteger();
     Rebuilder failsOnce =
-        (_, terms) -> {
+        (_, terms, _) -> {
           if (builds.incrementAndGet() == 1) {
             throw new IOException("no majority");
           }
@@ -529,7 +531,7 @@ class RolloutTest {
     story.refresh();
     var builds = new AtomicInteger();
     Rebuilder unlucky =
-        (number, terms) -> {
+        (number, terms, _) -> {
           if (builds.incrementAndGet() <= 2) {
             story.publish();
           }
@@ -547,6 +549,41 @@ class RolloutTest {
     Published rollback = rollbacks.start("undo", 0, false).join();
     assertThat(rollback.number()).isEqualTo(5);
     assertThat(rollback.terms().rollbackOf()).isOne();
+  }
+
+  /** Halts a build, publishes a held one, and commits the automatic rollback after a pause. */
+  private static CompletableFuture<?> rollBackBehindAHeldBuild(Story story, Runnable meanwhile) {
+    story.apply(new Command.Halt(story.publish(), "vetoed"));
+    story.run(Duration.ofSeconds(1));
+    story.publish(new Terms("", 0, true, false));
+    Rebuilder slow =
+        (_, terms, _) -> {
+          meanwhile.run();
+          return story.version(story.publish(terms));
+        };
+    return new Rollbacks(story.state, slow.on(Runnable::run)).afterHalt(new Random(1));
+  }
+
+  @Test
+  void theRollbackAfterAHaltGivesWayToABuildThatIsResumedMeanwhile() {
+    for (boolean goesLive : List.of(false, true)) {
+      Story story = serving(3);
+      Runnable resume =
+          () -> {
+            story.apply(new Command.Steer(3, false));
+            story.runUntil(() -> !goesLive || story.catalog().live() == 3);
+          };
+      assertThat(rollBackBehindAHeldBuild(story, resume)).isCompletedExceptionally();
+      story.run(LONG);
+      assertThat(story.catalog().live()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void theRollbackAfterAHaltOvertakesABuildThatStaysHeld() {
+    Story story = serving(3);
+    assertThat(rollBackBehindAHeldBuild(story, () -> {})).isCompleted();
+    story.runUntil(() -> story.catalog().live() == 4);
   }
 
   @Test

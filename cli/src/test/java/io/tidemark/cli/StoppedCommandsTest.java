@@ -1,0 +1,187 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.cli.local.Jvm;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.Digest;
+import io.tidemark.formats.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A command has gone, and its origin has seen no connection close. */
+class StoppedCommandsTest {
+  @TempDir Path dir;
+  private OneOrigin origin;
+
+  @BeforeEach
+  void start() throws IOException {
+    origin = new OneOrigin(dir, "{\"key\": \"a\", \"tags\": {\"n\": \"1\"}}\n");
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private int versions() {
+    return origin.call(Call.get("/v1/versions")).path("versions").size();
+  }
+
+  private void assertVersionsStayAt(int count) {
+    await().during(Duration.ofSeconds(1)).until(() -> versions() == count);
+  }
+
+  private String ticket() {
+    return origin
+        .call(Call.post("/v1/tickets").query("lifetime_ms", 600_000))
+        .path("ticket")
+        .asString();
+  }
+
+  private static JsonNode nextBesidesProgress(Iterator<JsonNode> events) {
+    JsonNode event = events.next();
+    while (event.has("step") && !event.has("confirm")) {
+      event = events.next();
+    }
+    return event;
+  }
+
+  /** Publishes an empty table as far as its commit. */
+  private Reply open(Boolean confirms) {
+    var request =
+        new PublishRequest(
+            "empty",
+            0,
+            null,
+            null,
+            List.of("t line"),
+            null,
+            Set.of(Guess.values()),
+            false,
+            false,
+            false);
+    return origin
+        .http()
+        .open(Call.post("/v1/publish").query("confirms", confirms).json(Json.bytes(request)));
+  }
+
+  private static Iterator<JsonNode> events(Reply reply) {
+    var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8)).lines();
+    return lines.map(Json.mapper()::readTree).iterator();
+  }
+
+  private String endUpload(Iterator<JsonNode> events) {
+    String upload = "/v1/publish/" + events.next().path("upload").asString();
+    origin.call(Call.post(upload + "/end").query("rows", 0).query("digest", Digest.ZERO));
+    return upload;
+  }
+
+  @Test
+  void aBuildIsCommittedOnlyOnAFreshWordUnderAnOpenTicket() throws IOException {
+    try (Reply reply = open(true)) {
+      Iterator<JsonNode> events = events(reply);
+      Call word = Call.post(endUpload(events) + "/commit");
+      assertThat(nextBesidesProgress(events).path("confirm").asInt(0)).isOne();
+      assertVersionsStayAt(1);
+
+      String ended = ticket();
+      origin.call(Call.of("DELETE", "/v1/tickets/" + ended));
+      origin.call(word.query("ticket", ended));
+      assertThat(nextBesidesProgress(events).path("confirm").asInt(0)).isEqualTo(2);
+      assertThat(versions()).isOne();
+
+      assertThat(origin.run("rollback", "--to", 1).code()).isZero();
+      origin.call(word.query("ticket", ticket()));
+      assertThat(nextBesidesProgress(events).path("confirm").asInt(0))
+          .as("built again, as the rollback took its number")
+          .isEqualTo(3);
+      assertThat(versions()).isEqualTo(2);
+
+      origin.call(word.query("ticket", ticket()));
+      assertThat(nextBesidesProgress(events).at("/result/version").asInt(0)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void theCommandOfAnEarlierReleaseIsNotAsked() throws IOException {
+    try (Reply reply = open(null)) {
+      Iterator<JsonNode> events = events(reply);
+      endUpload(events);
+      assertThat(nextBesidesProgress(events).at("/result/version").asInt(0)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void publishGivesItsWordAndThenEndsItsTicket() throws IOException {
+    try (var way = new Gate()) {
+      var seen = new ArrayList<Integer>();
+      way.interpose("POST /v1/tickets", () -> seen.add(versions()));
+      way.interpose("DELETE /v1/tickets", () -> seen.add(versions()));
+      way.open();
+      String table = dir.resolve("table.jsonl").toString();
+      Outcome outcome = Outcome.at(way.before(origin.url()), "publish", table, "--at", "0");
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      assertThat(seen).containsExactly(1, 2);
+    }
+  }
+
+  @Test
+  void aRollbackWhoseTicketIsStillOpenWaitsForItsCallerToAskAgain() {
+    Call rollback = Call.post("/v1/rollback").query("to", 1).query("ticket", ticket());
+    assertThat(origin.call(rollback).has("building")).isTrue();
+    assertVersionsStayAt(1);
+    await().until(() -> origin.call(rollback).has("version"));
+    assertThat(versions()).isEqualTo(2);
+  }
+
+  @Test
+  void aCommandThatIsToldToStopEndsItsTicket() throws Exception {
+    try (var proxy = new HttpProxy(origin.url())) {
+      var asked = new CompletableFuture<Boolean>();
+      var gone = new CompletableFuture<Boolean>();
+      proxy.edit(
+          "/v1/rollback",
+          answer -> {
+            asked.complete(true);
+            gone.join();
+            return answer;
+          });
+      var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of(), Main.class));
+      command.addAll(List.of("rollback", "--to", "1", "--origin", proxy.url()));
+      Process process = new ProcessBuilder(command).start();
+      try {
+        await().atMost(Duration.ofMinutes(1)).until(asked::isDone);
+        process.destroy();
+        await().atMost(Duration.ofMinutes(1)).until(() -> !process.isAlive());
+      } finally {
+        process.destroyForcibly();
+        gone.complete(true);
+      }
+      assertThatThrownBy(() -> origin.call(proxy.last("/v1/rollback")))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.code()).isEqualTo("ticket_ended"));
+      assertThat(versions()).isOne();
+    }
+  }
+}

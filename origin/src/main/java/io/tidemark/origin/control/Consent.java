@@ -1,0 +1,60 @@
+package io.tidemark.origin.control;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's word that a finished build may be committed. An open connection does not show that
+ * the caller is still there, so only a word that comes after the question counts. Thread-safe.
+ */
+public final class Consent {
+  /** For work that has no caller, or whose caller cannot be asked. */
+  public static final Consent ASSUMED = new Consent(null);
+
+  private final @Nullable Duration patience;
+  private CompletableFuture<Optional<String>> answer =
+      CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<Boolean> next = new CompletableFuture<>();
+  private int questions;
+
+  private Consent(@Nullable Duration patience) {
+    this.patience = patience;
+  }
+
+  /** A caller that takes longer to answer has gone. */
+  public static Consent within(Duration patience) {
+    return new Consent(patience);
+  }
+
+  /** Completes with the ticket to commit under, if the caller names one, or times out. */
+  public synchronized CompletableFuture<Optional<String>> ask() {
+    if (patience != null) {
+      questions++;
+      answer = new CompletableFuture<>();
+      answer.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+      CompletableFuture<Boolean> asked = next;
+      next = new CompletableFuture<>();
+      asked.complete(true);
+    }
+    return answer;
+  }
+
+  /** Completes when the next question is asked. */
+  public synchronized CompletableFuture<?> nextQuestion() {
+    // A wait on a shared future that never completes would leave its callback there for ever.
+    return patience == null ? new CompletableFuture<>() : next;
+  }
+
+  /** The number of the question that is open; 0 if none is. */
+  public synchronized int question() {
+    return answer.isDone() ? 0 : questions;
+  }
+
+  /** Answers the question that is open, if one is. */
+  public synchronized void give(@Nullable String ticket) {
+    answer.complete(Optional.ofNullable(ticket));
+  }
+}

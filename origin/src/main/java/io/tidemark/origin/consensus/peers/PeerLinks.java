@@ -11,18 +11,30 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Requests and answers between members. A link that goes quiet is dropped and its calls fail. */
+/**
+ * Requests and answers between members. A link that goes quiet is dropped and its calls fail. While
+ * a request is long in arriving, its receiver says so, so that a slow link is not taken for dead.
+ */
 public final class PeerLinks {
   private static final int FORMAT = 2;
   private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final long NOTE_NANOS = SILENCE.toNanos() / 4;
+
+  /** In place of a call's id, before that of the last whole request: the next one is arriving. */
+  private static final long ARRIVING = 0;
+
+  private record Waiter(CompletableFuture<Decoder> answer, Runnable onArriving) {}
 
   /** Answers a peer. The future may complete on any thread. */
   public interface Handler {
@@ -48,6 +60,12 @@ public final class PeerLinks {
   /** Completes on the loop. */
   public <T> CompletableFuture<T> call(
       String peer, PeerRequest request, Function<Decoder, T> reader) {
+    return call(peer, request, reader, () -> {});
+  }
+
+  /** {@code onArriving} runs whenever the peer says that more of this request has come. */
+  public <T> CompletableFuture<T> call(
+      String peer, PeerRequest request, Function<Decoder, T> reader, Runnable onArriving) {
     String address = addresses.get(peer);
     if (closed || address == null) {
       return CompletableFuture.failedFuture(new IOException("no way to reach " + peer));
@@ -56,7 +74,7 @@ public final class PeerLinks {
     request.encode(out);
     return outgoing
         .computeIfAbsent(peer, _ -> new Outgoing(peer, address))
-        .send(calls, out.toBytes())
+        .send(calls, out.toBytes(), onArriving)
         .thenApply(reader);
   }
 
@@ -85,7 +103,7 @@ public final class PeerLinks {
   private final class Outgoing implements Link.Receiver {
     private final String peer;
     private final Link link;
-    private final Map<Long, CompletableFuture<Decoder>> waiting = new LinkedHashMap<>();
+    private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
     private long heardNanos;
 
     Outgoing(String peer, String address) {
@@ -93,12 +111,12 @@ public final class PeerLinks {
       this.link = env.network().connect(address, Plane.CONSENSUS, this);
     }
 
-    CompletableFuture<Decoder> send(long id, byte[] frame) {
+    CompletableFuture<Decoder> send(long id, byte[] frame, Runnable onArriving) {
       if (waiting.isEmpty()) {
         heardNanos = env.clock().nanos();
       }
       var answer = new CompletableFuture<Decoder>();
-      waiting.put(id, answer);
+      waiting.put(id, new Waiter(answer, onArriving));
       link.send(frame);
       return answer;
     }
@@ -112,11 +130,14 @@ public final class PeerLinks {
       var in = new Decoder(frame).format("consensus message", FORMAT);
       long id = in.varint();
       String failure = in.optional(Decoder::string);
-      var answer = waiting.remove(id);
-      if (answer != null && failure != null) {
-        answer.completeExceptionally(new IOException(failure));
-      } else if (answer != null) {
-        answer.complete(in);
+      Waiter waiter = waiting.remove(id);
+      if (id == ARRIVING) {
+        Optional.ofNullable(waiting.higherEntry(in.varint()))
+            .ifPresent(next -> next.getValue().onArriving().run());
+      } else if (waiter != null && failure != null) {
+        waiter.answer().completeExceptionally(new IOException(failure));
+      } else if (waiter != null) {
+        waiter.answer().complete(in);
       }
     }
 
@@ -124,7 +145,7 @@ public final class PeerLinks {
     public void onClose(String reason) {
       outgoing.remove(peer, this);
       var failure = new IOException(reason);
-      List.copyOf(waiting.values()).forEach(answer -> answer.completeExceptionally(failure));
+      List.copyOf(waiting.values()).forEach(each -> each.answer().completeExceptionally(failure));
     }
 
     void drop(String reason) {
@@ -136,6 +157,10 @@ public final class PeerLinks {
   private final class Incoming implements Link.Receiver {
     private final Link link;
     private final Handler handler;
+    private long lastId;
+
+    /** When the request that is arriving began, or was last noted. Null between requests. */
+    private @Nullable Long notedNanos;
 
     Incoming(Link link, Handler handler) {
       this.link = link;
@@ -144,11 +169,24 @@ public final class PeerLinks {
     }
 
     @Override
+    public void onProgress() {
+      long now = env.clock().nanos();
+      if (notedNanos == null) {
+        notedNanos = now;
+      } else if (now - notedNanos >= NOTE_NANOS) {
+        notedNanos = now;
+        link.send(new Encoder().u8(FORMAT).varint(ARRIVING).bool(false).varint(lastId).toBytes());
+      }
+    }
+
+    @Override
     public void onFrame(byte[] frame) {
       Decoder.require(link.peerMayBe(Role.ORIGIN), "the peer is not an origin");
       Decoder.require(!closed, "shutting down");
       var in = new Decoder(frame).format("consensus message", FORMAT);
       long id = in.varint();
+      lastId = id;
+      notedNanos = null;
       handler
           .handle(PeerRequest.decode(in))
           .whenCompleteAsync(

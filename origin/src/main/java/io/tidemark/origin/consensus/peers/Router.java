@@ -65,9 +65,12 @@ public final class Router {
     this.proposer = proposer;
   }
 
-  /** Safe on any thread. Completes with an outcome, at about the deadline at worst. */
+  /**
+   * Safe on any thread. Completes with an outcome, at about the deadline at worst. That starts anew
+   * while the proposal itself keeps arriving at the leader, or a large one might never be answered.
+   */
   public CompletableFuture<Outcome> submit(Proposal proposal, Duration deadline) {
-    var next = new Pending(proposal, env.clock().nanos() + deadline.toNanos());
+    var next = new Pending(proposal, env.clock().nanos(), deadline);
     if (isDirect()) {
       proposeHere(next);
     } else {
@@ -154,17 +157,21 @@ public final class Router {
     each.sentTo = target;
     int attempt = ++each.attempts;
     CompletableFuture<Outcome> answer =
-        target.equals(self) ? proposer.apply(each.proposal) : forward(target, each.proposal);
+        target.equals(self) ? proposer.apply(each.proposal) : forward(target, each);
     answer.whenCompleteAsync(
         (outcome, failure) -> onAnswer(each, attempt, failure == null ? outcome : UNKNOWN),
         env.loop());
   }
 
   /** A write that was given up still lies in its link's queue. */
-  private CompletableFuture<Outcome> forward(String target, Proposal proposal) {
-    return proposal instanceof Proposal.Save && links.queuedBytes(target) > WAITING_BYTES
+  private CompletableFuture<Outcome> forward(String target, Pending each) {
+    return each.proposal instanceof Proposal.Save && links.queuedBytes(target) > WAITING_BYTES
         ? CompletableFuture.completedFuture(BUSY)
-        : links.call(target, new PeerRequest.Forward(proposal), Outcome::decode);
+        : links.call(
+            target,
+            new PeerRequest.Forward(each.proposal),
+            Outcome::decode,
+            () -> each.startAt(env.clock().nanos()));
   }
 
   private void onAnswer(Pending each, int attempt, Outcome outcome) {
@@ -209,19 +216,25 @@ public final class Router {
   private static final class Pending {
     final Proposal proposal;
     final int weight;
-    final long deadlineNanos;
+    final Duration allowed;
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     Outcome.Refused latest = NO_LEADER;
     @Nullable String sentTo;
     int attempts;
+    long deadlineNanos;
 
     /** Whether a try whose answer never came may have been committed. */
     boolean doubtful;
 
-    Pending(Proposal proposal, long deadlineNanos) {
+    Pending(Proposal proposal, long nowNanos, Duration allowed) {
       this.proposal = proposal;
       this.weight = proposal.weight();
-      this.deadlineNanos = deadlineNanos;
+      this.allowed = allowed;
+      startAt(nowNanos);
+    }
+
+    void startAt(long nowNanos) {
+      deadlineNanos = nowNanos + allowed.toNanos();
     }
   }
 }

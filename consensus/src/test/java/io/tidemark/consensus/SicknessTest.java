@@ -327,6 +327,25 @@ class SicknessTest {
     assertThat(fleet.term()).isEqualTo(term);
   }
 
+  /** Its writer sends it again after each election, but only when the new leader has been calm. */
+  @Test
+  void anEntryThatIsLateUnderEveryLeaderIsAtLastLeftToArrive() {
+    var fleet = new Fleet(seed, 3);
+    fleet.snapshotBytes = 64 << 20;
+    fleet.settle();
+    fleet.origins.forEach(origin -> origin.host.linkRate(25_000_000));
+    for (int attempt = 0; attempt < 3; attempt++) {
+      long term = fleet.term();
+      fleet.leader().driver.propose(new byte[15 << 20]);
+      fleet.sim.runFor(ofSeconds(15));
+      if (fleet.term() == term) {
+        assertThat(fleet.worstMillisOver(ofSeconds(1))).isLessThan(100);
+        return;
+      }
+    }
+    throw new AssertionError("every leader was replaced");
+  }
+
   @Test
   void theLargestEntriesDelayNoHeartbeatAndLookLikeNoSickness() {
     var fleet = new Fleet(seed, 3);

@@ -23,6 +23,9 @@ final class Follower implements Role {
   /** The leader's loop copies what it sends several times: the largest entry gets half a second. */
   private static final long BUSY_NANOS_A_BYTE = 30;
 
+  /** Only a large write puts so much on its way at once. */
+  private static final long HEAVY_BYTES = 1 << 20;
+
   /** Lateness comes and goes, and a majority must hold it against the leader at one time. */
   private static final long GRUDGE = 300 * MS;
 
@@ -53,6 +56,7 @@ final class Follower implements Role {
   private long announced = -1;
   private long awaited = -1;
   private long awaitedBy;
+  private long awaitedBytes;
   private long lateAt = Time.LONG_AGO;
 
   /** What has come since the log began to stand still; null if it does not. */
@@ -118,6 +122,7 @@ final class Follower implements Role {
     announced = Math.max(announced, beat.sent());
     if (matched >= awaited || self.isCrowded()) {
       awaited = beat.sent();
+      awaitedBytes = beat.flightBytes();
       awaitedBy = time.now() + beat.flightBytes() * NANOS_A_BYTE;
     }
   }
@@ -192,6 +197,9 @@ final class Follower implements Role {
             || (matched < awaited && time.since(awaitedBy) > patience))) {
       lateAt = time.now();
       health.onPoorlyLed();
+      if (awaitedBytes > HEAVY_BYTES) {
+        health.onOverloaded();
+      }
     }
   }
 

@@ -70,6 +70,7 @@ final class Sickness {
 
   private byte[] grades;
   private long pulseAt;
+  private long overloadedAt = Time.LONG_AGO;
   private long poorlyLedAt = Time.LONG_AGO;
   private long changedAt = Time.LONG_AGO;
   private long gaveUpAt = Time.LONG_AGO;
@@ -351,6 +352,14 @@ final class Sickness {
     poorlyLedAt = time.now();
   }
 
+  /**
+   * The leader is late with a large write. The next will seem calm until that is sent again, which
+   * shows nothing, so changes of leader go on counting as vain.
+   */
+  void onOverloaded() {
+    overloadedAt = time.now();
+  }
+
   /** A hand-over seems to have come to nothing. Behind a deep queue, the news may only be late. */
   void onGaveUp() {
     onChange();
@@ -369,7 +378,8 @@ final class Sickness {
 
   /** To be called while there is a leader. */
   void onLed() {
-    if (time.since(Math.max(poorlyLedAt, changedAt)) > CALM) {
+    if (time.since(Math.max(poorlyLedAt, changedAt)) > CALM
+        && time.since(overloadedAt) > TRY_AGAIN) {
       vainChanges = 0;
     }
   }

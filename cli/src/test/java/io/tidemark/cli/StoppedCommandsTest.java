@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A command has gone, and its origin has seen no connection close. */
@@ -129,6 +130,16 @@ class StoppedCommandsTest {
       Iterator<JsonNode> events = events(reply);
       endUpload(events);
       assertThat(nextBesidesProgress(events).at("/result/version").asInt(0)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the command of 0.2.0 cannot be asked whether it is still there")
+  void theBuildOfAnEarlierReleasesCommandThatHasGoneIsNotCommitted() throws IOException {
+    try (Reply reply = open(null)) {
+      Iterator<JsonNode> events = events(reply);
+      endUpload(events);
+      assertThat(nextBesidesProgress(events).has("result")).isFalse();
     }
   }
 

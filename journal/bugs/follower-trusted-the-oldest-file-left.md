@@ -12,6 +12,6 @@
 
 **Still open.** Only empty copies are left, or none. Asking then would stop every idle follower at its restart.
 
-**Test.** The three cases in `TailTest` that were expected to fail, and `.laterFilesThatStartAlike…`. `.aMissedRotationIsNoQuestion…` and `.norIf…` are the other side. Three tests required no question of just such folders; they now require the question, and each line once after the answer. The random test gives that answer while no file is finished, and passes 250 seeds. Of 1,000, seed 633 failed as before: it asks, the test rotates on, and the question changes its words.
+**Test.** The three cases in `TailTest` that were expected to fail, and `.laterFilesThatStartAlike…`. `.aMissedRotationIsNoQuestion…` and `.norIf…` are the other side. Three tests required no question of just such folders; they now require the question, and each line once after the answer. The random test gives that answer only if the rotation copies or compresses and no two differing lines are saved, and passes 250 seeds. At first it gave it whenever no file was finished, which a review found too lax. Of 1,000, seed 633 failed as before: it asks, the test rotates on, and the question changes its words.
 
-**Cost.** A follower asks once if it misses a rotation that copies or compresses, has no finished file left, and has saved no two lines of the file that differ. That takes its very first file, or a rotation that keeps very few.
+**Cost.** A follower asks once if it misses a rotation that copies or compresses, has no finished file left, and has saved no two lines of the file that differ. That takes its very first file, or a rotation that keeps very few. This weakens the promise that it reads on after a rotation "even while it was down" (W29): in that case it stops, loses nothing, and reads on only after the answer.

@@ -31,7 +31,7 @@ class TailTest extends FeedStory {
   /** The seed's low bits choose logrotate's settings, and whether all lines are the same. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void ordinaryRotationsSaveEveryLineOnceWithNoQuestion(long seed) throws IOException {
+  void ordinaryRotationsSaveEveryLineOnce(long seed) throws IOException {
     var random = new Random(seed * 7919);
     int kept = random.nextBoolean() ? 4 : 30;
     try {
@@ -125,7 +125,6 @@ class TailTest extends FeedStory {
     long packs = (seed >> 3) % 3;
     Path delayed = null;
     int missed = 0;
-    resumesFirstFile = true;
     follow();
     for (int day = 10; day < 25; day++) {
       for (int burst = random.nextInt(3); burst > 0; burst--) {
@@ -166,7 +165,10 @@ class TailTest extends FeedStory {
         pack(delayed);
       }
       if (tail != null || ++missed == 3 || random.nextBoolean()) {
+        // Only then can the folder look as if a file had been removed unread.
+        resumesFirstFile = (copies || packs > 0) && saved.stream().distinct().count() < 2;
         followFor(random.nextInt(8) == 0 ? 70 : 0);
+        resumesFirstFile = false;
         missed = 0;
       }
     }

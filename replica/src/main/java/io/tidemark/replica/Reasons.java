@@ -46,7 +46,7 @@ final class Reasons {
     Served served = parts.served();
     Table table = parts.table();
     if (integrity.emptied()) {
-      return "it has dropped a table that filled its memory cap, to load a smaller one";
+      return "it has dropped its table, as the next fits under its memory cap only in its place";
     }
     if (integrity.diverged()) {
       return integrity.searching()

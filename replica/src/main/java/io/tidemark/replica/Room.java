@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds room for one snapshot when the served table has filled the memory cap.
+ * Finds room for one snapshot when the served table has filled the memory cap, or has rotted whole.
  *
  * <p>Such a table can never catch up by itself. If the snapshot fits only in its place, the served
  * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table.
@@ -63,6 +63,10 @@ final class Room {
   Verdict makeFor(boolean due) {
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
+    if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
+      empty(); // It answers no read as it is.
+      return Verdict.WAIT;
+    }
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
     // A review can refuse the version, and the host would then have given up a sound table.
     boolean shrunk =
@@ -112,7 +116,7 @@ final class Room {
 
   private void empty() {
     log.warn(
-        "dropping the rows of version {} at position {}: a newer table fits only in their place",
+        "dropping the rows of version {} at position {}: the next table fits only in their place",
         table.version(),
         table.position());
     parts.integrity().emptying();

@@ -33,6 +33,9 @@ final class Engine {
   /** See {@link Stage#keepViews}. */
   boolean keepsViews;
 
+  /** Whether the stage is of another version, beside which the served rows must go on changing. */
+  boolean stageLeavesRoom;
+
   private final long capBytes;
   private final long viewLifetimeNanos;
 
@@ -98,7 +101,7 @@ final class Engine {
   }
 
   private long stageLimit() {
-    return capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT;
+    return stageLeavesRoom ? capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT : capBytes;
   }
 
   private void require(LongSupplier growth, long limit) {

@@ -274,6 +274,7 @@ public final class Table implements AutoCloseable {
     require(!closed, "the table is closed");
     require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
+    engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     stage = new Stage(this, engine, shards, stagedVersion, stagedPosition);
     return stage;
   }

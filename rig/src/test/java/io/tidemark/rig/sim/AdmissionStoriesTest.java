@@ -2,6 +2,7 @@ package io.tidemark.rig.sim;
 
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -11,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
@@ -300,6 +302,39 @@ class AdmissionStoriesTest {
     host().table = host().table.withMemoryCapBytes(1L << 30);
     host().start();
     until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  @Test
+  void aHostCloseToItsCapStartsAgainAndRepairsRot() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 1000));
+    restartWithRoomFor(1 << 20);
+    until(() -> host().health().state() == LIVE);
+    host().reader().rot("large7");
+    until(() -> host().subscription().replica().counts().repairs() == 1);
+  }
+
+  @Test
+  void aHostWhoseWholeTableHasRottedNeedsNoRoomForTwo() {
+    checking = false;
+    start();
+    fleet.writing(false);
+    var byShard = new HashMap<Integer, byte[]>();
+    var rows = new HashMap<String, Map<String, String>>();
+    for (int i = 0; byShard.size() < Shards.COUNT; i++) {
+      byte[] key = ("row" + i).getBytes(UTF_8);
+      if (byShard.putIfAbsent(Shards.of(Shards.hash(key, 0, key.length)), key) == null) {
+        rows.put("row" + i, Map.of("blob", "x".repeat((24 << 20) / Shards.COUNT)));
+      }
+    }
+    publish(rows);
+    restartWithRoomFor(12 << 20);
+    var table = host().subscription().replica().table();
+    byShard.values().forEach(table::flipByte);
+    byShard.keySet().forEach(table::scrub);
+    until(() -> host().health().state() == DIVERGED);
+    until(() -> ready() && host().health().state() == LIVE);
   }
 
   private long logBytes() {

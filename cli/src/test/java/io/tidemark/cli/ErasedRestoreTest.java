@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -346,7 +348,119 @@ class ErasedRestoreTest {
       assertThatThrownBy(() -> clerk(third, 1, add("ann"))).hasMessageContaining("was erased");
       clerk(third, 1, add("bob"));
       assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
-      clerk(third, 2, add("ann"));
+      // That list could as well come from a standby, which knows no writer's numbers.
+      assertThatThrownBy(() -> clerk(third, 2, add("ann"))).hasMessageContaining("was erased");
+      write(third, Change.increment("ann", "n", 1));
+      assertThat(third.rows()).contains(row("ann", 1));
+    }
+  }
+
+  @Test
+  void aNamedWritersChangesAreDatedExactlyAmongThoseOfOthers() throws Exception {
+    Path backup = backUp();
+    var sent = new ArrayList<String>();
+    Consumer<String> next =
+        change -> {
+          sent.add(change);
+          clerk(former, sent.size(), change);
+        };
+    var done = new AtomicBoolean();
+    try (var others = Executors.newVirtualThreadPerTaskExecutor();
+        var writer = Writer.connect(List.of(former.url()))) {
+      try {
+        for (int i = 0; i < 8; i++) {
+          String name = "other" + i;
+          others.execute(() -> {
+            for (int seq = 1; !done.get(); seq++) {
+              former.write(
+                  "{\"writer\": \"%s\", \"seq\": %d, \"changes\": [%s]}"
+                      .formatted(name, seq, add(name)));
+            }
+          });
+        }
+        for (int i = 0; i < 40; i++) {
+          next.accept(add("user" + i));
+          writer.write(List.of(Change.erase("user" + i))).join();
+          next.accept(add("user" + i));
+        }
+      } finally {
+        done.set(true);
+      }
+    }
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      IntStream.range(0, sent.size()).forEach(i -> clerk(restored, i + 1, sent.get(i)));
+      assertThat(restored.rows())
+          .containsAll(IntStream.range(0, 40).mapToObj(i -> row("user" + i, 1)).toList());
+    }
+  }
+
+  @Test
+  void aNamedWriterIsRefusedWhereTheLogDoesNotShowWhoChangedTheKey() throws IOException {
+    Path backup = backUp();
+    clerk(former, 1, add("ann"));
+    write(former, Change.erase("ann"));
+    clerk(former, 2, ""); // The next batch states this number.
+    write(former, Change.increment("ann", "n", 5));
+    clerk(former, 3, add("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      assertThatThrownBy(() -> clerk(restored, 1, add("ann"))).hasMessageContaining("was erased");
+      clerk(restored, 1, "");
+      clerk(restored, 2, "");
+      clerk(restored, 3, add("ann"));
+      assertThat(restored.rows()).contains(row("ann", 1));
+    }
+  }
+
+  @Test
+  void aStandbysListLetsNoNamedWriterBringAnErasedRowBack() throws IOException {
+    Object[] follow = {"follow", "--from", former.url(), "--until-end"};
+    try (var standby = new OneOrigin(dir.resolve("standby"));
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(standby.run(follow));
+      Path backup = backUp();
+      clerk(former, 1, add("ann"));
+      write(former, Change.erase("ann"));
+      ok(standby.run(follow));
+      ok(restored.run("restore", "--from", backup, "--erasures", list(standby)));
+      assertThatThrownBy(() -> clerk(restored, 1, add("ann"))).hasMessageContaining("was erased");
+      clerk(restored, 1, add("bob"));
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+    }
+  }
+
+  @Test
+  void aRestoredClustersStandbyDoesNotGoByItsWritersNumbers() throws IOException {
+    Path backup = backUp();
+    clerk(former, 1, add("ann"));
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"));
+        var standby = new OneOrigin(dir.resolve("standby"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      ok(standby.run("follow", "--from", restored.url(), "--until-end"));
+      ok(standby.run("sources", "retire", "tidemark.followed"));
+      assertThatThrownBy(() -> clerk(standby, 1, add("ann"))).hasMessageContaining("was erased");
+      clerk(standby, 1, add("bob"));
+    }
+  }
+
+  @Test
+  void aSecondRestoreFromAnEarlierBackupDoesNotBringAnErasedRowBack() throws IOException {
+    Path monday = backUp();
+    Path tuesday = dir.resolve("tuesday");
+    send(former, "tags-0", 0, "increment", "ann");
+    ok(former.run("backup", "--to", tuesday));
+    write(former, Change.erase("ann"));
+    try (var second = new OneOrigin(dir.resolve("second"));
+        var third = new OneOrigin(dir.resolve("third"))) {
+      ok(second.run("restore", "--from", tuesday, "--erasures", list(former)));
+      ok(second.run("backup", "--to", dir.resolve("newest"), "--only-erasures"));
+      ok(third.run("restore", "--from", monday, "--erasures", dir.resolve("newest")));
+      send(third, "tags-0", 0, "increment", "ann");
+      assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
+      assertThat(third.run("set-aside").out()).contains("offset 0  erasure_undated");
+      send(third, "tags-0", 1, "increment", "ann");
       assertThat(third.rows()).contains(row("ann", 1));
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -50,6 +51,14 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
       count += write.changes.size();
     }
     return count;
+  }
+
+  /**
+   * The hash by which a writer's numbered write is known again, from its parts as they were sent.
+   */
+  public static long fingerprint(List<Write> parts) {
+    var canonical = new Encoder().list(parts, Write::encode);
+    return Hashing.xxh3_64().hashBytesToLong(canonical.array(), 0, canonical.length());
   }
 
   /** Whether any of their changes is an erase or an unerase. */

@@ -4,14 +4,17 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tells the records that were saved before their key's erasure from those that were saved after it.
  *
  * @param through where each source stood at some time after the erasures
  * @param keys for each, the first offset at which a source changed it between its erasure and that
- *     time. A source that is not named did not
+ *     time. A source that is not named did not. See also {@link #doubtOf}
  * @param dated false if nothing is known of that, so that a record which it covers may be newer
  */
 public record Screen(
@@ -20,6 +23,11 @@ public record Screen(
 
   /** Stands for every sender, where it is not known how far they had come. */
   private static final String ANY = "\0any";
+
+  /** The same for named writers alone. */
+  private static final String ANY_WRITER = "\0any writer";
+
+  private static final String DOUBT = "\0doubt ";
 
   public Screen {
     through = Map.copyOf(through);
@@ -35,6 +43,21 @@ public record Screen(
     return new Screen(Map.of(ANY, 0L), keys, /* dated= */ false);
   }
 
+  /** For keys that any named writer's write may be older than. */
+  public static Screen openToWriters(Set<KeyHash> keys) {
+    Map<KeyHash, Map<String, Long>> bare =
+        keys.stream().collect(Collectors.toMap(key -> key, _ -> Map.of()));
+    return new Screen(Map.of(ANY_WRITER, 0L), bare, /* dated= */ false);
+  }
+
+  /** Itself, or screens for the same keys that go by no named writer's numbers. */
+  Stream<Screen> withoutNumbers() {
+    var sources = new HashMap<>(through);
+    return sources.keySet().removeIf(Screen::isWriter)
+        ? Stream.of(new Screen(sources, keys, dated), openToWriters(keys.keySet()))
+        : Stream.of(this);
+  }
+
   boolean isOpen() {
     return through.containsKey(ANY);
   }
@@ -44,12 +67,22 @@ public record Screen(
     return WRITER + name;
   }
 
+  /**
+   * The name under which a key has the first offset up to which this sender may have changed it
+   * since its erasure, where the log does not show whether it did.
+   */
+  public static String doubtOf(String sender) {
+    return DOUBT + sender;
+  }
+
   public static boolean isWriter(String source) {
     return source.startsWith(WRITER);
   }
 
   boolean reaches(String source, long offset) {
-    return isOpen() || offset <= through.getOrDefault(source, -1L);
+    return isOpen()
+        || (isWriter(source) && through.containsKey(ANY_WRITER))
+        || offset <= through.getOrDefault(source, -1L);
   }
 
   boolean covers(KeyHash key, String source, long offset) {
@@ -57,6 +90,15 @@ public record Screen(
     return later != null
         && reaches(source, offset)
         && offset < later.getOrDefault(source, Long.MAX_VALUE);
+  }
+
+  /** Whether it shows a record to be older than its key's erasure. */
+  boolean proves(KeyHash key, String source, long offset) {
+    Map<String, Long> later = keys.getOrDefault(key, Map.of());
+    Long doubt = later.get(doubtOf(source));
+    return dated
+        && covers(key, source, offset)
+        && (doubt == null || later.getOrDefault(source, Long.MAX_VALUE) < doubt);
   }
 
   void encode(Encoder out) {

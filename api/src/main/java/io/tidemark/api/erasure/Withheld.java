@@ -29,13 +29,17 @@ public record Withheld(List<Screen> screens) {
 
   /** Whether a record that it covers is known to be older than the erasure. */
   public boolean isSure(KeyHash key, String source, long offset) {
-    return screens.stream()
-        .anyMatch(screen -> screen.dated() && screen.covers(key, source, offset));
+    return screens.stream().anyMatch(screen -> screen.proves(key, source, offset));
   }
 
   /** For a source that is known to have sent again all that it will. */
   public Withheld withoutOpen() {
     return new Withheld(screens.stream().filter(screen -> !screen.isOpen()).toList());
+  }
+
+  /** For a log in which named writers may count otherwise, as a standby's start at 1. */
+  public Withheld withoutNumbers() {
+    return new Withheld(screens.stream().flatMap(Screen::withoutNumbers).toList());
   }
 
   public Withheld plus(Withheld other) {

@@ -8,6 +8,7 @@ import io.tidemark.api.erasure.Watch;
 import io.tidemark.api.erasure.Withheld;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,24 +23,25 @@ final class Screening {
   /** What a restore with this list must keep from them. */
   static Withheld of(ErasureList list, Overlap overlap, Backup backup) {
     Annals annals = list.annals();
-    List<Screen> inherited = annals.withheld().screens();
     var watched = new IdentityHashMap<Watch, Map<KeyHash, Map<String, Long>>>();
     var undated = new HashMap<KeyHash, Map<String, Long>>();
+    var since = new HashSet<KeyHash>();
     list.entries()
         .filter(key -> !overlap.holds().test(key.position()))
         .forEach(key -> {
-          Watch watch = annals.watchOn(key.position());
+          since.add(key.hash());
+          Watch watch = isInherited(key, annals) ? null : annals.watchOn(key.position());
           if (watch != null) {
             watched
                 .computeIfAbsent(watch, _ -> new HashMap<>())
                 .put(key.hash(), watch.seen().keys().getOrDefault(key.hash(), Map.of()));
-          } else if (inherited.stream()
-              .noneMatch(screen -> screen.keys().containsKey(key.hash()))) {
-            // Any record so far may be older than that erasure.
+          } else {
+            // Any record so far may be older than that erasure. An inherited screen does not rule
+            // that out: it may be for a later backup, or an earlier erasure.
             undated.put(key.hash(), Map.of());
           }
         });
-    var screens = new ArrayList<>(inherited);
+    var screens = new ArrayList<>(annals.withheld().screens());
     var through = new HashMap<String, Long>();
     for (Watch watch : annals.watches()) {
       through.putAll(watch.seen().through());
@@ -53,8 +55,21 @@ final class Screening {
             ? annals.offsets()
             : annals.watches().getFirst().seen().through();
     boolean noneNoted = annals.watches().isEmpty() && ends.isEmpty();
-    screens.add(noneNoted ? Screen.open(undated) : new Screen(ends, undated, /* dated= */ false));
-    return new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
+    // A standby's seed can have erasures that it has yet to copy.
+    boolean ahead = list.followed() != null && annals.seeded() == null;
+    screens.add(
+        noneNoted || ahead ? Screen.open(undated) : new Screen(ends, undated, /* dated= */ false));
+    var withheld = new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
+    // Another log may be a standby's, or come from one, and a standby never sees named writers.
+    return list.logId().equals(backup.logId())
+        ? withheld
+        : withheld.withoutNumbers().plus(new Withheld(List.of(Screen.openToWriters(since))));
+  }
+
+  /** Whether an erasure may be one that came with the list's seed, which no watch has seen. */
+  private static boolean isInherited(ErasureList.Entry key, Annals annals) {
+    return key.position() <= Restoration.SINCE
+        && annals.withheld().screens().stream().anyMatch(one -> one.keys().containsKey(key.hash()));
   }
 
   /** Without those that will send none of its records again. */

@@ -1,5 +1,8 @@
 package io.tidemark.cli.follow;
 
+import io.tidemark.api.erasure.Annals;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
@@ -80,7 +83,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private void copyErasures(UUID log) throws IOException {
     JsonNode head = upstream.getIfKnown("/v1/cursors");
     if (head != null && head.path("cursors").hasNonNull("last_erasure")) {
-      ErasureTransfer.sow(origins, SEED, ErasureTransfer.fetch(upstream.origins(), log, null));
+      ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
+      Withheld withheld = list.annals().withheld().withoutNumbers();
+      ErasureTransfer.sow(origins, SEED, list.with(Annals.from(0, withheld)));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes where sources and named writers stand after new erasures, and which of them have changed
@@ -89,12 +90,10 @@ record Watcher(BuildSite site, Job job) {
     for (Batch batch : batches) {
       long after = batch.after();
       Batch.Contents contents = batch.contents();
-      int writesLeft = contents.writes().size();
+      Authors authors = null;
       for (Write write : contents.writes()) {
-        writesLeft--;
         boolean plain = write.source().isEmpty();
-        List<Cursors.Writer> writers = contents.stated().writers();
-        boolean counts = plain ? !writers.isEmpty() : !isReplay(write);
+        boolean counts = plain ? !contents.stated().writers().isEmpty() : !isReplay(write);
         for (int i = 0; counts && i < write.changes().size(); i++) {
           KeyHash key = hasher.of(write.changes().get(i).key());
           long erased = erasedAt(list, key);
@@ -102,19 +101,29 @@ record Watcher(BuildSite site, Job job) {
             continue;
           }
           if (plain) {
-            // The log does not say whose write it is, nor which number, so each gets the lowest
-            // that it can be.
-            for (Cursors.Writer writer : writers) {
-              found.add(
-                  new Later(
-                      key, Screen.ofWriter(writer.name()), Math.max(0, writer.seq() - writesLeft)));
-            }
+            authors = authors == null ? new Authors(contents) : authors;
+            found.addAll(byWriters(key, authors.of(write), contents.stated().writers()));
           } else {
             found.add(new Later(key, write.source(), write.offsets().get(i)));
           }
         }
         after += write.changes().size();
       }
+    }
+    return found;
+  }
+
+  /** A write with no known author may be any of these writers', under any number so far. */
+  private static List<Later> byWriters(
+      KeyHash key, Cursors.@Nullable Writer author, List<Cursors.Writer> stated) {
+    if (author != null) {
+      return List.of(new Later(key, Screen.ofWriter(author.name()), author.seq()));
+    }
+    var found = new ArrayList<Later>();
+    for (Cursors.Writer writer : stated) {
+      String sender = Screen.ofWriter(writer.name());
+      found.add(new Later(key, sender, writer.seq() + 1));
+      found.add(new Later(key, Screen.doubtOf(sender), writer.seq()));
     }
     return found;
   }

@@ -8,7 +8,6 @@ import io.tidemark.api.write.BookmarkedWrite;
 import io.tidemark.api.write.Submission;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -100,9 +99,7 @@ final class WriteBody {
     if (seq < 1) {
       throw new FormatException("seq counts from 1");
     }
-    var canonical = new Encoder().list(parts, Write::encode);
-    long fingerprint = Hashing.xxh3_64().hashBytesToLong(canonical.array(), 0, canonical.length());
-    var claim = new Claim.Numbered(checkedName("writer", writer), seq, fingerprint);
+    var claim = new Claim.Numbered(checkedName("writer", writer), seq, Write.fingerprint(parts));
     return new Proposal.Save(claim, parts, separate, List.of());
   }
 

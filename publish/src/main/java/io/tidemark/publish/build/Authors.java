@@ -1,0 +1,40 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Batch;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which of a batch's writes are named writers'. The log names no authors, but a batch states
+ * the number and fingerprint of each one's last write.
+ */
+final class Authors {
+  private final IdentityHashMap<Write, Cursors.Writer> known = new IdentityHashMap<>();
+
+  Authors(Batch.Contents batch) {
+    var alike = new HashMap<Long, List<Write>>();
+    for (Write write : batch.writes()) {
+      if (write.source().isEmpty()) {
+        long fingerprint = Write.fingerprint(List.of(Write.of(write.changes())));
+        alike.computeIfAbsent(fingerprint, _ -> new ArrayList<>()).add(write);
+      }
+    }
+    for (Cursors.Writer writer : batch.stated().writers()) {
+      long[] latest = writer.latest();
+      List<Write> matches = latest.length == 0 ? null : alike.get(latest[latest.length - 1]);
+      if (matches != null && matches.size() == 1) {
+        known.put(matches.getFirst(), writer);
+      }
+    }
+  }
+
+  /** The writer whose stated number this very write has; null if none is shown to be. */
+  Cursors.@Nullable Writer of(Write write) {
+    return known.get(write);
+  }
+}

@@ -33,7 +33,12 @@ final class Bookmarks {
    * @param copied the note that another log last had for it; null after a move in the form of
    *     release 0.2.0, by which the way back from an upgrade also hands a file over
    */
-  private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {}
+  private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {
+    /** The other log is about to get this note, and a copy may still bring its older one. */
+    boolean isHandedOver() {
+      return copied == null && receipt.count() == 0;
+    }
+  }
 
   // In both, the one that has been idle longest comes first.
   private final LinkedHashMap<String, Kept> unfinished = new LinkedHashMap<>();
@@ -141,7 +146,9 @@ final class Bookmarks {
         && kept.last.fingerprint() != SEEDED
         && !same
         && (kept.copied != null || !newer)) {
-      unfinished.put(name, new Kept(kept.last, kept.receipt, Follows.of(theirs)));
+      if (!kept.isHandedOver()) {
+        unfinished.put(name, new Kept(kept.last, kept.receipt, Follows.of(theirs)));
+      }
       return Optional.empty();
     } else if (kept != null && kept.last.fingerprint() == SEEDED && same && !newer) {
       return Optional.empty();

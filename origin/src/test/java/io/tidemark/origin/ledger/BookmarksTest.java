@@ -9,6 +9,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class BookmarksTest {
@@ -31,6 +32,29 @@ class BookmarksTest {
   private Claim.Marked next(String name, String note) {
     Bookmark now = read(name);
     return new Claim.Marked(name, now.seq() + 1, note, 1, Follows.of(now.note()));
+  }
+
+  @Test
+  void aCopyOfTheOldPlaceInTheMiddleOfAHandoverIsNoFork() {
+    var old = new Cursors.Bookmark("feed", 1, "3");
+    bookmarks.copy(old);
+    move("feed", "5");
+    bookmarks.move(
+        new Claim.Marked("feed", read("feed").seq() + 1, "5", 2, null),
+        new Receipt(9, 0, List.of()));
+    bookmarks.copy(old);
+
+    var handed = new Cursors.Bookmark("feed", 2, "5");
+    assertThat(settleCopy(handed)).isNull();
+    bookmarks.copy(handed);
+    move("feed", "6");
+    assertThat(settleCopy(new Cursors.Bookmark("feed", 3, "6")))
+        .isInstanceOf(Outcome.Refused.class);
+  }
+
+  private @Nullable Outcome settleCopy(Cursors.Bookmark there) {
+    var own = new Claim.Offsets("own", 0, 0, 0, "");
+    return bookmarks.settle(new Claim.Copied(own, List.of(), List.of(there), false, null));
   }
 
   @Test

@@ -181,6 +181,13 @@ class ErasedRestoreTest {
     }
   }
 
+  @Test
+  void listsThatAreTakenRightAfterTheFirstErasureShareTheirSecret() throws IOException {
+    write(former, Change.erase("ann"));
+    ErasureList first = erasures(former, former.head());
+    assertThat(first.sharesSecret(erasures(former, former.head()))).isTrue();
+  }
+
   private void awaitFold() throws IOException {
     int all = erasures(former, former.head()).annals().occasions().size();
     await().until(() -> erasures(former, 0).annals().occasions().size() == all);

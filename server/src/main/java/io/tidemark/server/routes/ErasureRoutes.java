@@ -14,7 +14,9 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.StoredErasures;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ErasureRoutes {
   /** Each takes the whole list into memory. */
   private static final int AT_ONCE = 2;
+
+  private static final Duration FIRST_LIST_WAIT = Duration.ofMinutes(1);
+  private static final Duration POLL = Duration.ofMillis(50);
 
   private final BuildSite site;
   private final Supplier<@Nullable Seed> seed;
@@ -43,6 +48,7 @@ public final class ErasureRoutes {
     if (position < 0 || position > head) {
       throw ApiException.badRequest("at must be from 0 to the head, " + head);
     }
+    awaitSecret();
     return Response.streaming(
         Response.BINARY,
         out ->
@@ -53,6 +59,17 @@ public final class ErasureRoutes {
                     .writeTo(out);
               }
             }));
+  }
+
+  /** Until the leader has stored the first list, each one would draw a secret of its own. */
+  private void awaitSecret() {
+    long deadline = System.nanoTime() + FIRST_LIST_WAIT.toNanos();
+    while (site.erasures().state().any() && site.erasures().state().list() == null) {
+      if (System.nanoTime() - deadline > 0) {
+        throw ApiException.busy("the leader has not yet stored its first list of erased keys");
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
   }
 
   private Response sow(Request request) {

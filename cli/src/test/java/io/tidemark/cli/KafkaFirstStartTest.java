@@ -17,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the connector starts a source that the origins do not have, and when it refuses to. */
 class KafkaFirstStartTest extends WithKafka {
@@ -120,6 +121,42 @@ class KafkaFirstStartTest extends WithKafka {
       Thread.sleep(ahead);
 
       ingestInto(beside, "fast");
+
+      assertThat(beside.head()).isZero();
+    }
+  }
+
+  /** Version 1 has one of these rows, and version 2 the other. */
+  private static OneOrigin withTwoBuilds(Path own, String first, String second) throws Exception {
+    String row = "{\"key\": \"%s\", \"tags\": {\"n\": 3}}";
+    var beside = new OneOrigin(own, row.formatted(first));
+    Path table = Files.writeString(own.resolve("second.jsonl"), row.formatted(second));
+    assertThat(beside.run("publish", table, "--at", 0, "--force", "--wait").code()).isZero();
+    return beside;
+  }
+
+  @Test
+  void aFirstStartAsksWhileANewerBuildIsNotLive(@TempDir Path own) throws Exception {
+    try (var beside = withTwoBuilds(own, "other", "k")) {
+      assertThat(beside.run("rollback", "--wait").code()).isZero();
+      send("not-live", increment("k", "n", 3));
+
+      assertThat(ingestInto(beside, "not-live").err()).contains("a newer build", "--start-at");
+      assertThat(beside.head()).isZero();
+
+      assertThat(beside.run("rollback", "--to", 2, "--wait").code()).isZero();
+      send("live-again", increment("new", "n", 3));
+      assertThat(ingestInto(beside, "live-again").code()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("only the live table can be searched")
+  void aFirstStartAsksIfAnOlderBuildHasTheRows(@TempDir Path own) throws Exception {
+    try (var beside = withTwoBuilds(own, "k", "other")) {
+      send("older", increment("k", "n", 3));
+
+      ingestInto(beside, "older");
 
       assertThat(beside.head()).isZero();
     }

@@ -70,7 +70,7 @@ public record Cursors(
    * @param mark the feed's own note on that offset, by which it notices lost records; or empty
    * @param feed the continuous feed that it belongs to; or empty
    * @param waiting what it has set aside and no operator has yet dealt with
-   * @param past null if there is nothing to say
+   * @param past null if that is unknown, as an earlier release noted none
    */
   public record Source(
       String name,
@@ -85,7 +85,6 @@ public record Cursors(
       @Nullable SourcePast past) {
     public Source {
       waiting = List.copyOf(waiting);
-      past = SourcePast.NONE.equals(past) ? null : past;
     }
 
     public Source(
@@ -117,7 +116,10 @@ public record Cursors(
     }
 
     public Source heldBy(Holders holders) {
-      SourcePast next = past == null ? null : past.heldBy(holders);
+      return with(past == null ? null : past.heldBy(holders));
+    }
+
+    public Source with(@Nullable SourcePast next) {
       return new Source(
           name, identity, offset, lastChange, setAside, retired, mark, feed, waiting, next);
     }

@@ -43,6 +43,8 @@ final class CursorTracker {
           return new CursorBook(offered); // Those changes are still to come here.
         }
         news.add(source);
+      } else if (known != null && known.past() == null && source.past() != null) {
+        news.add(known.with(source.past())); // No batch has come since the origins' upgrade.
       } else if (known != null
           && source.holders().since() > 0
           && source.holders().lacking() != known.holders().lacking()

@@ -30,8 +30,12 @@ record Overlap(TopicFeed feed, Properties properties) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int KEYS_AT_ONCE = 1_000;
 
-  /** Why the table may hold some of the records that these partitions have now. */
-  Optional<String> in(List<TopicPartition> partitions) {
+  /**
+   * Why the table may hold some of the records that these partitions have now.
+   *
+   * @param unsearchable whether a table that is not live counts too, and so may have any row
+   */
+  Optional<String> in(List<TopicPartition> partitions, boolean unsearchable) {
     var own = new Properties();
     own.putAll(properties);
     own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
@@ -57,7 +61,9 @@ record Overlap(TopicFeed feed, Properties properties) {
         }
         var keys = new ArrayList<byte[]>();
         consumer.poll(POLL).forEach(record -> keys.addAll(keysOf(record)));
-        if (anyInTable(keys)) {
+        if (unsearchable && !keys.isEmpty()) {
+          return Optional.of("a newer build than the live one cannot be searched for them");
+        } else if (anyInTable(keys)) {
           return Optional.of("its records change a row of the table");
         }
       }

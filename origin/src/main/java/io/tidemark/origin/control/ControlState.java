@@ -7,7 +7,6 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,15 +112,15 @@ public final class ControlState implements ReplicatedState {
   }
 
   @Override
-  public LongStream stamps(String source) {
-    var stamps = LongStream.builder();
-    for (Published version : control().history().all()) {
-      Basis basis = version.terms().basis();
-      if (basis != null && basis.offsets() != null && basis.offsets().containsKey(source)) {
-        stamps.add(basis.offsets().get(source));
-      }
-    }
-    return stamps.build();
+  public List<Stamped> versions() {
+    VersionHistory history = control().history();
+    return history.all().stream().map(version -> stamped(version.number(), history)).toList();
+  }
+
+  private static Stamped stamped(long version, VersionHistory history) {
+    long build = history.buildBehind(version);
+    Basis basis = history.get(build).map(known -> known.terms().basis()).orElse(null);
+    return new Stamped(version, build, basis == null ? null : basis.offsets(), basis == null);
   }
 
   private static void logChanges(Control before, Control after, long head) {

@@ -243,7 +243,7 @@ record Admission(
 
   static Unusable rolledBack(long floor) {
     String message =
-        "the source was started past these records by a build that held them, and a rollback, restore or takeover has left a table from before. The next build that is stamped past them brings them back";
+        "the source was started past these records by a build that held them, or an earlier release left no note that it was not, and a rollback, restore or takeover has left a table from before. The next build that is stamped past them brings them back";
     return new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null);
   }
 

@@ -59,6 +59,10 @@ final class Coverage {
     holders = Holders.from(version);
   }
 
+  void heldBy(long version) {
+    holders = holders.with(version);
+  }
+
   /** The offset that a stamp must reach, or -1. */
   long floor() {
     return waivedBy > 0 ? -1 : floor;
@@ -89,15 +93,19 @@ final class Coverage {
     return built;
   }
 
+  void stamped(long offset) {
+    built = Math.max(built, offset);
+  }
+
   /** Notes a build that holds the source through this offset, and so owns all up to it. */
   void build(long offset, long version) {
     if (offset >= floor) {
       waivedBy = 0;
-      holders = holders.with(version);
+      heldBy(version);
     } else if (waivedBy == 0) {
       waivedBy = version;
     }
-    built = Math.max(built, offset);
+    stamped(offset);
     Span pending = replayed;
     if (pending != null && pending.from() <= offset) {
       passed = pending.joined(passed);

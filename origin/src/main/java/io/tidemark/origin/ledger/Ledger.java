@@ -88,6 +88,7 @@ public final class Ledger {
     boolean upgrades = sources.beginEntry(entry.format(), seed != null, control);
     if (upgrades) {
       feeds.list().forEach(feed -> herald.declared(feed.name()));
+      sources.list().forEach(source -> herald.described(source.name()));
     }
     if (upgrades && seed != null) {
       // Earlier releases did not note which changes were copied, so any may be direct.
@@ -111,7 +112,7 @@ public final class Ledger {
         if (settled == null && save.unscreened() && seed != null) {
           settled = Seed.UNFINISHED;
         } else if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
-          settled = new Replays(sources, control).settle(resolve, save.parts());
+          settled = new Replays(sources).settle(resolve, save.parts());
         } else if (settled == null && save.claim() instanceof Claim.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
         }
@@ -252,7 +253,7 @@ public final class Ledger {
           handover.replace(standings).forEach(herald::stands);
         }
       }
-      case Claim.Resolve resolve -> new Replays(sources, control).resolve(resolve, parts, head);
+      case Claim.Resolve resolve -> new Replays(sources).resolve(resolve, parts, head);
     }
     return new Outcome.Saved(receipt);
   }

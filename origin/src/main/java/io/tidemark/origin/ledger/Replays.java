@@ -10,21 +10,18 @@ import org.jspecify.annotations.Nullable;
  * Saves changes in place of a record that was set aside. A build owns every offset up to its stamp,
  * and no stamp says what the job did with such a record, so one that a build has passed is refused.
  */
-record Replays(Sources sources, ReplicatedState control) {
+record Replays(Sources sources) {
   /** A refusal, or null. The claim has been settled. */
   @Nullable Outcome settle(Claim.Resolve claim, List<Write> parts) {
     if (sources.earlier() || parts.stream().allMatch(part -> part.changes().isEmpty())) {
       return null;
     }
-    long built =
-        Math.max(
-            sources.coverage(claim.source()).built(),
-            control.stamps(claim.source()).max().orElse(-1));
+    long built = sources.coverage(claim.source()).built();
     return records(claim).stream().noneMatch(record -> record.offset() <= built)
         ? null
         : new Outcome.Refused(
             Outcome.Reason.ALREADY_BUILT,
-            "a build has read this source through offset %d. If its job used the record, the table has it; if not, the next build would drop a replay, so send the mended record to the topic. Then dismiss it"
+            "a build has read this source through offset %d, or an earlier release left no note that none has. If its job used the record, the table has it; if not, the next build would drop a replay, so send the mended record to the topic. Then dismiss it"
                 .formatted(built));
   }
 

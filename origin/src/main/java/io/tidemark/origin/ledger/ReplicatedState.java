@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +43,22 @@ public interface ReplicatedState {
     return false;
   }
 
-  /** A source's offset in the stamp of each remembered version that names it. */
-  default LongStream stamps(String source) {
-    return LongStream.empty();
+  /**
+   * What is remembered of one version's stamp.
+   *
+   * @param build the version whose table it has, which is an earlier one for a rollback
+   * @param offsets that build's; null if it has none
+   * @param unknown whether release 0.1 published it, which kept no stamps
+   */
+  record Stamped(long version, long build, @Nullable Map<String, Long> offsets, boolean unknown) {
+    boolean names(String source) {
+      return offsets != null && offsets.containsKey(source);
+    }
+  }
+
+  /** Oldest first. Their stamps are whole until this release has published a build. */
+  default List<Stamped> versions() {
+    return List.of();
   }
 
   byte[] snapshot();

@@ -71,31 +71,8 @@ final class Sources {
     upgraded = true;
     // An earlier release's snapshot has none, so a member that has replayed its entries keeps none.
     coverages.clear();
-    for (Source source : byName.values()) {
-      guessFloor(source, control.stamps(source.name()).boxed().toList());
-      guessReplays(source);
-    }
+    new Unnoted(this).upgrade(control.versions(), seeded);
     return true;
-  }
-
-  /**
-   * Earlier releases noted no floors. Nothing is known to be read below a source's first stamp, or
-   * below its offset if no stamp names it. Builds that hold none of it go on as they did.
-   */
-  private void guessFloor(Source source, List<Long> stamps) {
-    long unstamped = stamps.isEmpty() || lastChange(source.name()) < 0 ? source.offset() : -1;
-    long first = stamps.stream().filter(offset -> offset >= 0).min(Long::compare).orElse(unstamped);
-    if (!source.name().equals(Copy.SOURCE)) {
-      coverage(source.name()).passedUnread(Math.min(first, source.offset()));
-    }
-  }
-
-  /** Nor did they note replays, so any record that they no longer kept may have had one. */
-  private void guessReplays(Source source) {
-    long last = lastChange(source.name());
-    if (source.anyResolved() && last >= 0) {
-      coverage(source.name()).replay(new Span(0, last), 0);
-    }
   }
 
   boolean earlier() {
@@ -424,7 +401,9 @@ final class Sources {
         source.timeline().mark(),
         feed,
         SetAside.waiting(source.kept(), whole),
-        earlier ? null : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
+        earlier || !upgraded
+            ? null
+            : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
   }
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */
@@ -460,7 +439,7 @@ final class Sources {
       lastChanges.put(from.name(), from.lastChange());
     }
     if (from.past() == null) {
-      guessReplays(Objects.requireNonNull(byName.get(from.name())));
+      new Unnoted(this).seed(Objects.requireNonNull(byName.get(from.name())));
     }
   }
 

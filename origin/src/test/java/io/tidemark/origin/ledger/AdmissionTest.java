@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Versions that commit in a real ledger, beside feeds, replays and seeds. */
 class AdmissionTest {
@@ -301,6 +302,143 @@ class AdmissionTest {
 
     restore(backup);
     assertThat(publish(5, Guess.FORMER)).isEqualTo("replayed_records");
+  }
+
+  private void publishUnderTheFormerRelease(Map<String, Long> offsets) {
+    format = Entry.FORMAT_3;
+    assertThat(command(new Command.Commit(draft(terms("", offsets), true)))).isEqualTo(TAKEN);
+  }
+
+  /** Version 2 starts the source at 99. */
+  private void startUnderTheFormerRelease() {
+    publishUnderTheFormerRelease(null);
+    apply(move(-1, 99, List.of()));
+    publishUnderTheFormerRelease(Map.of("t", 99L));
+  }
+
+  private String publishCutAt(long version) {
+    return publish(
+        terms("", null), new Premises(0, version, Set.of(), false, Set.of(), false, null));
+  }
+
+  @Test
+  void aTableFromBeforeTheFormerReleaseStartedASourceDoesNotHideItsRecords() {
+    startUnderTheFormerRelease();
+    feed(100);
+    format = 4;
+    assertThat(publishCutAt(1)).isEqualTo("stamp_before_start");
+    rollBackTo(1);
+    assertThat(kept()).singleElement().matches(each -> each.record().records() == 100);
+    rollBackTo(2);
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void theFormerReleasesLaterTablesHoldWhatItStartedASourcePast() {
+    startUnderTheFormerRelease();
+    publishUnderTheFormerRelease(null);
+    feed(120);
+    publishUnderTheFormerRelease(Map.of("t", 110L));
+    format = 4;
+    for (long version : List.of(4L, 3L, 2L)) {
+      assertThat(publishCutAt(version)).isEqualTo(TAKEN);
+      rollBackTo(version);
+      assertThat(kept()).isEmpty();
+    }
+  }
+
+  @Test
+  void theFormerReleasesRollbackToBeforeAStartShowsAtTheUpgradeUnlessABuildHasMendedIt() {
+    for (boolean mended : List.of(false, true)) {
+      empty();
+      startUnderTheFormerRelease();
+      rollBackTo(1);
+      publishUnderTheFormerRelease(mended ? Map.of("t", 99L) : null);
+      format = 4;
+      feed(100);
+      assertThat(kept()).hasSize(mended ? 0 : 1);
+      rollBackTo(3);
+      assertThat(kept()).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("its cursors do not say which versions hold a source's first records")
+  void aBackupOfTheFormerReleaseShowsThatItsTableIsFromBeforeAStart() {
+    startUnderTheFormerRelease();
+    rollBackTo(1);
+    Cursors backup = ledger.cursors(1);
+    format = 4;
+    restore(backup);
+    assertThat(kept()).hasSize(1);
+  }
+
+  @Test
+  void aLossBelowAStampOfTheFormerReleaseSetsTheSourceAdrift() {
+    for (long stamp : List.of(9L, 14L)) {
+      empty();
+      format = Entry.FORMAT_3;
+      var notes = new FeedNotes(null, "mark", false, FieldCounts.NONE, List.of());
+      var claim = new Claim.Offsets("t", -1, 19, 0, "", notes);
+      apply(new Proposal.Save(claim, List.of(change(19)), false, List.of()));
+      publishUnderTheFormerRelease(Map.of("t", stamp));
+      format = 4;
+      apply(move(19, 9, List.of()));
+      assertThat(ledger.sources().getFirst().timeline().mark())
+          .isEqualTo(stamp > 9 ? "adrift" : "");
+    }
+  }
+
+  @Test
+  void aRecordThatTheFormerReleasesBuildHasPassedIsNotReplayedAfterARestore() {
+    format = Entry.FORMAT_3;
+    feed(2, junk(1));
+    publishUnderTheFormerRelease(Map.of("t", 2L));
+    Cursors before = ledger.cursors(1);
+    format = 4;
+    direct(Change.delete("k"));
+    var subscriber = new CursorBook(before);
+    subscriber.apply(output.batches.getLast().contents());
+
+    for (Cursors backup : List.of(before, ledger.cursors(1), subscriber.cursors())) {
+      restore(backup);
+      assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
+    }
+  }
+
+  @Test
+  void aClusterThatTheFormerReleaseRestoredDoesNotKnowWhatItsBuildsHadPassed() {
+    format = Entry.FORMAT_3;
+    feed(2, junk(1));
+    sow("restore", ledger.cursors(1));
+    command(new Command.Commit(draft(terms("restore", null), true)));
+    apply(new Proposal.FinishSeed("restore"));
+    format = 4;
+    assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
+  }
+
+  @Test
+  void aRecordThatNoBuildHasPassedIsReplayedAfterAnUpgradeOrARestore() {
+    publishUnderTheFormerRelease(null);
+    feed(2, junk(1));
+    format = 4;
+    assertThat(refusal(replay())).isNull();
+
+    empty();
+    feed(2, junk(1));
+    restore(ledger.cursors(1));
+    assertThat(refusal(replay())).isNull();
+  }
+
+  @Test
+  void aSourceThatTheFormerReleasePlacedHasAFloorAfterARestore() {
+    format = Entry.FORMAT_3;
+    apply(move(-1, 999, List.of()));
+    Cursors backup = ledger.cursors(1);
+    format = 4;
+    restore(backup);
+    assertThat(publish(499, Guess.FORMER)).isEqualTo("stamp_before_start");
+    assertThat(publish(999, Guess.FORMER)).isEqualTo(TAKEN);
   }
 
   @Test

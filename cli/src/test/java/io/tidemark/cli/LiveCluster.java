@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.cli.local.HeldPorts;
 import io.tidemark.cli.local.Layout;
 import io.tidemark.cli.local.LocalCluster;
 import io.tidemark.cli.local.LocalNode;
@@ -13,6 +14,7 @@ import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
 import io.tidemark.net.FileTrees;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,11 +32,13 @@ final class LiveCluster implements AutoCloseable {
   private final Path dir;
   private LocalCluster nodes;
   private final Origins caller;
+  private final ServerSocket ports;
 
   LiveCluster(Path dir, int subscribers) throws IOException {
     this.dir = dir;
     nodes = LocalCluster.openOrCreate(dir.resolve("cluster"));
     nodes.up(new Layout(3, 1, subscribers, 1, null, false, true), Integer.getInteger("portBase"));
+    ports = HeldPorts.of(nodes);
     caller = nodes.connect();
   }
 
@@ -145,5 +149,6 @@ final class LiveCluster implements AutoCloseable {
     caller.close();
     nodes.down();
     nodes.close();
+    ports.close();
   }
 }

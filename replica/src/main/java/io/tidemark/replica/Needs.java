@@ -149,7 +149,11 @@ final class Needs {
   private @Nullable Step repair(Catalog catalog, RoutePlanner routes, long wanted) {
     Step own = routes.snapshot(table.version());
     BitSet damaged = parts.integrity().damaged();
-    if (own == null || parts.served().logIsGone(catalog) || damaged.cardinality() == Shards.COUNT) {
+    boolean cramped = wanted > table.version() && outcomes.failedToFit(table.version());
+    if (own == null
+        || cramped
+        || parts.served().logIsGone(catalog)
+        || damaged.cardinality() == Shards.COUNT) {
       Step whole = routes.snapshot(wanted);
       return whole != null || own != null ? whole : fromCheckpoint(damaged);
     }

@@ -15,6 +15,11 @@ final class Engine {
   /** A stage leaves this share of the cap for the changes that keep arriving. */
   private static final int STAGE_HEADROOM_PERCENT = 5;
 
+  /**
+   * A stage asks for its room by estimate: a row in pages, or a new name, can take a little more.
+   */
+  private static final int SLACK_BYTES = 64 << 10;
+
   final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
@@ -97,11 +102,12 @@ final class Engine {
   }
 
   void requireRoomToStage(long bytes) {
-    require(() -> bytes, stageLimit());
+    int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
+    require(() -> Math.max(bytes, allocator.growthFor(block)), stageLimit());
   }
 
   private long stageLimit() {
-    return stageLeavesRoom ? capBytes - capBytes / 100 * STAGE_HEADROOM_PERCENT : capBytes;
+    return capBytes - (stageLeavesRoom ? capBytes / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }
 
   private void require(LongSupplier growth, long limit) {

@@ -30,6 +30,7 @@ class LocalClusterTest {
       cluster.up(SMALL, null);
     }
     try (var cluster = LocalCluster.open(dir);
+        var _ = HeldPorts.of(cluster);
         var caller = cluster.connect()) {
       try {
         assertThatThrownBy(() -> cluster.up(SMALL, null)).hasMessageContaining("is running");

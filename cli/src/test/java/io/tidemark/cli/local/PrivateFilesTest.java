@@ -34,8 +34,8 @@ class PrivateFilesTest {
     }
     Path table = Files.writeString(dir.resolve("t.jsonl"), "{\"key\":\"k\",\"tags\":{}}\n");
     try (var cluster = LocalCluster.openOrCreate(dir)) {
-      try {
-        cluster.up(new Layout(1, 1, 1, 1, null, false, true), null);
+      cluster.up(new Layout(1, 1, 1, 1, null, false, true), null);
+      try (var _ = HeldPorts.of(cluster)) {
         String origin = cluster.description().origin();
         assertThat(Outcome.at(origin, "publish", table.toString(), "--at", "0", "--wait").code())
             .isZero();

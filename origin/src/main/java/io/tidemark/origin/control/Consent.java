@@ -3,7 +3,6 @@ package io.tidemark.origin.control;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +28,18 @@ public final class Consent {
     return new Consent(patience);
   }
 
-  /** Completes with the ticket to commit under, if the caller names one, or times out. */
+  public Duration patience() {
+    return patience == null ? Duration.ZERO : patience;
+  }
+
+  /**
+   * Completes with the ticket to commit under, if the caller names one. Whoever asks fails it after
+   * {@link #patience}, which closes the question.
+   */
   public synchronized CompletableFuture<Optional<String>> ask() {
     if (patience != null) {
       questions++;
       answer = new CompletableFuture<>();
-      answer.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
       CompletableFuture<Boolean> asked = next;
       next = new CompletableFuture<>();
       asked.complete(true);

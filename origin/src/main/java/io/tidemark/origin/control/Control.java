@@ -79,7 +79,7 @@ public record Control(
       case Command.Advance c -> with(releases.advance(c.version(), c.fromStep(), now), now);
       case Command.Stage c -> with(releases.stage(c.version(), c.step(), c.percent()), now);
       case Command.Halt c -> with(releases.halt(c, now), now);
-      case Command.Steer c -> with(releases.steer(c.version(), c.pause()), now);
+      case Command.Steer c -> with(releases.steer(c), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
       case Command.Adopt c ->
           c.fromStep() == adoptStep

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows at the time of publishing, as is {@code rowBytes}
  * @param snapshot its newest; null once it has been cleaned up
- * @param note why it was halted; otherwise empty
+ * @param note why it was halted, or why the leader has paused it; otherwise empty
  * @param statusMillis when it took its present status
  */
 public record Published(

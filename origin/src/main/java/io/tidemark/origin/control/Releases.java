@@ -172,11 +172,15 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return history.newest(version -> version.status() == Status.HALTED);
   }
 
-  Releases steer(long version, boolean pause) {
-    if (wave == null || wave.version() != version) {
+  Releases steer(Command.Steer command) {
+    if (wave == null || wave.version() != command.version()) {
       throw new RefusedException("no_rollout", "no rollout is in progress");
     }
-    return new Releases(history, wave.steered(pause));
+    Published rolling = rolling().orElseThrow();
+    String note = wave.paused() && command.pause() ? rolling.note() : command.reason();
+    return new Releases(
+        history.replace(rolling.with(Status.ROLLING, rolling.statusMillis(), note)),
+        wave.steered(command.pause()));
   }
 
   /** Takes a newer snapshot of a version that is still in service. */

@@ -25,6 +25,8 @@ final class RolloutPilot implements Decider {
   /** Without a limit, a build that kills its hosts would be fed the whole fleet, 1% at a time. */
   private static final long MAX_ROUNDS = 4;
 
+  private static final int NAMED = 5;
+
   private final ControlSettings settings;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
@@ -79,12 +81,12 @@ final class RolloutPilot implements Decider {
     } else if (impatient || wavePassed(wave, audience, survey, elapsed)) {
       List<String> gone = Losses.lasting(control, wave, survey, waitRanOut, excused);
       if (!gone.isEmpty()) {
-        log.warn(
-            "pausing version {}: {} hosts that it reached are gone, such as {}",
-            version,
-            gone.size(),
-            gone.getFirst());
-        return Optional.of(new Command.Steer(version, true));
+        String reason =
+            ("%d hosts that it reached are gone, such as %s. Roll back if the build did that, or"
+                    + " else run `tidemark rollout resume`")
+                .formatted(gone.size(), String.join(", ", gone.stream().limit(NAMED).toList()));
+        log.warn("pausing version {}: {}", version, reason);
+        return Optional.of(new Command.Steer(version, true, reason));
       }
       List<String> lost = Losses.of(control, wave, survey, settings.waveInterval(), answered);
       awaited.addAll(lost);

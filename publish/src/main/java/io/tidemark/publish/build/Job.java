@@ -51,6 +51,7 @@ public final class Job {
         await(
             consent
                 .ask()
+                .orTimeout(consent.patience().toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> {
                   cancel("its caller did not confirm the commit");
                   return Optional.empty();

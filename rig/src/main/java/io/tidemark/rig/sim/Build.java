@@ -110,6 +110,11 @@ record Build(Manifest manifest, List<byte[]> chunks) {
     return new Encoder().string(key).raw(Tags.of(row).encoded()).toBytes();
   }
 
+  Build withChunksOf(Build other) {
+    return new Build(
+        new Manifest(manifest.table(), other.manifest.chunks(), manifest.cursors()), other.chunks);
+  }
+
   Catalog.Transfer transfer() {
     Manifest.Table table = Objects.requireNonNull(manifest.table());
     return new Catalog.Transfer(

@@ -44,6 +44,9 @@ final class Pipeline {
   private @Nullable Job job;
   private int publishes;
 
+  /** A fault: deltas lead to these rows, and yet state the digest of the right ones. */
+  @Nullable Map<String, Map<String, String>> deltasLeadTo;
+
   Pipeline(Truth truth) {
     this.truth = truth;
   }
@@ -84,7 +87,11 @@ final class Pipeline {
     Cursors cursors = origin.consensus().cursors(1);
     var builds = new ArrayList<>(List.of(Build.of(truth, at, number, rows, 0, cursors)));
     for (long base : versions.history().bases(terms.rollbackOf() != 0)) {
-      builds.add(Build.of(truth, at, number, rows, base, cursors));
+      Build delta = Build.of(truth, at, number, rows, base, cursors);
+      builds.add(
+          deltasLeadTo == null
+              ? delta
+              : delta.withChunksOf(Build.of(truth, at, number, deltasLeadTo, base, cursors)));
     }
     var writers = new ArrayList<Chunks.Writer>();
     List<Transfer> all = builds.stream().map(Build::transfer).toList();

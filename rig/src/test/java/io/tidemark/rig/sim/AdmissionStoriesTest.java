@@ -316,6 +316,23 @@ class AdmissionStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("a repair is staged beside the rows that it replaces")
+  void aHostThatHasFilledItsCapRepairsRot() {
+    fillTheCap();
+    host().reader().rot("large7");
+    until(() -> host().subscription().replica().counts().repairs() == 1);
+  }
+
+  @Test
+  void aHostWithNoRoomForARepairTakesTheNextTableThatFits() {
+    fillTheCap();
+    host().reader().rot("large7");
+    until(() -> host().health().reason().contains("could not load a repair"));
+    fleet.publish(blobs("other", 300));
+    until(() -> ready() && host().health().version() == 3 && host().health().state() == LIVE);
+  }
+
+  @Test
   void aHostWhoseWholeTableHasRottedNeedsNoRoomForTwo() {
     checking = false;
     start();

@@ -360,6 +360,19 @@ class SubscriberStoriesTest {
     assertThat(replica().counts().snapshotLoads()).isEqualTo(1);
   }
 
+  @Test
+  void aDeltaThatLeadsToOtherRowsGivesWayToTheSnapshot() {
+    settle();
+    var rows = fleet.truth().rows(1);
+    fleet.pipeline().deltasLeadTo = new TreeMap<>(rows);
+    rows.put("only in the snapshot", Map.of("a", "1"));
+    fleet.publish(rows);
+    sim.afterEachEvent(() -> assertThat(canary.health().rejected()).isEqualTo(Health.NONE));
+    sim.runUntil(() -> canary.health().version() == 2, ofSeconds(90));
+    assertThat(replica().counts().snapshotLoads()).isEqualTo(2);
+    canary.reader().requireExact();
+  }
+
   /** Publishes an edit of a row that has rotted at the canary, which must never reject it. */
   private void refreshOverRot(Consumer<Map<String, String>> edit) {
     settle();

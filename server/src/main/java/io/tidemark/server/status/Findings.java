@@ -154,6 +154,8 @@ final class Findings {
     for (Published version : inService) {
       if (version.status() == Published.Status.HALTED) {
         add(Level.WARNING, "version %d was halted: %s".formatted(version.number(), version.note()));
+      } else if (version.status() == Published.Status.ROLLING && !version.note().isEmpty()) {
+        add(Level.WARNING, "version %d is paused: %s".formatted(version.number(), version.note()));
       }
     }
   }

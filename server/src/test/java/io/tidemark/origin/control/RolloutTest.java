@@ -9,6 +9,7 @@ import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Published.Status;
 import io.tidemark.server.status.Rollouts;
+import io.tidemark.server.status.StatusAssembler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -232,6 +233,22 @@ class RolloutTest {
   void aBuildThatKillsTheHostsOfASmallFleetNeverReachesEveryone() {
     assertThat(shareReached(serving(8), LONG.multipliedBy(2), host -> host.silent = true))
         .isLessThan(1);
+  }
+
+  @Test
+  void aPauseForLostHostsNamesThemUntilItIsResumed() {
+    Story story = serving(200);
+    shareReached(story, LONG, RolloutTest::leave);
+    story.newLeader();
+    story.apply(new Command.Steer(2, true));
+    story.run(LONG);
+    assertThat(story.version(2).note()).contains("are gone, such as sub-");
+    var query = new StatusAssembler.Query(1, Duration.ofDays(1), Duration.ofDays(1));
+    assertThat(story.observer().status(query).orElseThrow().toString())
+        .contains("version 2 is paused");
+
+    story.apply(new Command.Steer(2, false));
+    assertThat(story.version(2).note()).isEmpty();
   }
 
   @Test

@@ -6,7 +6,7 @@
 
 **Cause.** Each sample covered eight changes in a row, so the edits spoilt them all.
 
-**Fix.** A sketch also has 20 different increments, each with its place among the changes. An input that has half of them in place, and at least four, is a question.
+**Fix.** A sketch also has 20 different increments, each with its place among the changes. An input that has half of them in place, and at least four, is a question. `next-file-refused-as-a-repeat.md` has replaced this rule.
 
 **Tried and dropped.** Only weighed: samples that skip all but increments. A job that adds 1 to a total after each line would then be asked every day.
 

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -60,6 +61,37 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(origin.run("write", before).code()).isZero();
     assertThat(origin.run("write", rotated, "--again").code()).isZero();
     assertThat(saved()).isEqualTo(8);
+  }
+
+  @Test
+  void aFileThatIsFollowedThroughALinkIsLoadedOnlyOnRequest() throws Exception {
+    Path data = Files.createDirectory(dir.resolve("data"));
+    Path first = append(data.resolve("out.jsonl"), 3);
+    Files.createSymbolicLink(feed, first);
+    follow();
+    awaitSaved(3);
+    assertThat(origin.run("write", first).err()).contains("a link to", "--again");
+
+    line = line.replace("\"n\"", "\"m\"");
+    Path next = append(data.resolve("next.jsonl"), 2);
+    Files.move(Files.createSymbolicLink(dir.resolve("new"), next), feed, ATOMIC_MOVE);
+    awaitSaved(5);
+    append(next, 1); // It has told of the new target by the time that it reads again.
+    awaitSaved(6);
+    assertThat(origin.run("write", next).err()).contains("a link to", "--again");
+    assertThat(saved()).isEqualTo(6);
+
+    line = line.replace("\"m\"", "\"o\"");
+    assertThat(origin.run("write", append(data.resolve("out.jsonl.1"), 1)).code()).isZero();
+  }
+
+  @Test
+  void soIsALinkToAFollowedFile() throws Exception {
+    append(feed, 3);
+    followUntil(3);
+    Path link = Files.createSymbolicLink(dir.resolve("link"), feed);
+    assertThat(origin.run("write", link).err()).contains("--follow", "--again");
+    assertThat(saved()).isEqualTo(3);
   }
 
   @Test

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * with some stretches of them. A finished run's own bookmark is named by all of its bytes, so this
  * is how an edited input finds it.
  *
- * <p>They share a fixed number of bookmarks, so that no number of runs pushes out a follower's.
+ * <p>The runs take turns in a fixed number of bookmarks, so that no number of them pushes out a
+ * follower's. A {@link Directory} leads from each key to one of those.
  */
 final class EarlierRuns {
-  private static final int BOOKMARKS = 1024;
+  private static final int KEPT = 1000;
 
   /** A run is listed under few stretches, and sought under more, as its copy may have grown. */
   private static final int LANDMARKS_LISTED = 2;
@@ -31,14 +34,15 @@ final class EarlierRuns {
   private static final int LANDMARKS_SOUGHT = 8;
 
   /**
+   * @param keys that it is listed under. The directory may still lead others to its slot
    * @param bookmark the one that the run moves, which says how much of it was saved
    * @param whole see {@link Forerunner#whole}
    */
-  record Earlier(long key, String bookmark, @Nullable Progress whole, Sketch sketch) {
+  record Earlier(List<Long> keys, String bookmark, @Nullable Progress whole, Sketch sketch) {
     String toText() {
       var out =
           new Encoder()
-              .i64(key)
+              .list(keys, (key, to) -> to.i64(key))
               .string(bookmark)
               .optional(whole, (end, to) -> to.string(end.toNote()));
       sketch.encode(out);
@@ -50,70 +54,81 @@ final class EarlierRuns {
           Base64.getDecoder().decode(text),
           in ->
               new Earlier(
-                  in.i64(),
+                  in.list(Decoder::i64),
                   in.string(),
                   in.optional(end -> Progress.fromNote(end.string())),
                   Sketch.decode(in)));
     }
   }
 
-  private final Spool input;
   private final String name;
   private final Function<String, Marker> markers;
+  private final Directory slots;
   private final Sketch sketch;
   private final List<Long> near;
+  private final List<Long> landmarks;
 
-  /** The keys that the input's content gives. */
-  private final List<Long> far = new ArrayList<>();
+  /** The keys that the input is listed under. */
+  private final TreeSet<Long> listed;
 
-  /** The runs under each key, as they were last listed. */
-  private final Map<Long, List<Earlier>> seen = new HashMap<>();
+  /** The slot under each key, as it was last read. */
+  private final Map<Long, @Nullable String> seen = new HashMap<>();
 
   /**
    * @param traits what an edit may leave unchanged
    */
   EarlierRuns(Spool input, List<byte[]> traits, String name, Function<String, Marker> markers)
       throws IOException {
-    this.input = input;
     this.name = name;
     this.markers = markers;
+    slots = new Directory("runs/keys/", markers);
     sketch = Sketch.of(input);
     near = traits.stream().map(this::key).toList();
-    far.add(key(new Encoder().i64(sketch.bag()).toBytes()));
-    Sketch.landmarks(input).stream()
-        .limit(LANDMARKS_SOUGHT)
-        .forEach(landmark -> far.add(key(new Encoder().i64(landmark).toBytes())));
+    landmarks = Sketch.landmarks(input, LANDMARKS_SOUGHT).stream().map(this::key).toList();
+    listed = new TreeSet<>(near);
+    Stream.ofNullable(sketch.bag()).map(this::key).forEach(listed::add);
+    landmarks.stream().limit(LANDMARKS_LISTED).forEach(listed::add);
+  }
+
+  private long key(long hash) {
+    return key(new Encoder().i64(hash).toBytes());
   }
 
   private long key(byte[] trait) {
     return ChunkId.of(new Encoder().bytes(trait).string(name).toBytes()).a();
   }
 
-  /** Those that share a trait with the input, and any other that it mostly repeats. */
-  List<Earlier> list() throws IOException {
-    var found = new ArrayList<>(near());
-    var judged = new ArrayList<>(found.stream().map(Earlier::sketch).toList());
-    for (long key : far) {
-      for (Earlier run : read(key)) {
-        if (!judged.contains(run.sketch)) {
-          judged.add(run.sketch);
-          if (run.sketch.in(input) == Sketch.Likeness.MOST) {
-            found.add(run);
-          }
-        }
-      }
-    }
-    return found;
+  /** Those that share a key with the input. */
+  List<Earlier> list() {
+    return read(Stream.concat(listed.stream(), landmarks.stream()).distinct().toList());
+  }
+
+  /** Those that share a key with these lines of the input. */
+  List<Earlier> list(Spool part) throws IOException {
+    return new EarlierRuns(part, List.of(part.first()), name, markers).list();
   }
 
   /** Those that share a trait with the input. */
   List<Earlier> near() {
-    return near.stream().flatMap(key -> read(key).stream()).toList();
+    return read(near);
   }
 
-  private List<Earlier> read(long key) {
-    List<Earlier> runs = under(key, marker(key).read());
-    seen.put(key, runs);
+  private List<Earlier> read(List<Long> keys) {
+    var found = new LinkedHashSet<String>();
+    for (long key : keys) {
+      String slot = slots.get(key);
+      seen.put(key, slot);
+      if (slot != null) {
+        found.add(slot);
+      }
+    }
+    var runs = new ArrayList<Earlier>();
+    for (String slot : found) {
+      Stream.ofNullable(marker(slot).read().place())
+          .map(Earlier::fromText)
+          .filter(run -> keys.stream().anyMatch(run.keys::contains))
+          .forEach(runs::add);
+    }
     return runs;
   }
 
@@ -122,46 +137,32 @@ final class EarlierRuns {
    * run has come since {@link #list}, so of two that begin at once, one always learns of the other.
    */
   boolean add(String bookmark, @Nullable Progress whole) {
-    var keys = new TreeSet<>(near);
-    far.stream().limit(1 + LANDMARKS_LISTED).forEach(keys::add);
-    return keys.stream().allMatch(key -> add(new Earlier(key, bookmark, whole, sketch)));
+    String slot =
+        rewrite(
+            marker("last"), last -> "" + (last == null ? 0 : (Integer.parseInt(last) + 1) % KEPT));
+    rewrite(marker(slot), _ -> new Earlier(List.copyOf(listed), bookmark, whole, sketch).toText());
+    return listed.stream()
+        .allMatch(key ->
+            slots.put(
+                key,
+                slot,
+                there -> !seen.containsKey(key) || Objects.equals(seen.get(key), there)));
   }
 
-  private boolean add(Earlier run) {
-    Marker marker = marker(run.key);
+  /** Returns the new note. */
+  private static String rewrite(Marker marker, Function<@Nullable String, String> next) {
     for (Bookmark now = marker.read(); ; ) {
-      List<Earlier> there = under(run.key, now);
-      if (!seen.getOrDefault(run.key, there).equals(there)) {
-        return false;
-      }
-      var note = new StringBuilder(run.toText());
-      for (Earlier other : runs(now)) {
-        String text = " " + other.toText();
-        if (other.key != run.key && note.length() + text.length() <= Bookmark.NOTE_BYTES) {
-          note.append(text);
-        }
-      }
+      String note = next.apply(now.place());
       try {
-        marker.move(note.toString(), List.of());
-        return true;
+        marker.move(note, List.of());
+        return note;
       } catch (Marker.Moved moved) {
         now = moved.now;
       }
     }
   }
 
-  private Marker marker(long key) {
-    return markers.apply("runs/" + Math.floorMod(key, BOOKMARKS));
-  }
-
-  private static List<Earlier> under(long key, Bookmark bookmark) {
-    return runs(bookmark).stream().filter(run -> run.key == key).toList();
-  }
-
-  private static List<Earlier> runs(Bookmark bookmark) {
-    String note = bookmark.place();
-    return note == null
-        ? List.of()
-        : Stream.of(note.split(" ", -1)).map(Earlier::fromText).toList();
+  private Marker marker(String slot) {
+    return markers.apply("runs/slots/" + slot);
   }
 }

@@ -32,6 +32,9 @@ final class FileFollower {
   private final boolean again;
   private final Consumer<String> progress;
 
+  /** The file that the origins know the path to be a link to. */
+  private @Nullable Path toldTarget;
+
   FileFollower(
       Path path,
       Marker marker,
@@ -58,6 +61,8 @@ final class FileFollower {
     Place beginning = null;
     for (boolean trusts = resume; ; trusts = false) {
       try {
+        toldTarget = null; // A restore may have lost it.
+        tellTarget();
         String note = surePlace(bookmark);
         Place place = note == null ? begin(bookmark, beginning, resume) : Place.fromNote(note);
         Place unsaved = pastRuns(place, resume);
@@ -90,6 +95,14 @@ final class FileFollower {
         // restore takes the bookmark back.
         bookmark = moved.now;
       }
+    }
+  }
+
+  private void tellTarget() throws IOException {
+    Path target = Followed.targetOf(folder.path);
+    if (target != null && !target.equals(toldTarget)) {
+      runs.addLink(folder.path, target);
+      toldTarget = target;
     }
   }
 
@@ -144,6 +157,7 @@ final class FileFollower {
     while (true) {
       Object signs = tail.signs();
       CompletableFuture<Void> level = proof.wanted();
+      tellTarget();
       boolean moved = tail.step();
       if (tail.isLevel()) {
         marker.vouch();

@@ -3,39 +3,67 @@ package io.tidemark.cli.write;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Failure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a run from a file whose lines a follower has saved, or will. See also {@link Loaded}. */
 final class Followed {
   private Followed() {}
 
   /**
-   * Throws if the file is followed, or was rotated from a followed path.
+   * Throws if the file is followed, or was rotated from a followed path. Either may be a link.
    *
    * @param file with its folder's real path
-   * @param followers gives the marker of a path's follower
    */
-  static void requireNot(Path file, Function<Path, Marker> followers) throws IOException {
+  static void requireNot(Path file, RunIndex runs) throws IOException {
+    requireNotAt(file, runs);
+    Path target = targetOf(file);
+    if (target != null) {
+      requireNotAt(target, runs);
+    }
+  }
+
+  /** Null unless it is a link to a file that has a name. */
+  static @Nullable Path targetOf(Path link) throws IOException {
+    try {
+      return Files.isSymbolicLink(link) ? link.toRealPath() : null;
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  private static void requireNotAt(Path file, RunIndex runs) throws IOException {
     for (Path path : pathsOf(file)) {
       var folder = new Folder(path);
       FeedFile listed = folder.describe(file);
       if (listed == null || (listed.rank().isEmpty() && !path.equals(file))) {
         continue;
       }
-      String note = followers.apply(path).read().place();
-      if (note == null) {
-        continue;
-      } else if (note.startsWith(Bookmark.UNSURE)) {
-        throw refusal(path, 0);
+      String direct = "`write --follow %s`".formatted(path);
+      Place place = placeOf(runs.ofFollower(path), runs, direct);
+      if (place != null && (path.equals(file) || !isBefore(listed, place))) {
+        throw refusal(direct, savedLine(listed, place));
       }
-      Place place = Place.fromNote(note);
-      if (path.equals(file) || !isBefore(listed, place)) {
-        throw refusal(path, savedLine(listed, place));
+      String linked = "`write --follow` of a link to " + path;
+      place = placeOf(runs.ofFollowerThroughLink(path), runs, linked);
+      // Such a follower lists its link's folder, so it knows only the rotated files that it read.
+      if (place != null && (path.equals(file) || savedLine(listed, place) > 0)) {
+        throw refusal(linked, savedLine(listed, place));
       }
     }
+  }
+
+  private static @Nullable Place placeOf(
+      @Nullable String bookmark, RunIndex runs, String follower) {
+    String note = bookmark == null ? null : runs.markers().apply(bookmark).read().place();
+    if (note != null && note.startsWith(Bookmark.UNSURE)) {
+      throw refusal(follower, 0);
+    }
+    return note == null ? null : Place.fromNote(note);
   }
 
   /** Its own, and those whose name a number or date may have been put into. */
@@ -82,11 +110,11 @@ final class Followed {
     return 0;
   }
 
-  private static Failure refusal(Path path, long line) {
+  private static Failure refusal(String follower, long line) {
     return new Failure(
-        "nothing was saved: `write --follow %s` %s, and saves the rest when it runs. If it will not read this file again, write only the lines that are not saved, with --again. If that path is no longer followed, write its new files under a --name"
+        "nothing was saved: %s %s, and saves the rest when it runs. If it will not read this file again, write only the lines that are not saved, with --again. If that path is no longer followed, write its new files under a --name"
             .formatted(
-                path,
+                follower,
                 line == 0
                     ? "may have saved some of these lines"
                     : "has saved the lines up to " + line));

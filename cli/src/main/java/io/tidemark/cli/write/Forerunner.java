@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +23,22 @@ record Forerunner(
   /**
    * The one that has saved the most. Throws if another may have saved more of this input.
    *
+   * @param others tells the bookmarks of other inputs from this one's
    * @param rivals gains the runs that have saved no increment yet, and may be about to save some of
    *     this input's
    */
   static @Nullable Forerunner find(
       Spool input,
       List<String> relatives,
-      List<EarlierRuns.Earlier> earlier,
+      @Nullable EarlierRuns index,
+      Predicate<String> others,
       Function<String, Marker> markers,
       List<Marker> rivals)
       throws IOException {
+    List<EarlierRuns.Earlier> earlier = index == null ? List.of() : index.list();
     var names = new LinkedHashSet<>(relatives);
     earlier.forEach(run -> names.add(run.bookmark()));
+    names.removeIf(others.negate());
     Forerunner longest = null;
     long unlikeLine = 0;
     long editedLine = 0;
@@ -45,9 +50,8 @@ record Forerunner(
       }
       Marker marker = markers.apply(name);
       Bookmark bookmark = marker.read();
-      String place = Progress.placeOf(bookmark);
-      Progress saved = place == null ? whole : Progress.fromNote(place);
-      boolean unfinished = place != null && relatives.contains(name);
+      Progress saved = savedBy(bookmark, whole);
+      boolean unfinished = Progress.placeOf(bookmark) != null && relatives.contains(name);
       if (Progress.isBlank(bookmark) || (saved != null && !saved.increments() && !unfinished)) {
         if (resemble(listed, input) || (whole != null && whole.isStartOf(input))) {
           rivals.add(marker);
@@ -70,16 +74,52 @@ record Forerunner(
                   + " same change, and differs later. If this is that input, mended, remove the lines"
                   + " that were saved. To save all of it, add --again")
               .formatted(unlikeLine));
-    } else if (editedLine > (longest == null ? 0 : longest.saved.line())) {
+    } else if (editedLine > (longest == null ? 0 : longest.saved.line())
+        || (longest != null && index != null && longest.isRestSaved(input, index, markers))) {
       throw new Failure(
-          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited or reordered, write only the lines that are new, with --again. To save all of it, add --again");
+          "nothing was saved: this input repeats increments that an earlier run has saved. If it is that input, edited, reordered or joined to others, write only the lines that are new, with --again. To save all of it, add --again");
     }
     return longest;
   }
 
+  /** Whether the lines that this run has not saved repeat those of another. */
+  private boolean isRestSaved(Spool input, EarlierRuns index, Function<String, Marker> markers)
+      throws IOException {
+    try (var rest = new Spool()) {
+      input.replay((line, change) -> {
+        if (line > saved.line()) {
+          rest.add(line - saved.line(), change);
+        }
+      });
+      if (!rest.hasIncrements()) {
+        return false;
+      }
+      for (EarlierRuns.Earlier run : index.list(rest)) {
+        if (run.bookmark().equals(name)) {
+          continue;
+        }
+        Bookmark theirs = markers.apply(run.bookmark()).read();
+        Progress done = savedBy(theirs, run.whole());
+        if (Progress.isBlank(theirs)
+            || (done != null && (!done.increments() || done.isStartOf(input)))) {
+          continue;
+        }
+        if ((done != null && done.isStartOf(rest)) || run.sketch().isRepeatedBy(rest)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static @Nullable Progress savedBy(Bookmark bookmark, @Nullable Progress whole) {
+    String place = Progress.placeOf(bookmark);
+    return place == null ? whole : Progress.fromNote(place);
+  }
+
   private static boolean resemble(List<EarlierRuns.Earlier> runs, Spool input) throws IOException {
     for (Sketch sketch : runs.stream().map(EarlierRuns.Earlier::sketch).distinct().toList()) {
-      if (sketch.in(input) != Sketch.Likeness.NONE) {
+      if (sketch.isLike(input)) {
         return true;
       }
     }

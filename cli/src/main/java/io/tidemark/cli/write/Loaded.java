@@ -72,7 +72,8 @@ final class Loaded {
           Forerunner.find(
               input,
               runs.relatives(input).list(),
-              runs.earlier(input, folder.path).list(),
+              runs.earlier(input, folder.path),
+              _ -> true,
               runs.markers(),
               rivals);
       try {

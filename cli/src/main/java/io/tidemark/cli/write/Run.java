@@ -163,13 +163,7 @@ final class Run {
   private @Nullable Forerunner forerunner(List<Marker> rivals) throws IOException {
     Forerunner found =
         Forerunner.find(
-            input,
-            relatives.list().stream().filter(name -> !name.equals(own)).toList(),
-            earlier == null
-                ? List.of()
-                : earlier.list().stream().filter(run -> !run.bookmark().equals(own)).toList(),
-            markers,
-            rivals);
+            input, relatives.list(), earlier, name -> !name.equals(own), markers, rivals);
     if (found == null && repeat == Repeat.RESUME) {
       throw new Failure(
           "nothing was saved: no earlier run has saved the start of this input. Leave out any lines that are saved, and --resume");

@@ -21,8 +21,30 @@ record RunIndex(String name, Function<String, Marker> markers) {
     return bookmark(Bookmark.OF_FILE, real.toString().getBytes(UTF_8));
   }
 
+  /** Says that this file is followed through that link. */
+  void addLink(Path link, Path target) {
+    links().put(key(target), ofFollower(link), _ -> true);
+  }
+
+  /** The bookmark of the last follower whose link has led to this file. */
+  @Nullable String ofFollowerThroughLink(Path target) {
+    return links().get(key(target));
+  }
+
+  private Directory links() {
+    return new Directory("links/", markers);
+  }
+
+  private long key(Path target) {
+    return id(target.toString().getBytes(UTF_8)).a();
+  }
+
   private String bookmark(String kind, byte[] input) {
-    return kind + ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
+    return kind + id(input);
+  }
+
+  private ChunkId id(byte[] input) {
+    return ChunkId.of(new Encoder().bytes(input).string(name).toBytes());
   }
 
   Relatives relatives(Spool input) {

@@ -6,157 +6,206 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A sample of an input's increments, by which an edited copy is known. Each is hashed with the
- * changes before it, as single lines recur in inputs that have nothing to do with each other.
+ * What an input's copies are known by. Single lines and short stretches recur in a job's next file,
+ * and so do long stretches of few different lines, so none of those counts.
  *
- * @param width how many changes in a row a sample covers
- * @param samples the lowest hashes, which are the same in any copy that has those lines
- * @param bag a hash of all changes that is the same in any order
- * @param starts such hashes of the first 1, 2, 4 and so on, by which a short copy is known
- * @param placed hashes of some different increments, each with its first place. They outlast any
- *     number of edits to the lines around them
+ * @param count of its changes
+ * @param bag a hash of all changes that is the same in any order. Null if they are so few different
+ *     ones that another input may have as many of each
+ * @param starts hashes of its first 1, 2, 3 ... 16, 32, 64 ... changes
+ * @param parts into how many equal ones its increments are cut
+ * @param stretches the increments at the start of each part, if they are varied
+ * @param few a hash of each increment, if they are too few for two parts, and not much alike
  */
 record Sketch(
-    int width, List<Integer> samples, long bag, List<Integer> starts, List<Integer> placed) {
-  private static final int WIDEST = 8;
-  private static final int SAMPLES = 12;
-  private static final int PLACED = 20;
+    long count,
+    @Nullable Long bag,
+    List<Integer> starts,
+    int parts,
+    List<Stretch> stretches,
+    List<Integer> few) {
+  private static final int MOST_PARTS = 12;
 
-  /** This many changes in a row do not match by chance. */
-  private static final int TELLING = 4;
+  /** Fewer changes in a row may match by chance. */
+  private static final int SHORTEST = 16;
 
-  /** How much of a sketched input another holds. */
-  enum Likeness {
-    NONE,
-    SOME,
-    MOST
-  }
+  /** So may any number, with fewer different ones among them. */
+  private static final int VARIED = 4;
 
+  /** A stretch ends once it has this many different increments, so that edits spoil few. */
+  private static final int AMPLE = 32;
+
+  /** A short input with fewer different increments may differ in one from the next by chance. */
+  private static final int VARIED_IF_FEW = 8;
+
+  /** Sums up all changes. */
   private static final class Sums implements Spool.Visitor {
+    private final Stretch.Window window = new Stretch.Window();
+    private final Set<Long> different = new HashSet<>();
     private final List<Integer> starts = new ArrayList<>();
+    private final List<Integer> firstIncrements = new ArrayList<>();
     private long bag;
-    private long count;
-    private boolean increments;
+    private long increments;
 
-    /** Whether the longest of the starts has an increment. */
-    private boolean startCounts;
+    /** Whether the longest of the starts has varied increments. */
+    private boolean variedStart;
 
     @Override
     public void change(long line, Change change) {
-      bag += hash(change);
-      increments |= change.op() == Change.Op.INCREMENT;
-      if (Long.bitCount(++count) == 1) {
-        starts.add(Long.hashCode(bag));
-        startCounts = increments;
+      long hash = hash(change);
+      window.add(hash);
+      bag += hash;
+      if (change.op() == Change.Op.INCREMENT) {
+        if (increments++ < 2 * SHORTEST) {
+          firstIncrements.add(Long.hashCode(hash));
+        }
+        if (different.size() < SHORTEST) {
+          different.add(hash);
+        }
+      }
+      if (window.count() <= SHORTEST || Long.bitCount(window.count()) == 1) {
+        starts.add(Long.hashCode(window.total()));
+        variedStart = different.size() >= VARIED;
+      }
+    }
+
+    @Nullable Long tellingBag() {
+      return different.size() >= Math.min(SHORTEST, increments) ? bag : null;
+    }
+
+    static Sums of(Spool input) throws IOException {
+      var sums = new Sums();
+      input.replay(sums);
+      return sums;
+    }
+  }
+
+  /** Takes a stretch from the start of each part. */
+  private static final class Cutter implements Consumer<Long> {
+    private final Stretch.Window window = new Stretch.Window();
+    private final Set<Long> different = new HashSet<>();
+    private final Set<Stretch> stretches = new LinkedHashSet<>();
+    private final long partLength;
+    private final int parts;
+    private boolean open;
+
+    Cutter(long increments, int parts) {
+      this.parts = parts;
+      partLength = increments / parts;
+    }
+
+    @Override
+    public void accept(Long hash) {
+      long length = window.count() % partLength + 1;
+      if (length == 1) {
+        open = window.count() / partLength < parts;
+        different.clear();
+      }
+      window.add(hash);
+      if (open) {
+        different.add(hash);
+        open = different.size() < AMPLE && length < Math.min(partLength, Stretch.LONGEST);
+        if (!open && different.size() >= VARIED) {
+          stretches.add(new Stretch((int) length, window.last((int) length)));
+        }
       }
     }
   }
 
   static Sketch of(Spool input) throws IOException {
-    int width = Math.clamp(input.count() / 4, 1, WIDEST);
-    var sums = new Sums();
-    input.replay(sums);
-    return new Sketch(
-        width, lowest(input, width, 1), sums.bag, List.copyOf(sums.starts), placed(input));
+    Sums sums = Sums.of(input);
+    int parts = (int) Math.min(sums.increments / SHORTEST, MOST_PARTS);
+    List<Stretch> stretches = List.of();
+    if (parts > 0) {
+      var cutter = new Cutter(sums.increments, parts);
+      increments(input, cutter);
+      stretches = List.copyOf(cutter.stretches);
+    }
+    List<Integer> few =
+        parts < 2 && sums.different.size() >= VARIED_IF_FEW ? sums.firstIncrements : List.of();
+    return new Sketch(input.count(), sums.tellingBag(), sums.starts, parts, stretches, few);
   }
 
-  private static List<Integer> placed(Spool input) throws IOException {
-    var lowest = new TreeMap<Long, Integer>();
-    place(
+  /** The lowest hashes of increments in a row, which are the same in any copy of those. */
+  static List<Long> landmarks(Spool input, int most) throws IOException {
+    var lowest = new TreeSet<Long>();
+    var window = new Stretch.Window();
+    increments(
         input,
-        (hash, placed) -> {
-          if (lowest.putIfAbsent(hash, placed) == null && lowest.size() > PLACED) {
-            lowest.pollLastEntry();
-          }
-        });
-    return List.copyOf(lowest.values());
-  }
-
-  /** Gives each increment's hash, without its place among the changes and with it. */
-  private static void place(Spool input, BiConsumer<Long, Integer> hashes) throws IOException {
-    var index = new AtomicLong();
-    input.replay((_, change) -> {
-      long place = index.getAndIncrement();
-      if (change.op() == Change.Op.INCREMENT) {
-        long hash = hash(change);
-        hashes.accept(hash, Long.hashCode(hash + place));
-      }
-    });
-  }
-
-  private boolean isInPlaceIn(Spool input) throws IOException {
-    var missing = new HashSet<>(placed);
-    place(input, (_, hash) -> missing.remove(hash));
-    int found = placed.size() - missing.size();
-    return found >= TELLING && found >= missing.size();
-  }
-
-  /** Hashes of some stretches, the lowest first. They do not depend on the input's length. */
-  static List<Integer> landmarks(Spool input) throws IOException {
-    return lowest(input, TELLING, TELLING);
-  }
-
-  private static List<Integer> lowest(Spool input, int width, int least) throws IOException {
-    var lowest = new TreeSet<Integer>();
-    hash(
-        input,
-        width,
-        (hash, covered) -> {
-          if (covered >= least && lowest.add(hash) && lowest.size() > SAMPLES) {
+        hash -> {
+          window.add(hash);
+          if (window.count() >= SHORTEST
+              && lowest.add(window.last(SHORTEST))
+              && lowest.size() > most) {
             lowest.pollLast();
           }
         });
     return List.copyOf(lowest);
   }
 
-  Likeness in(Spool input) throws IOException {
-    var sums = new Sums();
-    input.replay(sums);
-    if (sums.bag == bag || (sums.startCounts && starts.contains(sums.starts.getLast()))) {
-      return Likeness.MOST;
-    }
-    Set<Integer> found = new HashSet<>();
-    Set<Integer> telling = new HashSet<>();
-    hash(
-        input,
-        width,
-        (hash, covered) -> {
-          if (samples.contains(hash)) {
-            found.add(hash);
-            if (covered >= TELLING) {
-              telling.add(hash);
-            }
-          }
-        });
-    if (found.size() * 2 >= samples.size() || isInPlaceIn(input)) {
-      return Likeness.MOST;
-    }
-    // One edit spoils as many samples as they are wide, so a single wide one must do.
-    return telling.isEmpty() ? Likeness.NONE : Likeness.SOME;
+  /** Whether the input is the sketched one cut short, or repeats it. */
+  boolean isLike(Spool input) throws IOException {
+    Sums sums = Sums.of(input);
+    boolean shortened =
+        input.count() < count
+            && (sums.variedStart || (input.count() <= SHORTEST && input.hasIncrements()))
+            && starts.get(sums.starts.size() - 1).equals(sums.starts.getLast());
+    return shortened || isRepeatedBy(input, sums);
   }
 
-  /** Gives each hash with how many changes it covers, which is fewer at the input's start. */
-  private static void hash(Spool input, int width, BiConsumer<Integer, Integer> hashes)
-      throws IOException {
-    var window = new long[width];
-    var covered = new AtomicInteger();
+  /**
+   * Whether the input has the same changes in any order, the stretches of half of the parts, or the
+   * few increments with one edit.
+   */
+  boolean isRepeatedBy(Spool input) throws IOException {
+    return isRepeatedBy(input, Sums.of(input));
+  }
+
+  private boolean isRepeatedBy(Spool input, Sums sums) throws IOException {
+    if ((bag != null && bag == sums.bag) || areFewAtStartOf(sums.firstIncrements)) {
+      return true;
+    }
+    var missing = new ArrayList<>(stretches);
+    var window = new Stretch.Window();
+    increments(
+        input,
+        hash -> {
+          window.add(hash);
+          missing.removeIf(window::endsWith);
+        });
+    return parts > 0 && 2 * (stretches.size() - missing.size()) >= parts;
+  }
+
+  /** Allows for one that was replaced, removed or put in. */
+  private boolean areFewAtStartOf(List<Integer> others) {
+    int same = 0;
+    while (same < Math.min(few.size(), others.size()) && few.get(same).equals(others.get(same))) {
+      same++;
+    }
+    return !few.isEmpty()
+        && (goOnAlike(same + 1, others, same + 1)
+            || goOnAlike(same + 1, others, same)
+            || goOnAlike(same, others, same + 1));
+  }
+
+  private boolean goOnAlike(int from, List<Integer> others, int theirFrom) {
+    List<Integer> rest = few.stream().skip(from).toList();
+    return rest.equals(others.stream().skip(theirFrom).limit(rest.size()).toList());
+  }
+
+  private static void increments(Spool input, Consumer<Long> hashes) throws IOException {
     input.replay((_, change) -> {
-      System.arraycopy(window, 1, window, 0, width - 1);
-      window[width - 1] = hash(change);
-      covered.set(Math.min(width, covered.get() + 1));
       if (change.op() == Change.Op.INCREMENT) {
-        hashes.accept(Arrays.hashCode(window), covered.get());
+        hashes.accept(hash(change));
       }
     });
   }
@@ -168,8 +217,9 @@ record Sketch(
   }
 
   void encode(Encoder out) {
-    out.varint(width).list(samples, Sketch::encodeHash).i64(bag).list(starts, Sketch::encodeHash);
-    out.list(placed, Sketch::encodeHash);
+    out.varint(count).optional(bag, (hash, to) -> to.i64(hash));
+    out.list(starts, Sketch::encodeHash).varint(parts).list(stretches, Stretch::encode);
+    out.list(few, Sketch::encodeHash);
   }
 
   private static void encodeHash(int hash, Encoder out) {
@@ -177,7 +227,13 @@ record Sketch(
   }
 
   static Sketch decode(Decoder in) {
-    return new Sketch(in.upTo(WIDEST), hashes(in), in.i64(), hashes(in), hashes(in));
+    return new Sketch(
+        in.varint(),
+        in.optional(Decoder::i64),
+        hashes(in),
+        in.upTo(MOST_PARTS),
+        in.list(Stretch::decode),
+        hashes(in));
   }
 
   private static List<Integer> hashes(Decoder in) {

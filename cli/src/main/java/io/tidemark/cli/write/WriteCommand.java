@@ -211,7 +211,7 @@ public final class WriteCommand extends Action {
 
   private void requireUnfollowed(Path real, RunIndex runs) throws IOException {
     for (RunIndex each : Stream.of(runs, new RunIndex(name, runs.markers())).distinct().toList()) {
-      Followed.requireNot(real, path -> each.markers().apply(each.ofFollower(path)));
+      Followed.requireNot(real, each);
     }
   }
 

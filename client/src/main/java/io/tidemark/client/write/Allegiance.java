@@ -22,7 +22,10 @@ final class Allegiance {
   private static final Logger LOG = LoggerFactory.getLogger(Allegiance.class);
 
   /** How long a first choice without a majority waits for addresses that are silent. */
-  private static final long GRACE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long GRACE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** And while those are a majority themselves. A line's try to open has failed by then. */
+  private static final long LONG_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final int addresses;
   private final boolean loyal;
@@ -74,8 +77,9 @@ final class Allegiance {
     if (firstHeardNanos == null) {
       firstHeardNanos = nowNanos;
     }
-    boolean heardOut =
-        named.size() + failed == addresses || nowNanos - firstHeardNanos > GRACE_NANOS;
+    int silent = addresses - named.size() - failed;
+    long graceNanos = 2 * silent > addresses ? LONG_GRACE_NANOS : GRACE_NANOS;
+    boolean heardOut = silent == 0 || nowNanos - firstHeardNanos > graceNanos;
     for (UUID other : named) {
       int votes = Collections.frequency(named, other);
       if (log == null && (2 * votes > addresses || (heardOut && votes == named.size()))) {

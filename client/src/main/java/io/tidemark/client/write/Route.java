@@ -124,7 +124,8 @@ final class Route {
     }
     UUID log = standing(line).logId();
     if (allegiance.log() == null) {
-      return "it holds log " + log + ", and the addresses disagree: list only one cluster's";
+      return "it holds log %s, and the other addresses are silent or disagree: list only one cluster's"
+          .formatted(log);
     }
     if (isForeign(line)) {
       return "it belongs to another cluster, with log %s, and this client writes to log %s"

@@ -374,6 +374,19 @@ class AdmissionTest {
   }
 
   @Test
+  @ExpectedToFail("its copies do not say which version started a source")
+  void aFollowerOfTheFormerReleaseShowsARollbackToBeforeAStart() {
+    sow("follow", Cursors.none(0));
+    apply(new Proposal.FinishSeed("follow"));
+    follow("a", 1);
+    copy(change(100), 100);
+    follow("b", 2);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    rollBackTo(1);
+    assertThat(kept()).hasSize(1);
+  }
+
+  @Test
   void aLossBelowAStampOfTheFormerReleaseSetsTheSourceAdrift() {
     for (long stamp : List.of(9L, 14L)) {
       empty();

@@ -104,6 +104,20 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
+  void aLinksNewTargetThatNoFollowerHasSeenIsNotSavedTwice() throws Exception {
+    Path data = Files.createDirectory(dir.resolve("data"));
+    Files.createSymbolicLink(feed, append(data.resolve("out.jsonl"), 3));
+    followUntil(3);
+    line = line.replace("\"n\"", "\"m\"");
+    Path next = append(data.resolve("next.jsonl"), 2);
+    Files.move(Files.createSymbolicLink(dir.resolve("new"), next), feed, ATOMIC_MOVE);
+    origin.run("write", next);
+    Files.writeString(next, line.repeat(2) + "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("Put that file back");
+    assertThat(saved()).isEqualTo(5);
+  }
+
+  @Test
   void aNodesNameDoesNotMakeAnInputNew() throws Exception {
     assertThat(inPod("pod-0", "write", append(feed, 2)).code()).isZero();
     assertThat(inPod("pod-1", "write", feed).err()).contains("--again");

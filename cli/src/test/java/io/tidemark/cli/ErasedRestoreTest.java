@@ -144,11 +144,11 @@ class ErasedRestoreTest {
     List.of("ann", "bob", "carl", "dora").forEach(key -> next.accept("increment", key));
     next.accept("unerase", "dora");
     write(former, Change.erase("ann"), Change.unerase("ann"), Change.erase("carl"));
-    awaitFold();
+    awaitFold(former);
     List.of("ann", "bob", "carl").forEach(key -> next.accept("increment", key));
     write(former, Change.erase("bob"), Change.erase("carl"), Change.erase("dora"));
     List.of("ann", "bob", "carl").forEach(key -> next.accept("increment", key));
-    awaitFold();
+    awaitFold(former);
     next.accept("increment", "bob");
     List<String> rows = List.of(row("ann", 2), row("bob", 2), row("carl", 1));
     assertThat(former.rows()).containsExactlyInAnyOrderElementsOf(rows);
@@ -188,9 +188,9 @@ class ErasedRestoreTest {
     assertThat(first.sharesSecret(erasures(former, former.head()))).isTrue();
   }
 
-  private void awaitFold() throws IOException {
-    int all = erasures(former, former.head()).annals().occasions().size();
-    await().until(() -> erasures(former, 0).annals().occasions().size() == all);
+  private static void awaitFold(OneOrigin origin) throws IOException {
+    int all = erasures(origin, origin.head()).annals().occasions().size();
+    await().until(() -> erasures(origin, 0).annals().occasions().size() == all);
   }
 
   private static ErasureList erasures(OneOrigin origin, long at) throws IOException {
@@ -533,19 +533,36 @@ class ErasedRestoreTest {
     setAside(former, 0, "junk");
     setAside(former, 1, "junk");
     write(former, Change.erase("ann"));
-    assertThat(replay(1, "ann").err()).contains("stays set aside", "was erased");
-    awaitFold();
+    assertThat(replay(former, 1, "ann").err()).contains("stays set aside", "was erased");
+    awaitFold(former);
     setAside(former, 2, "junk");
-    assertThat(replay(1, "ann").err()).contains("stays set aside", "was erased");
-    ok(replay(2, "bob"));
-    ok(replay(3, "ann"));
+    assertThat(replay(former, 1, "ann").err()).contains("stays set aside", "was erased");
+    ok(replay(former, 2, "bob"));
+    ok(replay(former, 3, "ann"));
     assertThat(former.rows()).contains(row("ann", 1), row("bob", 2));
   }
 
-  private Outcome replay(int id, String key) throws IOException {
+  @Test
+  void aRecordFromBeforeItsKeysErasureIsNotReplayedAfterARestore() throws IOException {
+    Path backup = backUp();
+    setAside(former, 0, "junk");
+    write(former, Change.erase("ann"), Change.erase("bob"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      write(restored, Change.erase("zed"), Change.erase("bob"));
+      awaitFold(restored);
+      setAside(restored, 0, "junk");
+      long id = restored.call(Call.get("/v1/set-aside")).at("/records/0/id").asLong();
+      assertThat(replay(restored, id, "ann").err()).contains("stays set aside", "was erased");
+      assertThat(replay(restored, id, "bob").err()).contains("stays set aside", "was erased");
+      ok(replay(restored, id, "carl"));
+    }
+  }
+
+  private Outcome replay(OneOrigin origin, long id, String key) throws IOException {
     String value =
         "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}".formatted(key);
-    return former.run(
+    return origin.run(
         "set-aside", "replay", id, "--value", Files.writeString(dir.resolve("value"), value));
   }
 
@@ -579,7 +596,7 @@ class ErasedRestoreTest {
   @Test
   void aBackupOfRelease020LosesOnlyTheCopiesThatNameAnErasedKey() throws Exception {
     write(former, Change.erase("ann"));
-    awaitFold();
+    awaitFold(former);
     setAside(former, 0, "ann lives in Oslo");
     setAside(former, 1, "bob lives in Rome");
     Path backup = backUp();

@@ -51,8 +51,14 @@ public record Annals(
         : null;
   }
 
-  /** The watch on the erasure at a position; null if there was none. */
-  public @Nullable Watch watchOn(long position) {
+  /** The watch on an erasure; null if there was none. */
+  public @Nullable Watch watchOn(ErasureList.Entry erasure) {
+    long position = erasure.position();
+    // Position 1 also stands for an erasure that a restore has carried out, which no watch saw.
+    if (position == 1
+        && withheld.screens().stream().anyMatch(one -> one.keys().containsKey(erasure.hash()))) {
+      return null;
+    }
     var probe = new Watch(0, position, 0, new Screen(Map.of(), Map.of()));
     int found = Collections.binarySearch(watches, probe, Comparator.comparingLong(Watch::through));
     int place = found < 0 ? ~found : found;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Restoration(String id, Cursors cursors, @Nullable ErasureList erasures, String caveat) {
   /** In a seed's list, the position of an erasure that the backup's rows do not reflect. */
-  static final long SINCE = 1;
+  private static final long SINCE = 1;
 
   private static final String FORKED =
       " That list and this backup are from either side of the origins' going back to old copies, so builds can bring back keys that only the backup's side erased: erase them again.";

@@ -30,7 +30,7 @@ final class Screening {
         .filter(key -> !overlap.holds().test(key.position()))
         .forEach(key -> {
           since.add(key.hash());
-          Watch watch = isInherited(key, annals) ? null : annals.watchOn(key.position());
+          Watch watch = annals.watchOn(key);
           if (watch != null) {
             watched
                 .computeIfAbsent(watch, _ -> new HashMap<>())
@@ -64,12 +64,6 @@ final class Screening {
     return list.logId().equals(backup.logId())
         ? withheld
         : withheld.withoutNumbers().plus(new Withheld(List.of(Screen.openToWriters(since))));
-  }
-
-  /** Whether an erasure may be one that came with the list's seed, which no watch has seen. */
-  private static boolean isInherited(ErasureList.Entry key, Annals annals) {
-    return key.position() <= Restoration.SINCE
-        && annals.withheld().screens().stream().anyMatch(one -> one.keys().containsKey(key.hash()));
   }
 
   /** Without those that will send none of its records again. */

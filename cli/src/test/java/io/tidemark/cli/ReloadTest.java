@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -821,6 +822,23 @@ class ReloadTest {
     followFile(feed, primary, 4);
     reload(link.url());
     assertThat(standby.rows()).containsExactly(row("good", 4));
+  }
+
+  @Test
+  void aFollowerThatAnotherAlwaysOvertakesStillComesToItsEnd() {
+    var offset = new AtomicLong();
+    count(primary, 0);
+    for (int round = 0; round < 10; round++) {
+      link.before(
+          "/v1/log",
+          () -> {
+            ok(reload(primary.url()));
+            count(primary, offset.incrementAndGet());
+          });
+    }
+    ok(reload(link.url()));
+    assertThat(offset).hasValueLessThan(10);
+    assertThat(standby.rows()).doesNotContain(row("good", 0));
   }
 
   private static long ageMs(OneOrigin origin) {

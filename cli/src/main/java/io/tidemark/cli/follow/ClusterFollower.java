@@ -1,6 +1,7 @@
 package io.tidemark.cli.follow;
 
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
@@ -55,6 +56,10 @@ final class ClusterFollower {
   private final UUID log;
   private volatile @Nullable Place reached;
   private @Nullable Copier copier;
+
+  /** The first head that this run saw there with the version that is taken here. */
+  private @Nullable Long goal;
+
   private @Nullable FutureTask<?> reloading;
   private boolean reloadingByOffsets;
   private List<Cursors.Bookmark> sentBack = List.of();
@@ -123,10 +128,12 @@ final class ClusterFollower {
   /** Copies for ever, or until it has once been level. Returns the followed position reached. */
   long run(boolean untilEnd) throws InterruptedException, ExecutionException {
     boolean failing = false;
+    boolean overtaken = false;
+    goal = null;
     while (true) {
       try {
         Taken taken = endReloadIfDone();
-        boolean level = round(taken);
+        boolean level = (untilEnd && overtaken && hasTwinReachedGoal()) || round(taken);
         long position = Objects.requireNonNull(reached).position();
         if (failing) {
           progress.accept("following again, at position " + position);
@@ -142,6 +149,7 @@ final class ClusterFollower {
           if (!refusal.code().equals("wrong_offset")) {
             throw refusal;
           }
+          overtaken = true;
         } else if (!failing) { // That refusal only says that a retry or a twin was first.
           progress.accept("retrying, after " + Failures.describe(e));
           failing = true;
@@ -149,6 +157,23 @@ final class ClusterFollower {
       }
       Thread.sleep(failing ? AFTER_FAILURE : ROUND);
     }
+  }
+
+  /** A running follower can be first in every round, and then its copies must do. */
+  private boolean hasTwinReachedGoal() {
+    Place saved = savedPlace();
+    if (goal == null
+        || saved.position() < goal
+        || reloading != null
+        || !sentBack.stream().map(Cursors.Bookmark::name).allMatch(this::isCopied)) {
+      return false;
+    }
+    reached = saved;
+    return true;
+  }
+
+  private boolean isCopied(String bookmark) {
+    return Bookmark.decode(FarBookmark.read(origins, bookmark)).restored();
   }
 
   /** Returns what this cluster has taken since. */
@@ -181,6 +206,9 @@ final class ClusterFollower {
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();
+    if (goal == null && !newer) {
+      goal = look.head();
+    }
     if (newer && !options.reload() && taken.version() != 0) {
       throw new Failure(
           "the followed cluster has changed its version, from %d to %d. With --reload its new table is published here"

@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
  */
 record FeedFile(Path path, FileId id, long modifiedMillis, long size, String rank, String packing) {
   private static final Pattern BACKUP_NAME = Pattern.compile(".*(~|\\.(bak|backup|orig|save))");
+  private static final Pattern COMPRESSED =
+      Pattern.compile("\\.(gz|xz|zst|zstd|bz2|lz|lz4|lzma|lzo|Z|7z|zip|br|sz)");
 
   boolean isPacked() {
     return !packing.isEmpty();
@@ -18,6 +20,16 @@ record FeedFile(Path path, FileId id, long modifiedMillis, long size, String ran
 
   boolean isReadable() {
     return !isPacked() || packing.equals(".gz");
+  }
+
+  /** Whether its ending is a compressor's, and so is no checksum's or marker's. */
+  boolean isCompressed() {
+    return COMPRESSED.matcher(packing).matches();
+  }
+
+  /** Whether its time is that of its packing, which says nothing of the age of its lines. */
+  boolean hasTimeOfPacking() {
+    return isPacked() && id.bornMicros() != 0 && modifiedMillis >= id.bornMicros() / 1000;
   }
 
   /** Whether it is named as editors name the original of a file that they have replaced. */

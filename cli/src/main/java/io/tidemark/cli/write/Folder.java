@@ -11,12 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a followed path, and the files that it has been rotated to in its own folder. */
@@ -65,12 +63,7 @@ final class Folder {
     // The path comes first: whatever has been rotated away from that file is then listed too.
     FeedFile live = describe(path);
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
-    // While both are there, the compressed one may be unfinished.
-    Set<String> plain = ranks(rotated, file -> !file.isPacked());
-    rotated.removeIf(file -> file.isPacked() && plain.contains(file.rank()));
-    // Such as a checksum beside a file.
-    Set<String> readable = ranks(rotated, FeedFile::isReadable);
-    rotated.removeIf(file -> !file.isReadable() && readable.contains(file.rank()));
+    rotated.removeAll(Companions.among(rotated));
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (FeedFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
@@ -80,10 +73,6 @@ final class Folder {
     var ids = new HashSet<FileId>();
     rotated.removeIf(file -> !ids.add(file.id()));
     return new Listing(rotated, live);
-  }
-
-  private static Set<String> ranks(List<FeedFile> files, Predicate<FeedFile> wanted) {
-    return files.stream().filter(wanted).map(FeedFile::rank).collect(Collectors.toSet());
   }
 
   /** A folder and a file that are both new show no time of birth, but the folders above may. */

@@ -113,7 +113,7 @@ final class Rotation {
     // A note of 0.2.0 knows no finished file, and such a one is most likely among those.
     if (stray != null && place.reach() != Place.Reach.CURRENT) {
       throw new Doubt(
-          "%s is named like a rotated file, but is none that was followed. If it holds lines that are not saved, save those with `tidemark write`. Then move it away"
+          "%s is named like a rotated file, but is none that was followed. If it holds lines that are not saved, save those with `tidemark write --again`. Then move it away"
               .formatted(stray));
     }
   }
@@ -128,7 +128,7 @@ final class Rotation {
     if (self != null && feeds.of(self).startsWithAllOf(feed)) {
       var doubt =
           new Doubt(
-              "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write`. Then move it away"
+              "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write --again`. Then move it away"
                   .formatted(self, copy));
       if (!self.equals(live) || chain.indexOf(self) != chain.indexOf(copy) + 1) {
         throw doubt;
@@ -159,7 +159,7 @@ final class Rotation {
           && finished.offset() > 0
           && feed.holds(finished)) {
         throw new Doubt(
-            "%s is either a file that was saved up to line %d, or a newer one that starts alike, before which others may be missing. Save what is new in it with `tidemark write`, and move it away"
+            "%s is either a file that was saved up to line %d, or a newer one that starts alike, before which others may be missing. Save what is new in it with `tidemark write --again`, and move it away"
                 .formatted(copy, finished.line()));
       }
     }
@@ -169,7 +169,7 @@ final class Rotation {
   private void requireNoCopyOfFinished(FeedFile file) throws IOException, Doubt {
     if (place.reach() == Place.Reach.CURRENT && survey.finished.isEmpty() && !survey.isWatched()) {
       throw new Doubt(
-          "release 0.2.0 had saved nothing of %s, and its bookmark does not say whether it had saved %s. If not, save that with `tidemark write`. Then move it away"
+          "release 0.2.0 had saved nothing of %s, and its bookmark does not say whether it had saved %s. If not, save that with `tidemark write --again`. Then move it away"
               .formatted(folder.path, file));
     }
     OpenFeed feed = feeds.of(file);
@@ -179,7 +179,7 @@ final class Rotation {
       if (saved.telling()
           && (feed.holds(saved) || (original != null && feed.startsLike(original)))) {
         throw new Doubt(
-            "%s starts with the lines of a file before it. If it is no copy of that one, save it with `tidemark write`. Then move it away"
+            "%s starts with the lines of a file before it. If it is no copy of that one, save it with `tidemark write --again`. Then move it away"
                 .formatted(file));
       }
     }
@@ -226,7 +226,7 @@ final class Rotation {
           && feed.holds(saved)
           && !feed.wasShorterThan(saved)) {
         throw new Doubt(
-            "%s starts with the %d lines that were saved from a file before it. If one is a copy of the other, keep only the one to go on with. If its lines are new, save the rest of the rotated files with `tidemark write`, and %s"
+            "%s starts with the %d lines that were saved from a file before it. If one is a copy of the other, keep only the one to go on with. If its lines are new, save the rest of the rotated files with `tidemark write --again`, and %s"
                 .formatted(next, saved.line(), ANEW));
       }
     }
@@ -254,6 +254,9 @@ final class Rotation {
     }
     OpenFeed feed = feeds.of(live);
     var edited = new Plan(new Spot(live, feed), null);
+    if (mark.offset() == 0 && old == null) {
+      requireSameFile(live);
+    }
     if (feed.holds(mark)) {
       if (mark.telling() || backup || (old == null && !feed.wasShorterThan(mark))) {
         return edited;
@@ -279,6 +282,21 @@ final class Rotation {
       throw lost(); // It may have been edited, and still start with lines that are saved.
     }
     return new Plan(rest, checked(live), null, !emptyCopy && !feed.hasWholeLine());
+  }
+
+  /** With no line saved, any file could pass for an edited copy of one that is gone. */
+  private void requireSameFile(FeedFile file) throws IOException, Doubt {
+    if (noneMissing || file.modifiedMillis() == mark.modifiedMillis()) {
+      return;
+    }
+    for (FeedFile rotated : survey.newer()) {
+      if (feeds.of(rotated).isEmpty()) {
+        return; // It was rotated while idle.
+      }
+    }
+    throw new Doubt(
+        "the file that had the name %s is gone, and none of it was saved, so lines may be missing. If it was edited or copied to the one there now, or was empty, follow once with --resume. Otherwise put it back first, under a rotated name such as %s.1"
+            .formatted(folder.path, folder.path));
   }
 
   private Doubt editedOrNew(@Nullable FeedFile aside) {

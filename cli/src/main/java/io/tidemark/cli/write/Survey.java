@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,7 +211,12 @@ final class Survey {
   List<FeedFile> newer() throws IOException, Doubt {
     List<FeedFile> known = known();
     Order shown = shown();
-    List<FeedFile> newer = unknown.stream().filter(file -> isNewer(file, known, shown)).toList();
+    var newer = new ArrayList<FeedFile>();
+    for (FeedFile file : unknown) {
+      if (isNewer(file, known, shown)) {
+        newer.add(file);
+      }
+    }
     if (wraps || shown.ranks(newer)) {
       return shown.sorted(newer);
     }
@@ -244,7 +250,8 @@ final class Survey {
     return file.id().mayBe(current.file()) ? 2 : 1;
   }
 
-  private boolean isNewer(FeedFile file, List<FeedFile> known, Order shown) {
+  private boolean isNewer(FeedFile file, List<FeedFile> known, Order shown)
+      throws IOException, Doubt {
     if (file.id().mayBe(place.current().file())) {
       return true;
     } else if (!known.isEmpty() && shown.ranks(List.of(file, known.getFirst()))) {
@@ -254,6 +261,47 @@ final class Survey {
         return true;
       }
     }
-    return file.modifiedMillis() > place.horizonMillis();
+    return file.modifiedMillis() > place.horizonMillis() && !isPackedLate(file, known);
+  }
+
+  /** Whether it is older than all the marks, and has a later time only from its packing. */
+  private boolean isPackedLate(FeedFile file, List<FeedFile> known) throws IOException, Doubt {
+    if (!file.hasTimeOfPacking() || place.horizonMillis() == 0 || known.isEmpty()) {
+      return false;
+    }
+    Order names = Order.shownBy(known);
+    int side =
+        names.ranks(List.of(file, known.getFirst())) ? names.compare(file, known.getFirst()) : 0;
+    FeedFile plain = plainCurrent();
+    if (side > 0 && wraps && plain != null) {
+      side = 0; // It may be from before the numbers started over.
+    }
+    // The older files are compressed first, and none comes after one that is still to be renamed.
+    boolean allOlder = plain != null && (!plain.equals(listing.live()) || rotatesByRenaming());
+    if (side < 0 && allOlder) {
+      return true;
+    }
+    // Any file fits a mark at the first line.
+    boolean wouldPass = place.current().offset() == 0 && (plain != null || !isWatched());
+    if (((side == 0 && allOlder) || (side <= 0 && wouldPass)) && !feeds.of(file).isEmpty()) {
+      throw new Doubt(
+          "%s is either an old file that was compressed late, or a new one. If its lines are saved, move it away. Otherwise unpack it"
+              .formatted(file));
+    }
+    return false;
+  }
+
+  /** The current file, if it is surely there and not compressed. */
+  private @Nullable FeedFile plainCurrent() {
+    return Stream.concat(listing.rotated().stream(), Stream.ofNullable(listing.live()))
+        .filter(file -> !file.isPacked() && file.id().isSurely(place.current().file()))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** A file that is copied and truncated is older than its copies. */
+  private boolean rotatesByRenaming() {
+    long before = place.finished().getLast().file().bornMicros();
+    return before != 0 && before <= place.current().file().bornMicros();
   }
 }

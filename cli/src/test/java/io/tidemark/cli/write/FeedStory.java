@@ -54,6 +54,11 @@ abstract class FeedStory {
 
   /** Starts the follower if need be, and lets it do all that it can do at once. */
   void follow() throws IOException {
+    Tail started = started();
+    while (started.step()) {}
+  }
+
+  private Tail started() throws IOException {
     if (tail == null) {
       var folder = new Folder(feed);
       note = note == null ? Tail.start(folder).toNote() : note;
@@ -62,7 +67,7 @@ abstract class FeedStory {
         tail.trustNoneMissing();
       }
     }
-    while (tail.step()) {}
+    return tail;
   }
 
   void followFor(int seconds) throws IOException {
@@ -83,10 +88,9 @@ abstract class FeedStory {
     assertThatThrownBy(() -> followFor(10)).hasMessageContaining("--resume");
     assertThat(saved).isEqualTo(before);
     stop();
-    resumesFirstFile = true;
+    started().trustNoneMissing();
     follow();
     stop();
-    resumesFirstFile = false;
     assertAllSavedOnce();
   }
 

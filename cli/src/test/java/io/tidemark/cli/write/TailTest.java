@@ -394,7 +394,7 @@ class TailTest extends FeedStory {
     append(feed, "same", "same", "same");
     assertThatThrownBy(() -> followFor(10))
         .isInstanceOf(Failure.class)
-        .hasMessageContaining("spare copy");
+        .hasMessageContainingAll("spare copy", "tidemark write --again");
     stop();
 
     Files.delete(rotated(1));
@@ -488,7 +488,7 @@ class TailTest extends FeedStory {
 
     Files.delete(packed);
     append(feed, "c");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest

@@ -1,0 +1,177 @@
+package io.tidemark.cli.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A followed file's rotated ones are compressed late, left behind, or moved to an archive. */
+class OldFilesTest extends FeedStory {
+  /** As {@code gzip -c} does it. */
+  private Path packWithNewTime(Path file) throws IOException {
+    assumeThat(new Folder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
+    Path packed = pack(file);
+    return Files.setLastModifiedTime(packed, (FileTime) Files.getAttribute(packed, "creationTime"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void anOldFileWithAPaddedNumberIsNotReadAgainOnceItIsCompressed(boolean busy, boolean down)
+      throws IOException {
+    for (int day = 1; day < 15; day++) {
+      append(feed, "a" + day, "b" + day);
+      follow();
+      rename(rotated("%02d".formatted(day)));
+      if (busy) {
+        append(feed, "early" + day);
+      }
+      follow();
+      if (down) {
+        stop();
+      }
+      if (day > 6) {
+        packWithNewTime(rotated("%02d".formatted(day - 6)));
+        followFor(6);
+      }
+    }
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "01 02 03 04 05 06, true",
+    "22 23 00 01 02 03 04 05, true",
+    "21 22 23 00 01 02, false"
+  })
+  void itIsAQuestionIfItMayBeANewOne(String ranks, boolean copies) throws IOException {
+    for (String rank : ranks.split(" ", -1)) {
+      append(feed, "a" + rank, "b" + rank);
+      follow();
+      if (copies) {
+        copy(rotated(rank));
+        truncate();
+      } else {
+        rename(rotated(rank));
+      }
+      followFor(6);
+    }
+    Path packed = packWithNewTime(rotated(ranks.substring(0, 2)));
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("compressed late");
+    stop();
+
+    Files.delete(packed);
+    append(feed, "last");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void hoursThatStartOverAndAreCompressedAtOnceAreNoQuestion() throws IOException {
+    for (int hour = 17; hour < 31; hour++) {
+      follow();
+      append(feed, "a" + hour, "b" + hour);
+      packWithNewTime(rename(rotated("%02d".formatted(hour % 24))));
+    }
+    assertAllSavedOnce();
+  }
+
+  private void rotateAndStop(boolean packs) throws IOException {
+    append(feed, "a", "b");
+    follow();
+    Path old = rename(rotated(1));
+    if (packs) {
+      pack(old);
+    }
+    followFor(10);
+    stop();
+  }
+
+  @Test
+  void aFileThatWasLeftBehindDoesNotHideACompressedOneWithItsNumber() throws IOException {
+    rotateAndStop(false);
+    append(feed, "c");
+    Files.move(pack(rename(dir.resolve("new"))), rotated("1.gz"));
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatCannotBeRead(boolean packs) throws IOException {
+    rotateAndStop(packs);
+    append(feed, "c");
+    Files.move(Files.copy(rename(dir.resolve("new")), dir.resolve("xz")), rotated("1.xz"));
+    stamp(rotated("1.xz"));
+    Files.delete(dir.resolve("new"));
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("1.xz may hold lines");
+  }
+
+  @Test
+  void copiesThatAreKeptOrUnfinishedAreNoQuestion() throws IOException {
+    rotateAndStop(false);
+    Path packed = pack(Files.copy(rotated(1), dir.resolve("copy")));
+    byte[] whole = Files.readAllBytes(packed);
+    for (int length = 0; length <= whole.length; length++) {
+      Files.write(rotated("1.gz"), Arrays.copyOf(whole, length));
+      Files.write(rotated("1.xz"), Arrays.copyOf(whole, length));
+      assertAllSavedOnce();
+    }
+  }
+
+  private Path archive() throws IOException {
+    return rename(Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl.1"));
+  }
+
+  @Test
+  void aFileThatWasArchivedBeforeAnyLineWasSavedIsAQuestion() throws IOException {
+    rotateAndStop(false);
+    append(feed, "c");
+    Path archived = archive();
+    append(feed, "d");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    stop();
+
+    shift(9);
+    Files.move(archived, rotated(1));
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void soIsOneThatWasEditedWithNoBackup() throws IOException {
+    rotateAndStop(false);
+    append(feed, "typo");
+    edit("typo", "meant", "");
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @Test
+  void anEmptyFileThatWasCompressedIsNot() throws IOException {
+    rotateAndStop(true);
+    shift(9);
+    pack(rename(rotated(1)));
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  @ExpectedToFail("the new file starts with the saved lines, just as an edited one does")
+  void anArchivedFileWhoseSavedLinesAllFilesStartWithIsAQuestion() throws IOException {
+    append(feed, "same");
+    follow();
+    stop();
+    append(feed, "lost");
+    archive();
+    append(feed, "same", "new");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    assertThat(saved).hasSize(1);
+  }
+}

@@ -17,6 +17,6 @@ Only weighed: 16 spare bits of the header would have cost no memory, but would m
 
 **Test.** `BlindSpotStoriesTest.aRottedRowIsNeverServed` has lost its mark. `RotTest.anyRottedByte…` now requires each read to be right or refused, and failed before.
 `DictionaryTest.rotInTheDictionary…` requires the same, and `RotTest.aZeroedSlot…` covers zeros.
-`SubscriberStoriesTest.rotUnderADelta…` required a whole snapshot, and now requires the repair of one shard.
+`SubscriberStoriesTest.rotUnderADelta…` required a whole snapshot, and now requires the repair of one shard. `aDeltaThatLeadsToOtherRows…` covers the fall back to a snapshot.
 
 **Cost.** 8 bytes a row. Each lookup hashes its row, and each slot that it passes costs a cache miss. Reading a whole row hashes its names. [Measured](../cost-of-the-fixes.md), a match is 19% slower, or 39% with Zipf keys.

@@ -17,7 +17,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the connector starts a source that the origins do not have, and when it refuses to. */
 class KafkaFirstStartTest extends WithKafka {
@@ -141,7 +140,7 @@ class KafkaFirstStartTest extends WithKafka {
       assertThat(beside.run("rollback", "--wait").code()).isZero();
       send("not-live", increment("k", "n", 3));
 
-      assertThat(ingestInto(beside, "not-live").err()).contains("a newer build", "--start-at");
+      assertThat(ingestInto(beside, "not-live").err()).contains("version 2", "--start-at");
       assertThat(beside.head()).isZero();
 
       assertThat(beside.run("rollback", "--to", 2, "--wait").code()).isZero();
@@ -151,14 +150,16 @@ class KafkaFirstStartTest extends WithKafka {
   }
 
   @Test
-  @ExpectedToFail("only the live table can be searched")
   void aFirstStartAsksIfAnOlderBuildHasTheRows(@TempDir Path own) throws Exception {
     try (var beside = withTwoBuilds(own, "k", "other")) {
       send("older", increment("k", "n", 3));
 
-      ingestInto(beside, "older");
-
+      assertThat(ingestInto(beside, "older").err()).contains("version 1", "--start-at");
       assertThat(beside.head()).isZero();
+
+      send("in-neither", increment("new", "n", 3));
+      assertThat(ingestInto(beside, "in-neither").code()).isZero();
+      assertThat(beside.head()).isOne();
     }
   }
 

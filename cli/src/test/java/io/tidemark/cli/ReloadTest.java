@@ -800,7 +800,6 @@ class ReloadTest {
   }
 
   @Test
-  @ExpectedToFail("its writes have the form by which the way back hands a file over")
   void aFileThatAWriterOfReleaseTwoTookOnHereStopsTheCopyToo() throws Exception {
     Path feed = dir.resolve("feed.jsonl");
     followFile(feed, primary, 3);
@@ -820,7 +819,7 @@ class ReloadTest {
       origins.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
     }
     followFile(feed, primary, 4);
-    reload(link.url());
+    assertThat(reload(link.url()).err()).contains("would count twice");
     assertThat(standby.rows()).containsExactly(row("good", 4));
   }
 

@@ -34,6 +34,9 @@ public record BookmarkedWrite(
    * is unknown has none of its own, and a restore takes the numbers back.
    */
   public record Follows(long hash) {
+    /** Of the move that hands a file over to another cluster, on the way back from an upgrade. */
+    public static final Follows HANDOVER = new Follows(0);
+
     /** Null stands for an unknown name. */
     public static Follows of(@Nullable String note) {
       byte[] bytes = new Encoder().optional(note, (text, to) -> to.string(text)).toBytes();

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     Bookmark#UNSURE} gets there only with a later stretch
  * @param allowsDoubles whether to take it although such a file has gone on in both clusters
  * @param standings in place of all that were sent before; null if they have not changed
+ * @param startsBy from a release that does not say which build started a source: the first of its
+ *     versions that counts as holding what a source that is new here was started past. Otherwise 0
  */
 public record Copy(
     UUID log,
@@ -32,7 +34,8 @@ public record Copy(
     List<Write> writes,
     List<Cursors.Bookmark> bookmarks,
     boolean allowsDoubles,
-    @Nullable List<Standing> standings) {
+    @Nullable List<Standing> standings,
+    long startsBy) {
   public static final String SOURCE = "tidemark.followed";
 
   /** The id of the seed with which a cluster begins to follow another. */
@@ -87,7 +90,9 @@ public record Copy(
         .list(writes, Write::encode)
         .list(bookmarks, Cursors.Bookmark::encode)
         .bool(allowsDoubles);
-    return out.optional(standings, (all, to) -> to.list(all, Standing::encode)).toBytes();
+    return out.optional(standings, (all, to) -> to.list(all, Standing::encode))
+        .varint(startsBy)
+        .toBytes();
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -103,6 +108,7 @@ public record Copy(
                 in.list(Write::decode),
                 in.list(Cursors.Bookmark::decode),
                 in.bool(),
-                in.optional(each -> each.list(Standing::decode))));
+                in.optional(each -> each.list(Standing::decode)),
+                in.varint()));
   }
 }

@@ -37,6 +37,8 @@ final class Copier {
 
   private List<Standing> standings = List.of();
   private @Nullable List<Standing> sent;
+  private long startsBy;
+  private long sentStartsBy;
   private Place place;
   private long contactNanos = System.nanoTime();
 
@@ -82,6 +84,7 @@ final class Copier {
       // A look's sources are older than its head, and say nothing of later offsets.
       Upstream.Look later = upstream.look();
       standings = upstream.standings(later);
+      startsBy = upstream.startsBy(later);
       var stretch =
           new Stretch(
               upstream::wasHead,
@@ -103,9 +106,11 @@ final class Copier {
     } else {
       place.require(upstream, look);
       standings = upstream.standings(look);
+      startsBy = upstream.startsBy(look);
       if (isContactDue()
           || bookmarks.areDue(position)
           || !standings.equals(sent)
+          || startsBy != sentStartsBy
           || look.sources().stream().anyMatch(source -> isNew(source, look))) {
         save(look, look.sources(), List.of());
       }
@@ -141,13 +146,15 @@ final class Copier {
             writes,
             bookmarks.take(piece, through),
             options.allowDoubles(),
-            standings.equals(sent) ? null : standings);
+            standings.equals(sent) ? null : standings,
+            startsBy);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
         System.nanoTime() + RETRY_LIMIT.toNanos(),
         () -> {});
     place = end;
     sent = standings;
+    sentStartsBy = startsBy;
   }
 
   private List<Copy.Reach> reaches(

@@ -2,6 +2,7 @@ package io.tidemark.cli.follow;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.cli.Failure;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** A bookmark of the followed cluster, read and moved in the form that release 0.2.0 knows too. */
 final class FarBookmark {
@@ -38,7 +40,16 @@ final class FarBookmark {
 
   /** Saves the changes and the note together. */
   Receipt move(String next, List<Change> changes) {
-    Decoder answer = send(cluster, name, seq + 1, next, changes);
+    return move(null, next, changes);
+  }
+
+  /** Gives the file up to the other cluster. Release 0.2.0 cannot be asked this. */
+  void handOver(String next) {
+    move(Follows.HANDOVER, next, List.of());
+  }
+
+  private Receipt move(@Nullable Follows follows, String next, List<Change> changes) {
+    Decoder answer = send(cluster, name, seq + 1, follows, next, changes);
     if (!answer.bool()) {
       throw new Failure(
           "another process is moving the followed cluster's bookmark %s: stop it, and run this again"
@@ -51,15 +62,21 @@ final class FarBookmark {
 
   /** An encoded {@link Bookmark}, of which release 0.2.0 gives two fields. */
   static Decoder read(Origins cluster, String name) {
-    Decoder answer = send(cluster, name, 0, "", List.of());
+    Decoder answer = send(cluster, name, 0, null, "", List.of());
     Decoder.require(!answer.bool(), "a write numbered 0 was saved");
     return answer;
   }
 
   private static Decoder send(
-      Origins cluster, String name, long seq, String note, List<Change> changes) {
+      Origins cluster,
+      String name,
+      long seq,
+      @Nullable Follows follows,
+      String note,
+      List<Change> changes) {
     long sender = ThreadLocalRandom.current().nextLong();
-    byte[] body = new BookmarkedWrite(name, seq, null, note, sender, Erased.ASK, changes).toBytes();
+    byte[] body =
+        new BookmarkedWrite(name, seq, follows, note, sender, Erased.ASK, changes).toBytes();
     return new Decoder(
         cluster.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, body).retryFor(RETRY)));
   }

@@ -83,8 +83,8 @@ record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
               .formatted(name));
     }
     String agreed = past ? there.note() : told;
-    // This hands the file over, or a running follower would take the move there for a writer's.
-    new FarBookmark(new Upstream(origins), name).move(agreed, List.of());
+    // Or a running follower would take the move there for a writer's.
+    new FarBookmark(new Upstream(origins), name).handOver(agreed);
     if (!past) {
       there.move(agreed, List.of());
     }

@@ -13,6 +13,7 @@ import io.tidemark.cli.backup.Seeding;
 import io.tidemark.cli.backup.TableAge;
 import io.tidemark.cli.pipeline.Upload;
 import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
@@ -46,6 +47,13 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       Baseline first = Baseline.take(upstream);
+      Upstream.Look look = upstream.look();
+      if (upstream.mayBeStarting(look) || upstream.look().version() != first.version()) {
+        first.releaseAt(upstream.origins());
+        throw new UnavailableException(
+            "the followed cluster is changing its version, and following begins once that is done",
+            null);
+      }
       var sources = new ArrayList<>(first.sources());
       // All in one call, which neither a kill nor another follower can come between.
       sources.add(

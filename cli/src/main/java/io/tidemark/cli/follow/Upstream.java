@@ -147,6 +147,30 @@ final class Upstream {
     return startedBy == null ? servesNewestBuild(look) : startedBy <= look.version();
   }
 
+  /** See {@link Copy#startsBy}. It is asked after the look, and so covers that one's sources. */
+  long startsBy(Look look) {
+    if (notesStarts(look)) {
+      return 0;
+    }
+    JsonNode newest = newest(look);
+    return newest.path("version").asLong(0) + (newest.hasNonNull("rollback_of") ? 1 : 0);
+  }
+
+  /** Whether a build that is not live yet may have started a source, which nothing there says. */
+  boolean mayBeStarting(Look look) {
+    return !notesStarts(look)
+        && List.of("queued", "rolling").contains(newest(look).path("state").asString(""));
+  }
+
+  private static boolean notesStarts(Look look) {
+    return look.sources().stream().allMatch(source -> source.startedBy() != null);
+  }
+
+  private JsonNode newest(Look look) {
+    JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
+    return versions.path(versions.size() - 1);
+  }
+
   private JsonNode status(URI origin) {
     JsonNode status = get(origin, "/v1/status");
     if (!status.path("ready").asBoolean(false)) {
@@ -246,8 +270,7 @@ final class Upstream {
 
   /** Whether its live version is its newest, and no rollback. */
   private boolean servesNewestBuild(Look look) {
-    JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
-    JsonNode newest = versions.path(versions.size() - 1);
+    JsonNode newest = newest(look);
     return newest.path("version").asLong(0) == look.version() && !newest.hasNonNull("rollback_of");
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.client.http.Call;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,7 +78,7 @@ final class Locator {
     }
     // Once a topic feeds the log, a build that reads it says so with offsets.
     if (!feed.hasBegun(standings) && lastPublished() != null) {
-      String doubt = overlap.in(layout.all(), unsearchable()).orElse(null);
+      String doubt = overlap.in(layout.all()).orElse(null);
       // The rows may be those that another connector has saved meanwhile.
       if (doubt != null && !feed.hasBegun(feed.standings())) {
         throw mayHold("the origins have no source of " + feed.topic().name(), doubt);
@@ -197,27 +196,6 @@ final class Locator {
   private VersionList versions() {
     return Replies.as(
         VersionList.class, Replies.tree(feed.origins().call(Call.get("/v1/versions"))));
-  }
-
-  /** Whether a build newer than the live table may yet be served. Reads do not show its rows. */
-  private boolean unsearchable() {
-    List<VersionList.Entry> all = versions().versions();
-    long live =
-        all.stream()
-            .filter(each -> each.state().equals("live"))
-            .mapToLong(VersionList.Entry::version)
-            .max()
-            .orElse(0);
-    for (VersionList.Entry each : all.reversed()) {
-      if (each.version() == live && each.rollbackOf() != null) {
-        live = each.rollbackOf();
-      } else if (each.version() > live
-          && each.rollbackOf() == null
-          && each.snapshotBytes() != null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The latest that the newest version can have been published, on this machine's clock. */

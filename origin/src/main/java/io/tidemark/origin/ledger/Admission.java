@@ -201,15 +201,20 @@ record Admission(
     }
     for (Source source : stampable()) {
       Coverage coverage = sources.coverage(source.name());
-      if (offsets != null) {
-        coverage.build(stamp(offsets, source), build.number());
-        unmark(source);
-        moved.accept(source.name());
-      } else if (followed != null && build.number() > 1) {
-        // The job there may have read any record that is set aside here.
-        coverage.build(source.offset(), build.number());
-        moved.accept(source.name());
+      if (offsets == null && (followed == null || build.number() == 1)) {
+        continue;
       }
+      // The job of a followed table may have read any record that is set aside here.
+      long read = offsets == null ? source.offset() : stamp(offsets, source);
+      if (followed != null && followed < sources.startsBy()) {
+        coverage.mayHaveRead(read, build.number());
+      } else {
+        coverage.build(read, build.number());
+        if (offsets != null) {
+          unmark(source);
+        }
+      }
+      moved.accept(source.name());
     }
   }
 
@@ -245,6 +250,10 @@ record Admission(
     String message =
         "the source was started past these records by a build that held them, or an earlier release left no note that it was not, and a rollback, restore or takeover has left a table from before. The next build that is stamped past them brings them back";
     return new Unusable(0, floor, floor + 1, ROLLED_BACK, message, null, null);
+  }
+
+  static boolean isMarked(Source source) {
+    return source.kept().stream().anyMatch(kept -> kept.record().error().equals(ROLLED_BACK));
   }
 
   private void unmark(Source source) {

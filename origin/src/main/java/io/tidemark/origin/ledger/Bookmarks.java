@@ -30,8 +30,8 @@ final class Bookmarks {
   private static final long SEEDED = 0;
 
   /**
-   * @param copied the note that another log last had for it; null after a move in the form of
-   *     release 0.2.0, by which the way back from an upgrade also hands a file over
+   * @param copied the note that another log last had for it; null once the file is handed over to
+   *     that log, and if release 0.2.0 kept the bookmark
    */
   private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {
     /** The other log is about to get this note, and a copy may still bring its older one. */
@@ -56,7 +56,8 @@ final class Bookmarks {
     long seq = claim.seq();
     long after = kept == null ? highestForgotten : kept.last.seq();
     String note = kept == null ? null : kept.last.note();
-    boolean follows = claim.follows() == null || claim.follows().equals(Follows.of(note));
+    boolean follows =
+        claim.follows() == null || handsOver(claim) || claim.follows().equals(Follows.of(note));
     if (follows && seq > after && seq <= 1 + (kept == null ? highestSeq : after)) {
       return null;
     }
@@ -78,7 +79,16 @@ final class Bookmarks {
   Optional<String> move(Claim.Marked claim, Receipt receipt) {
     Kept kept = unfinished.get(claim.name());
     Follows copied = kept == null ? Follows.of(null) : kept.copied;
-    return move(claim, receipt, claim.follows() == null ? null : copied);
+    return move(claim, receipt, handsOver(claim) ? null : copied);
+  }
+
+  /** The same for an entry of release 0.2.0, whose snapshots say nothing of copies. */
+  Optional<String> moveEarlier(Claim.Marked claim, Receipt receipt) {
+    return move(claim, receipt, null);
+  }
+
+  private static boolean handsOver(Claim.Marked claim) {
+    return Follows.HANDOVER.equals(claim.follows());
   }
 
   private Optional<String> move(Claim.Marked claim, Receipt receipt, @Nullable Follows copied) {

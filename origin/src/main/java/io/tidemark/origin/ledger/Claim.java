@@ -92,16 +92,18 @@ public sealed interface Claim {
    *
    * @param own moves the source that counts that log's positions
    * @param standings see {@link Copy#standings}
+   * @param startsBy see {@link Copy#startsBy}
    */
   record Copied(
       Offsets own,
       List<Copy.Reach> sources,
       List<Cursors.Bookmark> bookmarks,
       boolean allowsDoubles,
-      @Nullable List<Standing> standings)
+      @Nullable List<Standing> standings,
+      long startsBy)
       implements Claim {
     public Copied(Offsets own, List<Copy.Reach> sources) {
-      this(own, sources, List.of(), false, null);
+      this(own, sources, List.of(), false, null, 0);
     }
   }
 
@@ -138,7 +140,7 @@ public sealed interface Claim {
         out.list(c.sources, Copy.Reach::encode)
             .list(c.bookmarks, Cursors.Bookmark::encode)
             .bool(c.allowsDoubles);
-        out.optional(c.standings, (all, to) -> to.list(all, Standing::encode));
+        out.optional(c.standings, (all, to) -> to.list(all, Standing::encode)).varint(c.startsBy);
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
     }
@@ -174,7 +176,8 @@ public sealed interface Claim {
             in.list(Copy.Reach::decode),
             in.list(Cursors.Bookmark::decode),
             in.bool(),
-            in.optional(each -> each.list(Standing::decode)));
+            in.optional(each -> each.list(Standing::decode)),
+            in.varint());
       }
       default -> throw new MalformedException("unknown kind of claim");
     };

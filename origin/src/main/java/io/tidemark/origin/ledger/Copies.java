@@ -88,6 +88,8 @@ record Copies(Sources sources) {
       }
     }
     if (!sources.earlier()) {
+      sources.startsBy(claim.startsBy());
+      new Unnoted(sources).copy(claim, taken);
       noteHoles(claim, taken);
     }
     return taken;

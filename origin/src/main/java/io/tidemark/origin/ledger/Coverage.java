@@ -63,6 +63,15 @@ final class Coverage {
     holders = holders.with(version);
   }
 
+  void heldByAll() {
+    holders = Holders.ALL;
+  }
+
+  /** Whether the newest version lacks the records that the source was started past. */
+  boolean lacksStart() {
+    return holders.lacking() && floor() >= 0;
+  }
+
   /** The offset that a stamp must reach, or -1. */
   long floor() {
     return waivedBy > 0 ? -1 : floor;
@@ -80,7 +89,7 @@ final class Coverage {
       replayed = passed.joined(replayed);
     }
     holders = holders.restored(build, version);
-    return holders.lacking() && floor() >= 0;
+    return lacksStart();
   }
 
   /** Versions count anew in a log that took this version of a former one; 0 if that is unknown. */
@@ -105,6 +114,13 @@ final class Coverage {
     } else if (waivedBy == 0) {
       waivedBy = version;
     }
+    mayHaveRead(offset, version);
+  }
+
+  /**
+   * Notes a build that owns all up to this offset, and may lack what the source was started past.
+   */
+  void mayHaveRead(long offset, long version) {
     stamped(offset);
     Span pending = replayed;
     if (pending != null && pending.from() <= offset) {

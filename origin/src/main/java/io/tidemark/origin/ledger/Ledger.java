@@ -244,7 +244,11 @@ public final class Ledger {
     switch (save.claim()) {
       case Claim.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
       case Claim.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
-      case Claim.Marked marked -> bookmarks.move(marked, receipt).ifPresent(herald::forgot);
+      case Claim.Marked marked ->
+          (sources.earlier()
+                  ? bookmarks.moveEarlier(marked, receipt)
+                  : bookmarks.move(marked, receipt))
+              .ifPresent(herald::forgot);
       case Claim.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
         copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(herald::forgot));
@@ -295,6 +299,7 @@ public final class Ledger {
     }
     names.add(name);
     if (name.equals(Copy.SOURCE)) {
+      new Unnoted(sources).takeOver(herald::described);
       handover.takeOver(sources, feeds, herald::described);
       handover.replace(List.of()).forEach(herald::stands);
     }

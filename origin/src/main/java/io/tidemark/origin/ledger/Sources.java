@@ -47,6 +47,9 @@ final class Sources {
   /** Each version of a followed cluster that has been published here, with its number here. */
   private final TreeMap<Long, Long> followed = new TreeMap<>();
 
+  /** See {@link Copy#startsBy}, as the latest copy gave it. */
+  private long startsBy;
+
   /** The build whose table the newest version has, which is an earlier one after a rollback. */
   private long build;
 
@@ -109,6 +112,14 @@ final class Sources {
 
   void followedVersion(long there, long here) {
     followed.put(there, here);
+  }
+
+  long startsBy() {
+    return startsBy;
+  }
+
+  void startsBy(long there) {
+    startsBy = there;
   }
 
   /** The first version here with a followed version or a later one. */
@@ -458,7 +469,7 @@ final class Sources {
     setAside.encode(out);
     out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
     out.bool(upgraded).bool(seeded).bool(formerHadNone).varint(formerDroppedBy);
-    out.varint(build).varint(version);
+    out.varint(build).varint(version).varint(startsBy);
     out.list(followed.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
   }
 
@@ -486,6 +497,7 @@ final class Sources {
       sources.formerDroppedBy = in.varint();
       sources.build = in.varint();
       sources.version = in.varint();
+      sources.startsBy = in.varint();
       for (int left = in.count(); left > 0; left--) {
         sources.followed.put(in.varint(), in.varint());
       }

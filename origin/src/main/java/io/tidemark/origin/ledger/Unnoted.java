@@ -1,10 +1,13 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
+import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.ReplicatedState.Stamped;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -38,6 +41,49 @@ record Unnoted(Sources sources) {
       coverage(source).stamped(source.offset());
       guessReplays(source);
     }
+  }
+
+  /**
+   * For the sources that a copy brings for the first time. A build there may have started one just
+   * before its first change, and no table that is here yet would then hold the earlier records.
+   */
+  void copy(Claim.Copied claim, List<Write> writes) {
+    for (Copy.Reach reach : claim.sources()) {
+      if (claim.startsBy() > 0 && !sources.has(reach.source())) {
+        long passed =
+            writes.stream()
+                .filter(write -> write.source().equals(reach.source()))
+                .flatMap(write -> write.offsets().stream())
+                .findFirst()
+                .map(first -> first - 1)
+                .orElse(reach.offset());
+        if (passed >= 0) {
+          sources.coverage(reach.source()).passedUnread(passed);
+          sources.coverage(reach.source()).startedBy(SourcePast.LACKING);
+        }
+      }
+    }
+  }
+
+  /**
+   * Settles the sources that still wait for a table when the follower is retired. If the other
+   * cluster had no later one, then no build has started them.
+   *
+   * @param moved hears of each
+   */
+  void takeOver(Consumer<String> moved) {
+    for (Source source : sources.list()) {
+      Coverage coverage = coverage(source);
+      if (sources.startsBy() > 0 && coverage.lacksStart() && !Admission.isMarked(source)) {
+        if (sources.startsBy() > sources.followedVersion()) {
+          sources.setAside(source.name(), Admission.rolledBack(coverage.floor()));
+        } else {
+          coverage.heldByAll();
+        }
+        moved.accept(source.name());
+      }
+    }
+    sources.startsBy(0);
   }
 
   /**

@@ -37,6 +37,7 @@ class AdmissionTest {
   private ControlState control = new ControlState();
   private Ledger ledger = new Ledger(1, control, output);
   private int format = 4;
+  private long startsBy;
   private int drafts;
   private long seq;
 
@@ -373,17 +374,49 @@ class AdmissionTest {
     assertThat(kept()).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail("its copies do not say which version started a source")
-  void aFollowerOfTheFormerReleaseShowsARollbackToBeforeAStart() {
+  /** The followed cluster's source comes into view with a change at this offset. */
+  private void followTheFormerRelease(long offset, long itsStartsBy) {
+    empty();
     sow("follow", Cursors.none(0));
     apply(new Proposal.FinishSeed("follow"));
     follow("a", 1);
-    copy(change(100), 100);
+    startsBy = itsStartsBy;
+    copy(change(offset), offset);
+  }
+
+  @Test
+  void aFollowerOfTheFormerReleaseShowsARollbackToBeforeAStart() {
+    followTheFormerRelease(100, 2);
+    follow("b", 2);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(kept()).isEmpty();
+    rollBackTo(1);
+    assertThat(kept()).singleElement().matches(each -> each.record().records() == 100);
+    rollBackTo(2);
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
+  void andATakeoverBeforeTheTableThatMayHaveStartedIt() {
+    followTheFormerRelease(100, 3);
+    follow("b", 2);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(kept()).hasSize(1);
+  }
+
+  @Test
+  void butNoSourceThatItReadFromTheStartOrThatCameAfterItsLastBuild() {
+    followTheFormerRelease(0, 2);
     follow("b", 2);
     apply(new Proposal.Retire(Copy.SOURCE));
     rollBackTo(1);
-    assertThat(kept()).hasSize(1);
+    assertThat(kept()).isEmpty();
+
+    followTheFormerRelease(100, 1);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(publishCutAt(1)).isEqualTo(TAKEN);
+    rollBackTo(1);
+    assertThat(kept()).isEmpty();
   }
 
   @Test
@@ -657,7 +690,8 @@ class AdmissionTest {
   private Proposal copying(Write write, long reach) {
     long after = Math.max(0, ledger.offset(Copy.SOURCE));
     var own = new Claim.Offsets(Copy.SOURCE, ledger.offset(Copy.SOURCE), after + 1, 0, "log");
-    var claim = new Claim.Copied(own, List.of(new Copy.Reach("t", "", reach, false)));
+    var reaches = List.of(new Copy.Reach("t", "", reach, false));
+    var claim = new Claim.Copied(own, reaches, List.of(), false, null, startsBy);
     return new Proposal.Save(claim, List.of(write), false, List.of());
   }
 

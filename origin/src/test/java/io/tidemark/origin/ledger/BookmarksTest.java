@@ -40,7 +40,7 @@ class BookmarksTest {
     bookmarks.copy(old);
     move("feed", "5");
     bookmarks.move(
-        new Claim.Marked("feed", read("feed").seq() + 1, "5", 2, null),
+        new Claim.Marked("feed", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
         new Receipt(9, 0, List.of()));
     bookmarks.copy(old);
 
@@ -54,7 +54,7 @@ class BookmarksTest {
 
   private @Nullable Outcome settleCopy(Cursors.Bookmark there) {
     var own = new Claim.Offsets("own", 0, 0, 0, "");
-    return bookmarks.settle(new Claim.Copied(own, List.of(), List.of(there), false, null));
+    return bookmarks.settle(new Claim.Copied(own, List.of(), List.of(there), false, null, 0));
   }
 
   @Test

@@ -65,7 +65,7 @@ class CursorsTest {
   private static Proposal copy(TestLedger log, Standing there) {
     long at = log.ledger.offset(Copy.SOURCE);
     var own = new Claim.Offsets(Copy.SOURCE, at, at + 1, 0, "");
-    var claim = new Claim.Copied(own, List.of(), List.of(), false, List.of(there));
+    var claim = new Claim.Copied(own, List.of(), List.of(), false, List.of(there), 0);
     return new Proposal.Save(claim, List.of(), false, List.of());
   }
 

@@ -62,7 +62,12 @@ final class CopyBody {
             Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString(), notes);
     return new Proposal.Save(
         new Claim.Copied(
-            own, copy.sources(), copy.bookmarks(), copy.allowsDoubles(), copy.standings()),
+            own,
+            copy.sources(),
+            copy.bookmarks(),
+            copy.allowsDoubles(),
+            copy.standings(),
+            copy.startsBy()),
         copy.writes(),
         false,
         List.of());

@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.node.ReadJson;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
@@ -13,13 +14,14 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.export.Export;
+import io.tidemark.publish.export.KeySearch;
 import io.tidemark.publish.export.LogExport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a pipeline the rows at a cut, and the changes in a range. */
+/** Gives a pipeline the rows at a cut, and the changes in a range. Searches stored tables. */
 public final class ExportRoutes {
   private static final int OPEN_EXPORTS = 4;
 
@@ -29,6 +31,7 @@ public final class ExportRoutes {
 
   private final BuildSite site;
   private final Semaphore room = new Semaphore(OPEN_EXPORTS);
+  private final Semaphore searching = new Semaphore(1);
 
   public ExportRoutes(BuildSite site) {
     this.site = site;
@@ -38,6 +41,22 @@ public final class ExportRoutes {
     http.get("/v1/export", Permission.PUBLISH, this::rows);
     http.get("/v1/log", Permission.PUBLISH, this::changes);
     http.get("/v1/chain", Permission.PUBLISH, this::chain);
+    http.post("/v1/versions/search", Permission.READ, this::search);
+  }
+
+  private Response search(Request request) throws IOException {
+    var search = new KeySearch(ReadJson.keys(request));
+    ControlAnswers.await(site.versions().sync());
+    if (!searching.tryAcquire()) {
+      throw ApiException.busy("this origin is searching its versions already");
+    }
+    try {
+      return Response.json(Json.object("version", search.newestWithAny(site, new Job())));
+    } catch (RuntimeException e) {
+      throw Errors.explain(e);
+    } finally {
+      searching.release();
+    }
   }
 
   private Response rows(Request request) {

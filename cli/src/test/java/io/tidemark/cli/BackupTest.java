@@ -114,16 +114,58 @@ class BackupTest {
     }
   }
 
+  private static long ageMs(OneOrigin origin) {
+    return origin.call(Call.get("/v1/fleet")).path("version_age_ms").asLong();
+  }
+
+  private static long restoredAgeMs(SidecarNode sidecar, long version, Path in) throws IOException {
+    awaitVersion(sidecar, version);
+    try (var restored = new OneOrigin(in)) {
+      restored.run("backup", "--to", in.resolve("rescue"), "--subscriber", sidecar.node().http());
+      Outcome outcome = restored.run("restore", "--from", in.resolve("rescue"));
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      return ageMs(restored);
+    }
+  }
+
   @Test
-  @ExpectedToFail("a subscriber is not told when its table was built")
   void aSubscribersBackupKnowsItsTablesAge(@TempDir Path own) throws Exception {
-    try (var sidecar =
-        SidecarNode.start(
-            NodeOptions.loopback(own.resolve("bidder"), "bidder", List.of(former.url())))) {
-      awaitVersion(sidecar, 1);
-      former.run("backup", "--to", own.resolve("rescue"), "--subscriber", sidecar.node().http());
-      JsonNode described = Replies.tree(Files.readAllBytes(own.resolve("rescue/backup.json")));
-      assertThat(described.path("age_ms").asLong(0)).isPositive();
+    try (var origin = new OneOrigin(own, "{\"key\": \"first\"}");
+        var sidecar =
+            SidecarNode.start(
+                NodeOptions.loopback(own.resolve("bidder"), "bidder", List.of(origin.url())))) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> ageMs(origin) > 3000);
+      long first = ageMs(origin);
+      assertThat(restoredAgeMs(sidecar, 1, own.resolve("first"))).isGreaterThan(first - 1000);
+
+      long publishedMillis = System.currentTimeMillis();
+      Path next = Files.writeString(own.resolve("next.jsonl"), "{\"key\": \"next\"}");
+      origin.run("publish", next, "--at", 0, "--force", "--one-wave");
+      assertThat(restoredAgeMs(sidecar, 2, own.resolve("second")))
+          .isLessThan(System.currentTimeMillis() - publishedMillis + 1000);
+
+      origin.run("rollback", "--to", 1, "--one-wave");
+      first += System.currentTimeMillis() - publishedMillis;
+      assertThat(restoredAgeMs(sidecar, 3, own.resolve("third"))).isGreaterThan(first - 1000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("nothing in it says when its table was built")
+  void soDoesOneOfReleaseTwo(@TempDir Path own) throws Exception {
+    await().atMost(Duration.ofSeconds(30)).until(() -> ageMs(former) > 3000);
+    Path old = own.resolve("old");
+    former.run("backup", "--to", old);
+    Path described = old.resolve("backup.json");
+    String sum = sha256(described);
+    Files.writeString(
+        described, Files.readString(described).replaceAll(",\\s*\"age_ms\"\\s*:\\s*\\d+", ""));
+    Path sums = old.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replace(sum, sha256(described)));
+    try (var restored = new OneOrigin(own.resolve("restored"))) {
+      restored.run("restore", "--from", old);
+      long ageMs = ageMs(former);
+      assertThat(ageMs(restored)).isGreaterThan(ageMs - 1000);
     }
   }
 

@@ -20,6 +20,7 @@ public final class CursorBook {
   private List<Erasing> erasings;
   private List<Restart> restarts;
   private @Nullable Boolean sourceless;
+  private @Nullable Long builtMillis;
 
   public CursorBook(Cursors start) {
     state(start);
@@ -27,6 +28,12 @@ public final class CursorBook {
     erasings = start.erasings();
     restarts = start.restarts();
     sourceless = start.sourceless();
+    builtMillis = start.builtMillis();
+  }
+
+  /** Goes on with the table of a manifest that has these cursors. */
+  public void switchTable(Cursors offered) {
+    builtMillis = offered.builtMillis();
   }
 
   /** Moves past the batch that follows {@link #position}. */
@@ -100,6 +107,7 @@ public final class CursorBook {
         erasings,
         restarts,
         List.copyOf(feeds.values()),
-        List.copyOf(standings.values()));
+        List.copyOf(standings.values()),
+        builtMillis);
   }
 }

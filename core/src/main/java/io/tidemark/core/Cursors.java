@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param restarts the latest, oldest first; in what a batch states, only its own
  * @param feeds those whose lag staleness covers
  * @param standings what a standby takes over when its follower is retired
+ * @param builtMillis when the table that these go with was built, on an origin's wall clock; null
+ *     if that is unknown, and in all but a manifest's and a subscriber's
  */
 public record Cursors(
     long position,
@@ -33,7 +35,8 @@ public record Cursors(
     List<Erasing> erasings,
     List<Restart> restarts,
     List<DeclaredFeed> feeds,
-    List<Standing> standings) {
+    List<Standing> standings,
+    @Nullable Long builtMillis) {
   /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
   private static final int PLAIN_FORMAT = 1;
 
@@ -54,7 +57,7 @@ public record Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
     this(
         position, sources, writers, bookmarks, null, null, List.of(), List.of(), List.of(),
-        List.of());
+        List.of(), null);
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -232,7 +235,8 @@ public record Cursors(
         batches,
         restarts,
         feeds,
-        standings);
+        standings,
+        builtMillis);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
@@ -246,7 +250,8 @@ public record Cursors(
         erasings,
         restarts,
         feeds,
-        standings);
+        standings,
+        builtMillis);
   }
 
   public Cursors withSources(List<Source> others) {
@@ -260,7 +265,8 @@ public record Cursors(
         erasings,
         restarts,
         feeds,
-        standings);
+        standings,
+        builtMillis);
   }
 
   public Cursors withRestarts(List<Restart> latest) {
@@ -274,7 +280,8 @@ public record Cursors(
         erasings,
         latest,
         feeds,
-        standings);
+        standings,
+        builtMillis);
   }
 
   public Cursors withFeeds(List<DeclaredFeed> declared, List<Standing> followed) {
@@ -288,7 +295,23 @@ public record Cursors(
         erasings,
         restarts,
         declared,
-        followed);
+        followed,
+        builtMillis);
+  }
+
+  public Cursors withBuilt(@Nullable Long millis) {
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        restarts,
+        feeds,
+        standings,
+        millis);
   }
 
   /** Whether other cursors of this log show that it did not come through these. */
@@ -323,7 +346,8 @@ public record Cursors(
               List.of(),
               List.of(),
               slice(feeds, from, most),
-              slice(standings, from, most)));
+              slice(standings, from, most),
+              null));
     }
     return parts;
   }
@@ -339,6 +363,7 @@ public record Cursors(
             && restarts.isEmpty()
             && feeds.isEmpty()
             && standings.isEmpty()
+            && builtMillis == null
             && sources.stream().allMatch(each -> each.past == null);
     out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
     out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
@@ -347,6 +372,7 @@ public record Cursors(
       out.optional(sourceless, (any, to) -> to.bool(any));
       out.list(erasings, Erasing::encode).list(restarts, Restart::encode);
       out.list(feeds, DeclaredFeed::encode).list(standings, Standing::encode);
+      out.optional(builtMillis, (millis, to) -> to.i64(millis));
     }
   }
 
@@ -362,6 +388,7 @@ public record Cursors(
         plain ? List.of() : in.list(Erasing::decode),
         plain ? List.of() : in.list(Restart::decode),
         plain ? List.of() : in.list(DeclaredFeed::decode),
-        plain ? List.of() : in.list(Standing::decode));
+        plain ? List.of() : in.list(Standing::decode),
+        plain ? null : in.optional(Decoder::i64));
   }
 }

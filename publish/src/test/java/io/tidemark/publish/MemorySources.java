@@ -12,6 +12,11 @@ record MemorySources(Map<String, Long> standing) implements SourceLedger {
   }
 
   @Override
+  public long builtMillis(long version) {
+    return 0;
+  }
+
+  @Override
   public Map<String, Long> offsets() {
     return Map.copyOf(standing);
   }

@@ -30,6 +30,7 @@ final class CursorTracker {
       book = offered == null ? null : new CursorBook(offered);
     } else if (offered != null) {
       book = withStarts(book, offered);
+      book.switchTable(offered);
     }
   }
 

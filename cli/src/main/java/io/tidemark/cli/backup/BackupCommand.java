@@ -169,12 +169,14 @@ public final class BackupCommand extends Action {
         throw new Failure("this subscriber is of release 0.1, and knows no source's offset");
       }
       long rows = folder.writeRows(WholeLines.exactly(header.path("rows").asLong(), lines));
+      var at = Replies.as(LogCursors.class, header);
+      Long built = at.cursors().builtMillis();
       return describe(
-          Replies.as(LogCursors.class, header),
+          at,
           header.path("version").asLong(),
           rows,
           null,
-          null,
+          built == null ? null : Math.max(0, System.currentTimeMillis() - built),
           reply);
     }
   }

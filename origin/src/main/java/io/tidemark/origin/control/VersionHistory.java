@@ -29,6 +29,12 @@ public record VersionHistory(List<Published> all) {
     return restored == 0 ? version : buildBehind(restored);
   }
 
+  /** Since its table was built, which a rollback does not make younger. */
+  public long ageMillis(Published version, long nowMillis) {
+    Published build = get(buildBehind(version.number())).orElse(version);
+    return Math.max(0, nowMillis - build.publishedMillis()) + build.terms().ageMillis();
+  }
+
   public Optional<Published> withId(String id) {
     return newest(version -> !id.isEmpty() && version.terms().id().equals(id));
   }

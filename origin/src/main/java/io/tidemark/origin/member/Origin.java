@@ -17,6 +17,7 @@ import io.tidemark.origin.control.DeciderRunner;
 import io.tidemark.origin.control.GapCloser;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Roster;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
@@ -192,7 +193,17 @@ public final class Origin {
 
   /** Where new tables are written, with the log's cursors in their manifests. */
   public Chunks tableChunks() {
-    return new ChunksWithCursors(bulk, () -> consensus.cursors(1));
+    return new ChunksWithCursors(bulk, () -> consensus.cursors(1), this::builtMillis);
+  }
+
+  /** When a version's table was built, on this machine's clock; now if there is no such version. */
+  public long builtMillis(long version) {
+    VersionHistory history = state.control().history();
+    return loops.control().clock().wallMillis()
+        - history
+            .get(version)
+            .map(known -> history.ageMillis(known, consensus.wallMillis()))
+            .orElse(0L);
   }
 
   public ControlState state() {

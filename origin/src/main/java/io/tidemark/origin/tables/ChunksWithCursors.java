@@ -8,8 +8,8 @@ import io.tidemark.core.Manifest;
 import io.tidemark.core.UnpackedChunk;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -17,8 +17,11 @@ import java.util.function.Supplier;
  * Puts the ledger's cursors into the manifest of each table that an origin writes, unless it has
  * its own. They are those of the head, which a subscriber that loads the table reaches before it is
  * ready.
+ *
+ * @param builtMillis see {@link Cursors#builtMillis}, for a version
  */
-public record ChunksWithCursors(Chunks chunks, Supplier<Cursors> cursors) implements Chunks {
+public record ChunksWithCursors(
+    Chunks chunks, Supplier<Cursors> cursors, LongUnaryOperator builtMillis) implements Chunks {
   @Override
   public Download fetch(ChunkId manifest, Fetch how, Predicate<Manifest.Chunk> wanted) {
     return chunks.fetch(manifest, how, wanted);
@@ -50,7 +53,14 @@ public record ChunksWithCursors(Chunks chunks, Supplier<Cursors> cursors) implem
 
       @Override
       public ChunkId finish(Manifest manifest) throws IOException {
-        Cursors own = Objects.requireNonNullElseGet(manifest.cursors(), cursors);
+        Cursors own = manifest.cursors();
+        if (own == null) {
+          Manifest.Table table = manifest.table();
+          own =
+              cursors
+                  .get()
+                  .withBuilt(table == null ? null : builtMillis.applyAsLong(table.version()));
+        }
         return plain.finish(new Manifest(manifest.table(), manifest.chunks(), own));
       }
 

@@ -172,7 +172,8 @@ public final class Draft implements AutoCloseable {
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
     Cursors cursors =
-        Foresight.of(site.sources().cursors(), number, terms, site.versions().history());
+        Foresight.of(site.sources().cursors(), number, terms, site.versions().history())
+            .withBuilt(site.sources().builtMillis(terms.rollbackOf()) - terms.ageMillis());
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {
       var manifest = new Manifest(manifests.get(i).table(), manifests.get(i).chunks(), cursors);

@@ -11,6 +11,9 @@ public interface SourceLedger {
   /** At the head, as a manifest carries them. */
   Cursors cursors();
 
+  /** See {@link Cursors#builtMillis}, for a version; now if there is no such version. */
+  long builtMillis(long version);
+
   /** Whether this origin was started to take nothing before a restore has brought the sources. */
   boolean awaitsSeed();
 }

@@ -141,7 +141,7 @@ public final class OriginNode implements RunningNode {
             origin.feed(),
             origin.tableChunks(),
             origin.tables()::liveView,
-            new ConsensusSources(consensus, options.awaitRestore()),
+            new ConsensusSources(origin, options.awaitRestore()),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
             node.dir().resolve("scratch"));

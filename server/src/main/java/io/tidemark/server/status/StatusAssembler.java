@@ -152,12 +152,7 @@ public record StatusAssembler(
   }
 
   private long ageMillis(VersionHistory history, Published version) {
-    return history
-        .get(version.terms().rollbackOf())
-        .map(restored -> ageMillis(history, restored))
-        .orElseGet(() ->
-            Math.max(0, wallMillis.getAsLong() - version.publishedMillis())
-                + version.terms().ageMillis());
+    return history.ageMillis(version, wallMillis.getAsLong());
   }
 
   private FleetStatus.Origin origin(Node node, Catalog catalog) {

@@ -1,4 +1,4 @@
-# A connector's first start missed a version that was not live (open for older builds)
+# A connector's first start missed a version that was not live
 
 **Found by:** An independent test of the latest fixes.
 
@@ -6,12 +6,12 @@
 
 **Cause:** It looked their keys up in the live table only.
 
-**Fix:** While a newer build than the live one can still be served, held or rolled back, a topic with any change gets the question.
+**Fix:** The origins also look for the keys in the snapshot of every version that can still be served (`KeySearch`), and the connector asks if one has any.
 
-**Still open:** An older build that a rollback brings back. It needs rows that the live table lacks, and a clock that is ahead by more than the time between the builds.
+At first it only asked whenever a newer build than the live one could be served. That left out an older build that a rollback brings back, and asked about topics whose rows were all new.
 
 **Tried and dropped**, on paper: asking whenever any other version can be served. That is nearly always, so a topic whose rows are all new would be refused too.
 
-**Test:** `KafkaFirstStartTest.aFirstStartAsksWhileANewerBuildIsNotLive`, which covers both sides. The script broke before the fix and holds with it. `aFirstStartAsksIfAnOlderBuild…` is expected to fail.
+**Test:** `KafkaFirstStartTest.aFirstStartAsksWhileANewerBuildIsNotLive` and `aFirstStartAsksIfAnOlderBuild…`, which was expected to fail. Each covers both sides. The finder's script holds.
 
-**Cost:** A first start during a rollout, or after a rollback, needs `--start-at` if its topic has records.
+**Cost:** One more route, `POST /v1/versions/search`. A first start whose records change no live row has an origin read up to all of its snapshots, once for each 100,000 keys. That was not timed on a large table.

@@ -16,4 +16,14 @@
 
 **A build with no rollback before it** could still drop them: its job may read an earlier cut, or a warehouse. The list of versions does not say what a build read. So a table with equal rows is now taken but settles nothing, and every later table is compared until the operator gives `--drop-direct-writes`. `ReloadTest.aTableThatHolds…` shows it, in place of its step that expected the next build to be taken. The cost is that the way back's follower stops at the old cluster's next build.
 
-**Still open.** The old cluster itself takes such a build, as its log knows nothing of those writes, and release 0.2.0 cannot be changed. `ReloadTest.aBuildByOffsetsAlone…` is expected to fail.
+**Still open.** The old cluster itself takes such a build, as its log knows nothing of those writes. Release 0.2.0 cannot be changed, and checks no rollback, so a fix must put them into its log. `ReloadTest.aBuildByOffsetsAlone…` is expected to fail.
+
+Three ways to do that were tried by sending their writes to a real 0.2.0 that was being followed. A row had a counter `n` with 10 direct increments and 6 from a source, and `m` with 6 from the source. Five of each came after the write. A right build from a warehouse followed.
+
+| Sent to the old cluster | Result | Why it fails |
+|---|---|---|
+| The row, as for an erased key | `n` was 11 for 16, and `m` 1 for 6 | 0.2.0 applies what a build lacks on top of it, so the row wipes out the source's later changes |
+| The tags that differ | `n` was 11 for 16 | The same, for any tag that both change |
+| The direct writes themselves | Right there. The new cluster counted 26 | The follower copies them back, which a mark could prevent. But they land after the source's later changes, so a direct `set_tags` undid a source's later one. And the new cluster's log drops them after its retention |
+
+Each trades these writes, which the new cluster still has, for others that are lost or wrong in both. None was kept.

@@ -16,4 +16,6 @@
 
 **A writer that is reopened before the command** saves its lines again at the old cluster, which cannot know of them. The follower copied those too, and the command noticed only if that writer had made few writes. Each bookmark now keeps the note that was last copied. A copy that moves a file which has also gone on here is refused whole, in either direction of a move, so each cluster has each line once. `--allow-doubled-lines` goes on. `ReloadTest.aFileThatHasGoneOnInBothClusters…` shows it. At first a copy with this cluster's very note passed, so a writer that came to the same line in both still doubled (`soDoesOneThat…`). On real processes, with release 0.2.0 as the old cluster, the follower stops, and in the manual's order it does not.
 
-It costs 9 bytes a bookmark, and does not cover a `write` of release 0.2.0 that writes to the new cluster.
+It costs 9 bytes a bookmark.
+
+**A `write --follow` of release 0.2.0 at the new cluster** turned that check off, because the way back handed a file over with a write of the same form. The handover now names itself (`Follows.HANDOVER`), and the old form is checked like any other. `ReloadTest.aFileThatAWriterOfReleaseTwo…` was expected to fail. With a real writer and old cluster of 0.2.0 the follower stops and the new cluster counts 100 lines once. In the manual's order it goes on.

@@ -67,7 +67,8 @@ record Unnoted(Sources sources) {
 
   /**
    * Settles the sources that still wait for a table when the follower is retired. If the other
-   * cluster had no later one, then no build has started them.
+   * cluster had no later one, then no build has started them. But a publish there makes its sources
+   * before its version, so one that has had no change may belong to a version that was never seen.
    *
    * @param moved hears of each
    */
@@ -75,7 +76,8 @@ record Unnoted(Sources sources) {
     for (Source source : sources.list()) {
       Coverage coverage = coverage(source);
       if (sources.startsBy() > 0 && coverage.lacksStart() && !Admission.isMarked(source)) {
-        if (sources.startsBy() > sources.followedVersion()) {
+        if (sources.startsBy() > sources.followedVersion()
+            || sources.lastChange(source.name()) < 0) {
           sources.setAside(source.name(), Admission.rolledBack(coverage.floor()));
         } else {
           coverage.heldByAll();

@@ -376,12 +376,16 @@ class AdmissionTest {
 
   /** The followed cluster's source comes into view with a change at this offset. */
   private void followTheFormerRelease(long offset, long itsStartsBy) {
+    followTheFormerRelease(change(offset), offset, itsStartsBy);
+  }
+
+  private void followTheFormerRelease(Write first, long offset, long itsStartsBy) {
     empty();
     sow("follow", Cursors.none(0));
     apply(new Proposal.FinishSeed("follow"));
     follow("a", 1);
     startsBy = itsStartsBy;
-    copy(change(offset), offset);
+    copy(first, offset);
   }
 
   @Test
@@ -402,6 +406,10 @@ class AdmissionTest {
     follow("b", 2);
     apply(new Proposal.Retire(Copy.SOURCE));
     assertThat(kept()).hasSize(1);
+
+    followTheFormerRelease(Write.of(List.of()), 99, 1);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(kept()).as("seen between its start and the commit").hasSize(1);
   }
 
   @Test

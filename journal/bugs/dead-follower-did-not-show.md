@@ -10,4 +10,4 @@
 
 **Test.** `WriteResumeTest.aDeadFollowerShowsInCheck` and `.aFollowersLagIsSmall…`. Both failed without the fix.
 
-**Cost.** An idle follower proves about four times a second, so reads state about half a second more at worst. One that is stopped for good must be retired, or staleness grows. Only the first 100 followed files of a cluster count.
+**Cost.** An idle follower proves about four times a second, so reads state about half a second more at worst. One that is stopped for good must be retired, or staleness grows. Each counts against [the cap on feeds](refused-feed-hid-its-lag.md).

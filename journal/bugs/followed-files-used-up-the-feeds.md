@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Only weighed: refusing to follow, which stops a deployment of 0.2.0 that follows more files. And no cap: every tick goes through all feeds, and there was no time to measure that.
 
-**Test.** `FeedsTest.followedFilesLeaveRoomForAConnector` failed without the fix. `.theLagOfAFeedPastTheCapCounts` is expected to fail.
+**Test.** Its test failed without the fix, and has since become `FeedsTest.hundredsOfFiles…`.
 
-**Cost.** A cluster can have 200 feeds.
+**Cost.** A cluster could have 200 feeds.

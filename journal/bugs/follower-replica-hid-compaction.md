@@ -11,6 +11,6 @@ Otherwise the partition is read again from where it was saved.
 
 **Tried and dropped**, on paper: keeping the rack, with only the check. The partition would stall until the leader had dropped those records too.
 
-**Test:** `GapsTest`. It was written with the fix, and not run without it. The script that showed the bug saves 100 of 100 now, as does its control.
+**Test:** `GapsTest`. Both cases fail without the fix. The script that showed the bug saves 100 of 100 now, as does its control.
 
 **Cost:** The connector reads across zones. If a broker's own selector still sends it to such a follower, it retries, and staleness grows.

@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Only weighed. Excusing a large entry for as long as it moves saves the elections, but one choked leader then stops all writes for minutes. A link of their own for ticks gains little: they wait in the log behind the same write, and staleness says so.
 
-**Test.** `ForwardingTest` and `SicknessTest.anEntryThatIsLateUnderEveryLeaderIsAtLastLeftToArrive`, which fail without the fix. On real processes, in one run, the write was saved once and confirmed after 36 s. Small writes waited up to 12.6 s.
+**Test.** `ForwardingTest` and `SicknessTest.anEntryThatIsLateUnderEveryLeaderIsAtLastLeftToArrive`, which fail without the fix. On real processes, in one run, the write was saved once and confirmed after 36 s. Small writes waited up to 12.6 s. It can still cost elections: `aLargeEntryCostsNoElection…` is expected to fail.
 
 **Cost.** Two elections remain, and other writes wait while each copy crosses. For a minute after those two, a dead leader is noticed in 2 s.

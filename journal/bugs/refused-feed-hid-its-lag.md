@@ -10,6 +10,6 @@
 
 **Tried and dropped.** Only weighed: no cap, which lets any writer fill the origins' heap.
 
-**Test.** `FeedsTest.aFeedPastTheCap…` and `.hundredsOfFiles…`, in place of the one that was expected to fail.
+**Test.** `FeedsTest.aFeedPastTheCap…` and `.hundredsOfFiles…`, in place of the one that was expected to fail. Both fail without the fix.
 
 **Cost.** Each applied entry copies the list of feeds, and each live feed proves 20 times a second. Neither was measured with 1,000.

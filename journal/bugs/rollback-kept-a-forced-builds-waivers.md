@@ -16,4 +16,4 @@ its seed says otherwise. Position 0 counts as a cut only while there is one.
 **Test:** `AdmissionTest.aRollbackTakesBack…`, `buildsByPositionAndTheirRollbacks…` and `aClusterThatTheFormerReleaseRestored…`.
 The last two cases have scripts only.
 
-**Cost:** Still open: a source that release 0.2.0 placed has no floor.
+**Cost:** A source that release 0.2.0 placed had no floor until [a later fix](upgrade-left-replays-and-starts-unchecked.md).

@@ -20,4 +20,6 @@ An undated erasure that was lifted is now screened too, so its `erase` no longer
 
 **Test.** `ErasedRestoreTest`: `aFileThatIsWrittenAgain…`, `aFollowedFileAsks…`, `aNamedWritersChangeThatMayBe…`, `aListOfRelease020…`, `anUndatedErase…` and `aNamedWritersLiftedErase…`. The first was expected to fail, and wanted the command to succeed with no row. It now wants a refusal with nothing saved, as a user may also mean that line anew. No test reaches the limit of hashes. On three real origins, a follower that lived through a restore stopped at the first such line, and went on exactly with `--erased skip`.
 
+**Still open.** A `Writer`, or a pipe under `--follow`, is not asked. `ErasedRestoreTest.aWriterThatSendsAgain…` is expected to fail.
+
 **Cost.** A small `write` with no increments makes one more request, which carries its changes. A running follower stops after a restore if it meets such a key. `write` asks about those keys for good, also after further restores. So do named writers, and sources with no feed, after a list of release 0.2.0.

@@ -31,6 +31,7 @@ final class HttpProxy implements AutoCloseable {
   private final Map<String, Call> seen = new ConcurrentHashMap<>();
   private volatile String target;
   private volatile boolean old;
+  private volatile boolean feedless;
 
   HttpProxy(String target) throws IOException {
     this.target = target;
@@ -51,6 +52,11 @@ final class HttpProxy implements AutoCloseable {
   HttpProxy asRelease2() {
     old = true;
     return this;
+  }
+
+  /** Hides the feeds, which release 0.1 does not know. */
+  void hideFeeds() {
+    feedless = true;
   }
 
   /** Runs this before the next request for the path is passed on. */
@@ -86,6 +92,9 @@ final class HttpProxy implements AutoCloseable {
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
       if (old) {
         asked = asked.replace("count=true", "x=y").replace("/v1/chain", "/v1/unknown");
+      }
+      if (feedless) {
+        asked = asked.replace("/v1/feeds", "/v1/unknown");
       }
       var content =
           HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());

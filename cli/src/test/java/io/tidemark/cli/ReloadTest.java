@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.BookmarkedWrite;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -641,6 +643,12 @@ class ReloadTest {
     publish("next", 0);
     assertThat(reload(link.url()).err()).contains("has taken writes with no source");
     awaitRow("good", 1);
+
+    // One that holds the write cannot be told from that, so it is taken only on request.
+    publish("last", 1);
+    assertThat(reload(link.url()).err()).contains("has taken writes with no source");
+    ok(reload(link.url(), "--drop-direct-writes"));
+    awaitRow("last", 1);
   }
 
   @Test
@@ -769,6 +777,24 @@ class ReloadTest {
             prove(standby, "v", "v-0");
             return lagMs() > 1500;
           });
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.1 cannot say how far its connector is behind, and that counts as no lag",
+      withExceptions = AssertionError.class)
+  void aDeadConnectorBehindTheFirstReleaseLeavesStalenessUnknown() throws Exception {
+    count(primary, 0);
+    declareFeed(primary, "t", "t-0");
+    link.hideFeeds();
+    List<String> words = List.of("follow", "--from", link.url(), "--origin", standby.url());
+    Process follower = Launcher.launch(words, dir.resolve("said"));
+    try {
+      assertThatThrownBy(() -> await().atMost(Duration.ofMinutes(1)).until(() -> lagMs() < 1000))
+          .isInstanceOf(ConditionTimeoutException.class);
     } finally {
       follower.destroyForcibly().waitFor();
     }

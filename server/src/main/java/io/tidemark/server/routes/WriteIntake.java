@@ -8,6 +8,7 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -51,11 +52,18 @@ public final class WriteIntake {
     this.large = new LargeWrites(clock, patience);
   }
 
-  /** Throws if a body of this size would be refused now, so that it need not be kept. */
-  void requireRoom(long bodyBytes) {
-    if (bodyBytes >= LargeWrites.LARGE_BYTES && large.isFull()) {
-      throw WriteRoutes.error(Router.BUSY);
-    }
+  /**
+   * Is told one body's size as it arrives, and throws if the line is full when that first shows it
+   * to be large, so that it need not be kept. It judges only once: a slow body would otherwise need
+   * the line to have room at every moment of its upload.
+   */
+  LongConsumer roomCheck() {
+    var judged = new AtomicBoolean();
+    return bodyBytes -> {
+      if (bodyBytes >= LargeWrites.LARGE_BYTES && !judged.getAndSet(true) && large.isFull()) {
+        throw WriteRoutes.error(Router.BUSY);
+      }
+    };
   }
 
   /**

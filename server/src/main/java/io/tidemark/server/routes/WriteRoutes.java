@@ -104,7 +104,7 @@ public final class WriteRoutes {
             Permission.WRITE,
             request -> {
               String type = request.header("Content-Type");
-              byte[] body = request.bytes(bodyBytes(path, type), intake::requireRoom);
+              byte[] body = request.bytes(bodyBytes(path, type), intake.roomCheck());
               return withLeader(kind.answer(type, body, request::hold).get());
             }));
     member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);

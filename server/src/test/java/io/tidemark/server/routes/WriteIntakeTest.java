@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class WriteIntakeTest {
@@ -107,7 +109,8 @@ class WriteIntakeTest {
     Runnable write =
         () -> slow.submit(LARGE, true, _ -> {}, WriteBody::fromJson).thenAccept(answers::add);
     write.run();
-    slow.requireRoom(LARGE.length);
+    LongConsumer arriving = slow.roomCheck();
+    arriving.accept(LARGE.length);
     // Seven of these bodies fill the line.
     for (int i = 0; i < 10; i++) {
       Thread.startVirtualThread(write);
@@ -117,8 +120,12 @@ class WriteIntakeTest {
       assertThat(answers.poll(20, SECONDS)).isEqualTo(Router.BUSY);
     }
     assertThat(underWay).hasSize(1);
-    assertThatThrownBy(() -> slow.requireRoom(LARGE.length)).isInstanceOf(ApiException.class);
-    slow.requireRoom(1000);
+    LongConsumer growing = slow.roomCheck();
+    growing.accept(1000);
+    assertThatThrownBy(() -> growing.accept(LARGE.length)).isInstanceOf(ApiException.class);
+    assertThatCode(() -> arriving.accept(LARGE.length))
+        .as("a body that was let in before the line filled")
+        .doesNotThrowAnyException();
     slow.submit(deletes(1), true, _ -> {}, WriteBody::fromJson);
     assertThat(underWay).hasSize(2);
 
@@ -128,7 +135,7 @@ class WriteIntakeTest {
     for (int i = 0; i < 8; i++) {
       assertThat(answers.poll(20, SECONDS)).isEqualTo(TAKEN);
     }
-    slow.requireRoom(LARGE.length);
+    slow.roomCheck().accept(LARGE.length);
   }
 
   @Test

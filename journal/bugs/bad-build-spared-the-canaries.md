@@ -10,6 +10,10 @@
 
 **Tried and dropped.** Only weighed. Pausing when a tenth is lost: a zone's outage would stop every rollout, and a pause needs an operator even after the hosts are back.
 
+Built, for tiny fleets: pausing when most hosts that were reached are gone and the next wave would take all the rest. It spared the last hosts of every fleet of 4 to 16 in which two had died before them.
+But it also stopped the good build in `RolloutTest.aGoodBuildOutlasts`, where an outage or a scale-down takes just those hosts. Until the last wave starts, the origins hear the same in both stories, so no rule can pass both.
+With one host before the last wave, it would also have any single failure stop a rollout (`aGoodBuildOutlastsAnyOneHostOfATinyFleet`). `aBuildThatKillsTheHostsOfATinyFleet…` stays expected to fail.
+
 **Test.** `RolloutTest.aBuildThatSparesTheCanaries…`, `.norDoesOneWhoseHostsRestart…` and `.canariesThatHaveNoRoom…`. `.aZoneThatIsLost…` shows the other side.
 
 **Cost.** In a small fleet, two hosts that die by chance in one wave hold the rollout until they return or are forgotten. A new leader knows the silent hosts, but not those that restarted before it led. A build that answers wrongly, and that no host vetoes, still goes out.

@@ -6,10 +6,12 @@
 
 **Cause:** Restarts that follow each other within 2 minutes are one run, which is not blamed on a version that came after its start. The deploy started the run.
 
-**Fix:** A single restart after an orderly stop starts no run.
+**Fix:** A single restart starts no run, whether the stop was orderly or a kill. Hosts whose run did begin earlier still hold up a wave, if so many of them are among those reached that chance cannot explain it.
 
-**Still open:** A deploy that kills its hosts, or two deploys. The origins hear just the same from hosts that crash for reasons of their own and began to before the publish, which must not stop a good build.
+**Tried and dropped:** Excepting only an orderly stop. A deploy that killed its hosts, or two deploys, still hid the build.
 
-**Test:** `DeployBeforeRolloutTest`, which fails without the fix.
+**Still open:** Two deploys in 2 minutes, in a fleet too small to rule out chance. The origins hear just the same from a few hosts that began to crash before the publish, which must not stop a good build: `RolloutTest.hostsThatKeptRestartingBeforeThePublishHoldNothingUp`.
 
-**Cost:** None known.
+**Test:** `DeployBeforeRolloutTest`. Its cases with a kill and with two deploys of 200 hosts failed before. `alsoInASmallFleetAfterTwoDeploys` is expected to fail. `RolloutTest.aTenthOfALargeFleetThatKeepsRestarting…` shows the other side.
+
+**Cost:** Hosts that crash in a loop for their own reasons, and had crashed only once before the download, count as those do that begin after it.

@@ -65,12 +65,11 @@ public sealed interface Command {
     }
   }
 
-  /** {@code reason} is the leader's own for a pause; an operator gives none. */
-  record Steer(long version, boolean pause, String reason) implements Command {
-    public Steer(long version, boolean pause) {
-      this(version, pause, "");
-    }
-  }
+  /** An operator's pause or resumption. */
+  record Steer(long version, boolean pause) implements Command {}
+
+  /** The leader's word on lost hosts. Unless the reason is empty, it also pauses the rollout. */
+  record NoteAbsences(long version, Absences absences, String pauseReason) implements Command {}
 
   /**
    * Ends expired holds, and lets go of what nothing needs.
@@ -122,7 +121,11 @@ public sealed interface Command {
       case Draft c -> out.u8(6).varint(c.version).list(c.canaries, text);
       case Advance c -> out.u8(7).varint(c.version).varint(c.fromStep);
       case Halt c -> out.u8(c.heedsWaits ? 28 : 8).varint(c.version).string(c.reason);
-      case Steer c -> out.u8(29).varint(c.version).bool(c.pause).string(c.reason);
+      case Steer c -> out.u8(9).varint(c.version).bool(c.pause);
+      case NoteAbsences c -> {
+        c.absences.encode(out.u8(29).varint(c.version));
+        out.string(c.pauseReason);
+      }
       case Sweep c -> out.u8(10).varint(c.oldThrough).varint(c.retentionMillis);
       case Adopt c -> out.u8(11).varint(c.fromStep).varint(c.toStep);
       case ListErasures c -> c.list.encode(out.u8(40).varint(c.keys));
@@ -164,7 +167,7 @@ public sealed interface Command {
       case 8 -> new Halt(in.varint(), in.string(), false);
       case 28 -> new Halt(in.varint(), in.string(), true);
       case 9 -> new Steer(in.varint(), in.bool());
-      case 29 -> new Steer(in.varint(), in.bool(), in.string());
+      case 29 -> new NoteAbsences(in.varint(), Absences.decode(in), in.string());
       case 10 -> new Sweep(in.varint(), in.varint());
       case 11 -> new Adopt(in.upTo(Wave.LAST_STEP), in.upTo(Wave.LAST_STEP));
       case 12 -> new Stage(in.varint(), in.upTo(Wave.LAST_STEP), in.upTo(100));

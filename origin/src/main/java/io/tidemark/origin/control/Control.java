@@ -80,6 +80,7 @@ public record Control(
       case Command.Stage c -> with(releases.stage(c.version(), c.step(), c.percent()), now);
       case Command.Halt c -> with(releases.halt(c, now), now);
       case Command.Steer c -> with(releases.steer(c), now);
+      case Command.NoteAbsences c -> with(releases.note(c), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
       case Command.Adopt c ->
           c.fromStep() == adoptStep
@@ -200,15 +201,15 @@ public record Control(
   }
 
   /**
-   * @param old whether release 0.1 wrote it
+   * @param format that of the {@link ControlState} that holds it
    */
-  static Control decode(Decoder in, boolean old) {
+  static Control decode(Decoder in, int format) {
     return new Control(
         Roster.decode(in),
-        Releases.decode(in),
+        Releases.decode(in, format),
         new Holds(in.list(Hold::decode)),
         in.varint(),
         in.upTo(Wave.LAST_STEP),
-        old ? Erasures.NONE : Erasures.decode(in));
+        format == 1 ? Erasures.NONE : Erasures.decode(in));
   }
 }

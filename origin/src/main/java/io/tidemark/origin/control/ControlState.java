@@ -163,7 +163,7 @@ public final class ControlState implements ReplicatedState {
               int format = in.format("control state", 1, FORMAT);
               return new Applied(
                   in.varint(),
-                  Control.decode(in, format == 1),
+                  Control.decode(in, format),
                   format < FORMAT ? Tickets.NONE : Tickets.decode(in),
                   in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
             });

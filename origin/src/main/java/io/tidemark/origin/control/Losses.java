@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Whether a version harms the hosts that it reaches. Those that it has yet to reach are the
@@ -34,12 +35,21 @@ public final class Losses {
 
   private final List<Sighting> reached = new ArrayList<>();
   private final List<Sighting> rest = new ArrayList<>();
+  private final Wave wave;
   private final long version;
   private final Survey survey;
 
-  private Losses(Wave wave, Roster roster, Survey survey) {
+  /** A rollback loses no host, since the version that it undoes may be what harms them. */
+  public Losses(Control control, Wave wave, Survey survey) {
+    this.wave = wave;
     this.version = wave.version();
     this.survey = survey;
+    if (control.releases().rolling().orElseThrow().terms().rollbackOf() == 0) {
+      divide(control.roster());
+    }
+  }
+
+  private void divide(Roster roster) {
     Rollout rollout = wave.rollout();
     Set<String> canaries = Set.copyOf(wave.canaries());
     survey
@@ -55,41 +65,63 @@ public final class Losses {
   }
 
   /**
-   * The lost hosts for which the next wave waits; none if they are too few to blame the version. A
-   * rollback waits for none, since the version that it undoes may be what harms them.
+   * The lost hosts for which the next wave waits; none if they are too few to blame the version.
    *
    * @param answered those that were seen to answer reads during this rollout, which are lost if
    *     they report and no longer answer
    */
-  public static List<String> of(
-      Control control, Wave wave, Survey survey, Duration interval, Set<String> answered) {
-    return control.releases().rolling().orElseThrow().terms().rollbackOf() != 0
-        ? List.of()
-        : new Losses(wave, control.roster(), survey).blamed(interval, answered);
+  public List<String> awaited(Duration interval, Set<String> answered) {
+    Duration restartCounts = interval.multipliedBy(RESTART_INTERVALS);
+    Predicate<Sighting> restarted = host -> restartedWithin(host, restartCounts);
+    Predicate<Sighting> lately =
+        host ->
+            survey.present(host)
+                ? (restarted.test(host) && restartsSince(host, version))
+                    || (answered.contains(name(host)) && !Audience.answers(host.report()))
+                : within(host.heardNanos(), interval.multipliedBy(ABSENCE_INTERVALS));
+    return Stream.of(beyondChance(this::silent), inExcess(lately), beyondChance(restarted))
+        .filter(lost -> !lost.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   /**
-   * The absent hosts for which the rollout is paused, as a wait for them would run out: more have
-   * left than chance explains, or a further wave has lost most of its hosts.
-   *
-   * @param again whether the wait for an earlier wave's hosts has run out
-   * @param excused those of which an operator knew, who resumed it
+   * The absent hosts for which the rollout is paused, as no wait for them would do: more have left
+   * than chance explains, or a further wave has lost most of its hosts.
    */
-  static List<String> lasting(
-      Control control, Wave wave, Survey survey, boolean again, Set<String> excused) {
-    if (control.releases().rolling().orElseThrow().terms().rollbackOf() != 0) {
-      return List.of();
-    }
-    var losses = new Losses(wave, control.roster(), survey);
+  List<String> lasting() {
+    Set<String> excused = Set.copyOf(wave.absences().excused());
     Predicate<Sighting> absent = host -> !survey.present(host) && !excused.contains(name(host));
-    List<String> lost = losses.inExcess(absent);
-    if (!lost.isEmpty() && losses.odds(absent) < CHANCE && losses.odds(losses::silent) >= CHANCE) {
-      return lost;
+    if (!beyondChance(absent).isEmpty() && odds(this::silent) >= CHANCE) {
+      return inExcess(absent);
     }
-    return again ? losses.mostOfTheLastWave(wave, absent) : List.of();
+    int ranOutAt = wave.absences().ranOutAt();
+    return 0 < ranOutAt && ranOutAt < wave.step() ? mostOfTheLastWave(absent) : List.of();
   }
 
-  private List<String> mostOfTheLastWave(Wave wave, Predicate<Sighting> isLost) {
+  /** What is to be known of a paused rollout. A leader that has restarted may know fewer hosts. */
+  Absences excusing() {
+    List<String> absent =
+        Stream.of(
+                reached.stream().map(Losses::name),
+                rest.stream().map(Losses::name),
+                wave.absences().excused().stream())
+            .flatMap(names -> names)
+            .filter(name -> survey.heard(name) == null)
+            .distinct()
+            .sorted()
+            .toList();
+    return new Absences(wave.absences().ranOutAt(), absent);
+  }
+
+  /** What is to be known once this wave has passed. */
+  Absences passing() {
+    return wave.absences().ranOutAt() > 0 || inExcess(host -> !survey.present(host)).isEmpty()
+        ? wave.absences()
+        : new Absences(wave.step(), wave.absences().excused());
+  }
+
+  private List<String> mostOfTheLastWave(Predicate<Sighting> isLost) {
     List<Sighting> last =
         reached.stream()
             .filter(host -> wave.rollout().place(name(host)) >= Wave.share(wave.step() - 1))
@@ -116,20 +148,12 @@ public final class Losses {
     return restarts != null && restarts.downloaded() >= version;
   }
 
-  private List<String> blamed(Duration interval, Set<String> answered) {
-    Predicate<Sighting> lately =
-        host ->
-            survey.present(host)
-                ? restartedWithin(host, interval.multipliedBy(RESTART_INTERVALS))
-                    || (answered.contains(name(host)) && !Audience.answers(host.report()))
-                : within(host.heardNanos(), interval.multipliedBy(ABSENCE_INTERVALS));
-    List<String> lost = inExcess(this::silent);
-    return !lost.isEmpty() && odds(this::silent) < CHANCE ? lost : inExcess(lately);
-  }
-
+  /** Whether it was restarted while it held the version, even if it had begun to before. */
   private boolean restartedWithin(Sighting host, Duration time) {
     Restarts restarts = host.restarts();
-    return restarts != null && restartsSince(host, version) && within(restarts.lastNanos(), time);
+    return restarts != null
+        && restarts.downloadedByLast() >= version
+        && within(restarts.lastNanos(), time);
   }
 
   private boolean within(long nanos, Duration time) {
@@ -143,6 +167,11 @@ public final class Losses {
     }
     double usual = (double) rest.stream().filter(isLost).count() / rest.size();
     return lost.size() > (usual + MARGIN) * reached.size() ? lost : List.of();
+  }
+
+  private List<String> beyondChance(Predicate<Sighting> isLost) {
+    List<String> lost = inExcess(isLost);
+    return !lost.isEmpty() && odds(isLost) < CHANCE ? lost : List.of();
   }
 
   /** The odds that at least as many of the lost are among those reached by chance. */

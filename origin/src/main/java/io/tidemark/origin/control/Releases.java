@@ -176,11 +176,25 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     if (wave == null || wave.version() != command.version()) {
       throw new RefusedException("no_rollout", "no rollout is in progress");
     }
+    return steered(wave, command.pause(), "");
+  }
+
+  Releases note(Command.NoteAbsences command) {
+    if (wave == null || wave.version() != command.version()) {
+      return this;
+    }
+    Wave noted = wave.with(command.absences());
+    return command.pauseReason().isEmpty()
+        ? new Releases(history, noted)
+        : steered(noted, true, command.pauseReason());
+  }
+
+  private Releases steered(Wave from, boolean pause, String reason) {
     Published rolling = rolling().orElseThrow();
-    String note = wave.paused() && command.pause() ? rolling.note() : command.reason();
+    String note = from.paused() && pause ? rolling.note() : reason;
     return new Releases(
         history.replace(rolling.with(Status.ROLLING, rolling.statusMillis(), note)),
-        wave.steered(command.pause()));
+        from.steered(pause));
   }
 
   /** Takes a newer snapshot of a version that is still in service. */
@@ -298,7 +312,9 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     out.list(history.all(), Published::encode).optional(wave, Wave::encode);
   }
 
-  static Releases decode(Decoder in) {
-    return new Releases(new VersionHistory(in.list(Published::decode)), in.optional(Wave::decode));
+  static Releases decode(Decoder in, int format) {
+    return new Releases(
+        new VersionHistory(in.list(Published::decode)),
+        in.optional(wave -> Wave.decode(wave, format)));
   }
 }

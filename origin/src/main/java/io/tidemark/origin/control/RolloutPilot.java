@@ -34,14 +34,6 @@ final class RolloutPilot implements Decider {
   /** Those that have answered reads since the rollout of {@code version} began. */
   private final Set<String> answered = new HashSet<>();
 
-  /** Those that the current wave has waited for. */
-  private final Set<String> awaited = new HashSet<>();
-
-  /** Those that were absent while the rollout was paused. */
-  private final Set<String> excused = new HashSet<>();
-
-  private boolean waitRanOut;
-  private int step;
   private long version;
 
   RolloutPilot(ControlSettings settings) {
@@ -61,10 +53,17 @@ final class RolloutPilot implements Decider {
         return halt;
       }
     }
-    follow(wave, survey);
+    if (version != wave.version()) {
+      version = wave.version();
+      answered.clear();
+    }
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
-    if (wave.paused() || !survey.settled(counted)) {
+    if (!survey.settled(counted)) {
       return Optional.empty();
+    }
+    var losses = new Losses(control, wave, survey);
+    if (wave.paused()) {
+      return note(wave, losses.excusing());
     }
     Audience audience = Audience.of(survey, logId);
     audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
@@ -79,18 +78,15 @@ final class RolloutPilot implements Decider {
       }
       done = canariesPassed(wave, audience, impatient, survey.nowNanos());
     } else if (impatient || wavePassed(wave, audience, survey, elapsed)) {
-      List<String> gone = Losses.lasting(control, wave, survey, waitRanOut, excused);
+      List<String> gone = losses.lasting();
       if (!gone.isEmpty()) {
-        String reason =
-            ("%d hosts that it reached are gone, such as %s. Roll back if the build did that, or"
-                    + " else run `tidemark rollout resume`")
-                .formatted(gone.size(), String.join(", ", gone.stream().limit(NAMED).toList()));
-        log.warn("pausing version {}: {}", version, reason);
-        return Optional.of(new Command.Steer(version, true, reason));
+        return Optional.of(pause(gone, losses.excusing()));
       }
-      List<String> lost = Losses.of(control, wave, survey, settings.waveInterval(), answered);
-      awaited.addAll(lost);
-      done = lost.isEmpty();
+      done = losses.awaited(settings.waveInterval(), answered).isEmpty();
+      Optional<Command> ranOut = done ? note(wave, losses.passing()) : Optional.empty();
+      if (ranOut.isPresent()) {
+        return ranOut;
+      }
     } else {
       done = false;
     }
@@ -99,25 +95,19 @@ final class RolloutPilot implements Decider {
         : Optional.empty();
   }
 
-  /** Keeps what it remembers of the rollout up to date. */
-  private void follow(Wave wave, Survey survey) {
-    if (version != wave.version()) {
-      version = wave.version();
-      answered.clear();
-      awaited.clear();
-      excused.clear();
-      waitRanOut = false;
-    }
-    if (step != wave.step()) {
-      step = wave.step();
-      waitRanOut |= awaited.stream().filter(name -> survey.heard(name) == null).count() > 1;
-      awaited.clear();
-    }
-    if (wave.paused()) {
-      survey.sightings().keySet().stream()
-          .filter(name -> survey.heard(name) == null)
-          .forEach(excused::add);
-    }
+  private static Optional<Command> note(Wave wave, Absences absences) {
+    return absences.equals(wave.absences())
+        ? Optional.empty()
+        : Optional.of(new Command.NoteAbsences(wave.version(), absences, ""));
+  }
+
+  private Command pause(List<String> gone, Absences absences) {
+    String reason =
+        ("%d hosts that it reached are gone, such as %s. Roll back if the build did that, or"
+                + " else run `tidemark rollout resume`")
+            .formatted(gone.size(), String.join(", ", gone.stream().limit(NAMED).toList()));
+    log.warn("pausing version {}: {}", version, reason);
+    return new Command.NoteAbsences(version, absences, reason);
   }
 
   /**

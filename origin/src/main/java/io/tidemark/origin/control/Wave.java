@@ -20,7 +20,8 @@ public record Wave(
     int step,
     boolean held,
     boolean paused,
-    int stagingPercent) {
+    int stagingPercent,
+    Absences absences) {
   /** The share of the fleet that each step reaches. */
   private static final List<Double> SHARES = List.of(0.0, 0.1, 0.4, 0.7, 1.0);
 
@@ -29,7 +30,7 @@ public record Wave(
   static Wave first(Published version, List<String> canaries) {
     Terms terms = version.terms();
     int step = terms.oneWave() && !terms.hold() ? LAST_STEP : 0;
-    return new Wave(version.number(), canaries, step, terms.hold(), false, 0);
+    return new Wave(version.number(), canaries, step, terms.hold(), false, 0, Absences.NONE);
   }
 
   public static double share(int step) {
@@ -44,16 +45,26 @@ public record Wave(
   Wave withCanaries(List<String> more) {
     var all = new TreeSet<>(canaries);
     all.addAll(more);
-    return new Wave(version, List.copyOf(all), step, held, paused, stagingPercent);
+    return new Wave(version, List.copyOf(all), step, held, paused, stagingPercent, absences);
   }
 
   Wave at(int newStep) {
     return new Wave(
-        version, canaries, newStep, held, paused, newStep == LAST_STEP ? 0 : stagingPercent);
+        version,
+        canaries,
+        newStep,
+        held,
+        paused,
+        newStep == LAST_STEP ? 0 : stagingPercent,
+        absences);
   }
 
   Wave staging(int percent) {
-    return new Wave(version, canaries, step, held, paused, percent);
+    return new Wave(version, canaries, step, held, paused, percent, absences);
+  }
+
+  Wave with(Absences noted) {
+    return new Wave(version, canaries, step, held, paused, stagingPercent, noted);
   }
 
   /** Whether more may be staged than the next wave. */
@@ -62,16 +73,24 @@ public record Wave(
   }
 
   Wave steered(boolean pause) {
-    return new Wave(version, canaries, step, held && pause, pause, pause ? 0 : stagingPercent);
+    return new Wave(
+        version, canaries, step, held && pause, pause, pause ? 0 : stagingPercent, absences);
   }
 
   void encode(Encoder out) {
     out.varint(version).list(canaries, (name, to) -> to.string(name));
     out.varint(step).bool(held).bool(paused);
+    absences.encode(out);
   }
 
-  static Wave decode(Decoder in) {
+  static Wave decode(Decoder in, int format) {
     return new Wave(
-        in.varint(), in.list(Decoder::string), in.upTo(LAST_STEP), in.bool(), in.bool(), 0);
+        in.varint(),
+        in.list(Decoder::string),
+        in.upTo(LAST_STEP),
+        in.bool(),
+        in.bool(),
+        0,
+        format < 3 ? Absences.NONE : Absences.decode(in));
   }
 }

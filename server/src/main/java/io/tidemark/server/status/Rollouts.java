@@ -56,8 +56,11 @@ public final class Rollouts {
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
       rollout = wave.rollout();
-      lost =
-          survey.settled(counted) ? Losses.of(control, wave, survey, waveInterval, Set.of()) : lost;
+      if (wave.paused() && !version.note().isEmpty()) {
+        lost = wave.absences().excused().stream().filter(rollout::reaches).toList();
+      } else if (survey.settled(counted)) {
+        lost = new Losses(control, wave, survey).awaited(waveInterval, Set.of());
+      }
       Audience canaries = audience.reachedBy(rollout);
       held =
           wave.held()

@@ -5,23 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every host is restarted just before a publish. */
 class DeployBeforeRolloutTest {
   private static final Duration PAUSE = Duration.ofSeconds(4);
 
-  private final Story story = new Story(200);
+  private Story story = new Story(200);
 
-  private void deployAndPublish(boolean orderly) {
+  private void deployAndPublish(boolean orderly, int times) {
     story.refresh();
-    story.actors.values().forEach(host -> host.leaving = orderly);
-    story.run(Duration.ofSeconds(1));
-    for (Story.Actor host : story.actors.values()) {
-      host.leaving = false;
-      host.incarnation++;
+    for (int deploy = 0; deploy < times; deploy++) {
+      story.actors.values().forEach(host -> host.leaving = orderly);
+      story.run(Duration.ofSeconds(1));
+      for (Story.Actor host : story.actors.values()) {
+        host.leaving = false;
+        host.incarnation++;
+      }
+      story.run(PAUSE);
     }
-    story.run(PAUSE);
     story.publish();
     story.runUntil(() -> !story.catalog().rollout().canaries().isEmpty());
   }
@@ -36,25 +40,44 @@ class DeployBeforeRolloutTest {
     }
   }
 
-  @Test
-  void aGoodBuildGoesOut() {
-    deployAndPublish(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGoodBuildGoesOut(boolean orderly) {
+    deployAndPublish(orderly, 1);
     story.run(Story.INTERVAL.multipliedBy(7));
     assertThat(story.catalog().live()).isEqualTo(2);
   }
 
-  @Test
-  void aBuildThatCrashesItsHostsStopsAtTheFirstWave() {
-    deployAndPublish(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBuildThatCrashesItsHostsStopsAtTheFirstWave(boolean orderly) {
+    deployAndPublish(orderly, 1);
     crashAllButTheCanaries();
     assertThat(story.catalog().live()).isOne();
     assertThat(story.catalog().rollout().share()).isEqualTo(Wave.share(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoAfterTwoDeploys(boolean orderly) {
+    deployAndPublish(orderly, 2);
+    crashAllButTheCanaries();
+    assertThat(story.catalog().live()).isOne();
+  }
+
   @Test
-  @ExpectedToFail("a kill looks like the first crash of a run that the build did not start")
-  void alsoIfTheyWereKilled() {
-    deployAndPublish(false);
+  void alsoInASmallFleetThatWasKilled() {
+    story = new Story(12);
+    deployAndPublish(false, 1);
+    crashAllButTheCanaries();
+    assertThat(story.catalog().live()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("so few hosts may all have been crashing already, for reasons of their own")
+  void alsoInASmallFleetAfterTwoDeploys() {
+    story = new Story(12);
+    deployAndPublish(true, 2);
     crashAllButTheCanaries();
     assertThat(story.catalog().live()).isOne();
   }

@@ -202,7 +202,11 @@ class RolloutTest {
   /** Publishes a build that does this, every few seconds, to its hosts but for the canaries. */
   private static double shareReached(Story story, Duration time, Consumer<Story.Actor> harm) {
     story.publish();
-    List<String> canaries = canaries(story);
+    return shareReached(story, canaries(story), time, harm);
+  }
+
+  private static double shareReached(
+      Story story, List<String> canaries, Duration time, Consumer<Story.Actor> harm) {
     for (long second = 0; second < time.toSeconds() && story.catalog().live() == 1; second += 4) {
       story.run(Duration.ofSeconds(4));
       story.everServed(2).stream()
@@ -211,6 +215,10 @@ class RolloutTest {
           .forEach(harm);
     }
     return story.catalog().live() == 1 ? story.catalog().rollout().share() : 1;
+  }
+
+  private static void die(Story.Actor actor) {
+    actor.silent = true;
   }
 
   private static void leave(Story.Actor actor) {
@@ -259,8 +267,84 @@ class RolloutTest {
     story.runUntil(() -> story.catalog().live() == 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aResumedRolloutGoesOnUnderANewLeader(int seconds) {
+    Story story = serving(200);
+    shareReached(story, LONG, RolloutTest::leave);
+    story.apply(new Command.Steer(2, false));
+    story.run(Duration.ofSeconds(seconds));
+    story.failOver();
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
   @Test
-  @ExpectedToFail("no wave waits for a single host, and one wait may be for an outage")
+  void aNewLeaderKnowsThatTheWaitForAWaveHasRunOut() {
+    Story story = serving(12);
+    story.publish();
+    List<String> canaries = canaries(story);
+    double share = 0;
+    for (int second = 0; second < 900 && story.catalog().live() == 1; second++) {
+      if (story.catalog().rollout().share() > share) {
+        share = story.catalog().rollout().share();
+        story.failOver();
+      }
+      story.run(Duration.ofSeconds(1));
+      story.everServed(2).stream()
+          .filter(name -> !canaries.contains(name))
+          .forEach(name -> story.actors.get(name).silent = true);
+    }
+    assertThat(share).isEqualTo(shareReached(serving(12), LONG.multipliedBy(2), RolloutTest::die));
+  }
+
+  @Test
+  void aDeployDuringAPauseExcusesNoHost() {
+    Story story = serving(200);
+    story.publish();
+    List<String> canaries = canaries(story);
+    story.apply(new Command.Steer(2, true));
+    for (boolean away : List.of(true, false)) {
+      story.actors.values().forEach(host -> host.silent = away);
+      story.run(Story.INTERVAL);
+    }
+    story.apply(new Command.Steer(2, false));
+    assertThat(shareReached(story, canaries, LONG.multipliedBy(2), RolloutTest::leave))
+        .isEqualTo(Wave.share(1));
+  }
+
+  @Test
+  void aPausedRolloutListsItsLostHostsAtAnyOriginUntilTheyReturn() {
+    Story story = serving(200);
+    shareReached(story, LONG, RolloutTest::leave);
+    story.newLeader();
+    story.run(LONG);
+    assertThat(waitingFor(story)).isNotEmpty().allMatch(name -> story.actors.get(name).silent);
+
+    story.actors.values().forEach(host -> host.silent = host.leaving = false);
+    story.run(Story.INTERVAL);
+    assertThat(waitingFor(story)).isEmpty();
+  }
+
+  private static List<String> waitingFor(Story story) {
+    return Rollouts.status(
+            story.version(2), story.control(), Story.LOG, story.watch.survey(), Story.INTERVAL)
+        .waitingFor()
+        .stream()
+        .map(host -> host.name())
+        .toList();
+  }
+
+  @Test
+  void aGoodBuildOutlastsAnyOneHostOfATinyFleet() {
+    for (String name : List.of("sub-0", "sub-1", "sub-2")) {
+      Story story = serving(3);
+      Consumer<Story.Actor> fault = host -> host.silent = host.node.name().equals(name);
+      assertThat(shareReached(story, Story.INTERVAL.multipliedBy(7), fault)).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("one host that dies of the build looks like one that dies of anything else")
   void aBuildThatKillsTheHostsOfATinyFleetNeverReachesEveryone() {
     assertThat(shareReached(serving(3), LONG.multipliedBy(2), host -> host.silent = true))
         .isLessThan(1);
@@ -298,6 +382,21 @@ class RolloutTest {
       host.incarnation++;
     }
     story.run(Story.INTERVAL.multipliedBy(event.equals("deploy") ? 7 : 24));
+    assertThat(story.catalog().live()).isEqualTo(2);
+  }
+
+  @Test
+  void aTenthOfALargeFleetThatKeepsRestartingHoldsNothingUp() {
+    Story story = serving(200);
+    for (int round = 0; round < 30; round++) {
+      for (int i = 0; i < 200; i += 10) {
+        story.actors.get("sub-" + i).incarnation++;
+      }
+      story.run(Duration.ofSeconds(4));
+      if (round == 2) {
+        story.publish();
+      }
+    }
     assertThat(story.catalog().live()).isEqualTo(2);
   }
 

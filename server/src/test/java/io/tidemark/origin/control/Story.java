@@ -123,6 +123,11 @@ public final class Story implements Clock {
   /** A leader that has just started, and so has heard nothing. */
   public void newLeader() {
     watch = newWatch();
+    failOver();
+  }
+
+  /** A leader that was a follower, and so has heard the same reports. */
+  void failOver() {
     deciders = Decider.all(settings, () -> millis, at -> headByMillis.floorEntry(at).getValue());
   }
 

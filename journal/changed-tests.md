@@ -1,6 +1,6 @@
 # Tests that were changed for 0.3.0
 
-A model that had written none of these changes checked each. [Replaced scripts](replaced-scripts.md) has an earlier check. This one covers 5a89f1a1 to 7cfb6a8a.
+A model that had written none of these changes checked each. [Replaced scripts](replaced-scripts.md) has an earlier check. This one covers 5a89f1a1 to 2dbcaecd.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -15,6 +15,7 @@ A model that had written none of these changes checked each. [Replaced scripts](
 | `CursorsTest`, the random test | No | Stricter: three more kinds of step |
 | Two cases of `ReloadTest` that lost `@ExpectedToFail`, and `TailTest.aCopyThatTheFileStillStartsWith…` | No | Stricter |
 | `BackupTest.aSubscribersBackupKnows…`, `KafkaFirstStartTest.aFirstStartAsksIfAnOlder…`, `ReloadTest.aFileThatAWriterOfReleaseTwo…` and `AdmissionTest.aFollowerOfTheFormerRelease…`, which lost that mark later | No | Stricter, by reading. The last now gives the ledger the version that the follower supplies |
+| `DeployBeforeRolloutTest`, and a case of `WriteIntakeTest` | No | Stricter, by reading. The case of killed hosts must now pass, and a harder one is expected to fail |
 | `ErasedRowsTest`, `PublicationTest`, `SeamPropertyTest`, `RolloutTest`, `LocalClusterTest`, `PrivateFilesTest`, and the helpers of `ErasedRestoreTest` | No | Yes: signatures and held ports |
 
 ## Tests that had not been seen to fail

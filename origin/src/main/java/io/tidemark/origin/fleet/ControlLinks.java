@@ -11,14 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries gossip between origins. Each sends on links that it dials, where nothing is answered, so
  * each also tells the others whom it hears. An origin that is not heard dials again, and meanwhile
- * the others pass its reports on. For the loop only.
+ * the others pass on what it says. For the loop only.
  */
 final class ControlLinks {
   private static final Duration PULSE = Duration.ofMillis(500);
@@ -29,23 +28,24 @@ final class ControlLinks {
   private static final long SILENCE_NANOS = Sighting.SILENCE.toNanos();
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
+  interface Receiver {
+    /** It is not {@code direct} if another origin passed it on. */
+    void receive(Gossip gossip, boolean direct);
+  }
+
   private record Outgoing(Link link, long dialledNanos) {}
 
   private final Env env;
   private final String self;
   private final Supplier<List<Node>> origins;
-  private final BiConsumer<String, Gossip.Body> receiver;
+  private final Receiver receiver;
   private final Map<String, Outgoing> outgoing = new TreeMap<>();
   private final Map<String, Link> incoming = new TreeMap<>();
   private final Map<String, Long> heardNanos = new TreeMap<>();
   private final Map<String, List<String>> hears = new TreeMap<>();
 
-  /** {@code origins} has this one too. {@code receiver} gets each sender's name and message. */
-  ControlLinks(
-      Env env,
-      String self,
-      Supplier<List<Node>> origins,
-      BiConsumer<String, Gossip.Body> receiver) {
+  /** {@code origins} has this one too. */
+  ControlLinks(Env env, String self, Supplier<List<Node>> origins, Receiver receiver) {
     this.env = env;
     this.self = self;
     this.origins = origins;
@@ -122,17 +122,14 @@ final class ControlLinks {
       public void onFrame(byte[] frame) {
         Decoder.require(link.peerMayBe(Role.ORIGIN), "only origins may use the control plane");
         Gossip gossip = Gossip.fromBytes(frame);
-        Decoder.require(
-            !gossip.from().equals(self)
-                && origins.get().stream().anyMatch(origin -> origin.name().equals(gossip.from())),
-            "not a member of this cluster");
+        Decoder.require(isPeer(gossip.from()), "not a member of this cluster");
         Decoder.require(link.peerMayBeNamed(gossip.from()), "its credentials are for another node");
         Link replaced = incoming.put(gossip.from(), link);
         if (replaced != null && !replaced.equals(link)) {
           replaced.close();
         }
         heardNanos.put(gossip.from(), env.clock().nanos());
-        receive(gossip.from(), gossip.body());
+        receive(gossip);
       }
 
       @Override
@@ -142,19 +139,27 @@ final class ControlLinks {
     };
   }
 
-  private void receive(String from, Gossip.Body body) {
-    switch (body) {
+  private boolean isPeer(String name) {
+    return !name.equals(self) && origins.get().stream().anyMatch(node -> node.name().equals(name));
+  }
+
+  private void receive(Gossip gossip) {
+    String from = gossip.from();
+    switch (gossip.body()) {
       case Gossip.Hears m -> hears.put(from, m.origins());
-      case Gossip.PassedOn m -> receiver.accept(from, m.reports());
-      case Gossip.Reports m -> {
-        receiver.accept(from, m);
+      case Gossip.PassedOn m -> {
+        if (isPeer(m.said().from())) {
+          receiver.receive(m.said(), false);
+        }
+      }
+      default -> {
+        receiver.receive(gossip, true);
         for (String other : hears.keySet()) {
           if (!other.equals(from) && misses(other, from)) {
-            send(outgoing.get(other), new Gossip(self, new Gossip.PassedOn(m)).toBytes());
+            send(outgoing.get(other), new Gossip(self, new Gossip.PassedOn(gossip)).toBytes());
           }
         }
       }
-      default -> receiver.accept(from, body);
     }
   }
 }

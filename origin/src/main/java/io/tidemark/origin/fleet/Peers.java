@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This origin's talk with the others. The public methods are safe on any thread. */
@@ -54,6 +55,10 @@ public final class Peers {
   private final Local local;
   private final ControlLinks links;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+
+  /** Also through a third origin. That is good enough for counting a majority. */
+  private final Map<String, Heard> heardOf = new ConcurrentHashMap<>();
+
   private final List<Question> questions = new ArrayList<>();
   private @Nullable Heard told;
 
@@ -89,9 +94,16 @@ public final class Peers {
         });
   }
 
-  /** How an origin, perhaps this one, stands; null if it is silent. */
+  /** How an origin, perhaps this one, stands; null if it is silent or cut off from this one. */
   public @Nullable OriginStanding standing(String origin) {
-    Heard last = heard.get(origin);
+    return recent(heard.get(origin));
+  }
+
+  private Stream<OriginStanding> standings() {
+    return heardOf.values().stream().map(this::recent).filter(Objects::nonNull);
+  }
+
+  private @Nullable OriginStanding recent(@Nullable Heard last) {
     return last == null || env.clock().nanos() - last.atNanos() > SILENCE_NANOS
         ? null
         : last.standing();
@@ -99,10 +111,7 @@ public final class Peers {
 
   /** Whether a majority of the origins says that it has all these manifests' chunks on disk. */
   public boolean durable(Collection<ChunkId> manifests) {
-    return heard.keySet().stream()
-            .map(this::standing)
-            .filter(standing -> standing != null && standing.stored().containsAll(manifests))
-            .count()
+    return standings().filter(standing -> standing.stored().containsAll(manifests)).count()
         >= majority;
   }
 
@@ -117,9 +126,7 @@ public final class Peers {
   }
 
   private long ofMajority(Function<OriginStanding, Long> bytes) {
-    return heard.keySet().stream()
-        .map(this::standing)
-        .filter(Objects::nonNull)
+    return standings()
         .map(bytes)
         .sorted(Comparator.reverseOrder())
         .skip(majority - 1L)
@@ -156,7 +163,7 @@ public final class Peers {
         switch (question.quorum()) {
           case MAJORITY -> question.agreeing().size() >= majority;
           case LEADER -> {
-            OriginStanding standing = standing(origin);
+            OriginStanding standing = recent(heardOf.get(origin));
             yield standing != null && standing.leader();
           }
         };
@@ -174,17 +181,25 @@ public final class Peers {
     long now = env.clock().nanos();
     boolean repeat = told == null || now - told.atNanos() >= REPEAT_NANOS;
     var own = new Heard(local.standing(), now);
-    heard.put(self, own);
+    hear(self, own, true);
     if (told == null || repeat || !told.standing().stored().equals(own.standing().stored())) {
       told = own;
       links.broadcast(new Gossip.Stands(own.standing()));
     }
   }
 
-  private void receive(String from, Gossip.Body body) {
-    switch (body) {
+  private void hear(String origin, Heard said, boolean direct) {
+    heardOf.put(origin, said);
+    if (direct) {
+      heard.put(origin, said);
+    }
+  }
+
+  private void receive(Gossip gossip, boolean direct) {
+    String from = gossip.from();
+    switch (gossip.body()) {
       case Gossip.Reports m -> watch.hear(m.reports());
-      case Gossip.Stands m -> heard.put(from, new Heard(m.standing(), env.clock().nanos()));
+      case Gossip.Stands m -> hear(from, new Heard(m.standing(), env.clock().nanos()), direct);
       case Gossip.AskDigest m ->
           local.digestsAt(m.position()).stream()
               .filter(digest -> digest.version() == m.version())

@@ -55,7 +55,7 @@ class ControlLinksTest {
       nodes.add(new Node(name, Role.ORIGIN, "z1", host.address(), ""));
       Env real = host.env();
       var env = new Env(real.clock(), real.loop(), real.workers(), this, real.random());
-      links = new ControlLinks(env, name, () -> nodes, (_, body) -> got.add(body));
+      links = new ControlLinks(env, name, () -> nodes, (gossip, _) -> got.add(gossip.body()));
       env.loop().execute(links::start);
     }
 

@@ -139,6 +139,22 @@ class PeersTest {
   }
 
   @Test
+  void anOriginBehindACutCountsTowardsAMajorityThoughItIsMissed() {
+    sim.runFor(Duration.ofSeconds(2));
+    sim.network().partition(List.of(a.host), List.of(b.host));
+    for (Origin origin : List.of(a, b)) {
+      origin.digests = List.of(RIGHT);
+      origin.stored = Set.of(TABLE);
+    }
+    sim.runFor(SOON);
+    var answer = a.peers.confirm(RIGHT, Peers.Quorum.MAJORITY, Duration.ofSeconds(3));
+    sim.runFor(SOON);
+    assertThat(answer).isCompletedWithValue(true);
+    assertThat(a.peers.durable(List.of(TABLE))).isTrue();
+    assertThat(a.peers.standing("b")).isNull();
+  }
+
+  @Test
   void aMajorityWithoutTheLeaderDoesNotStandForIt() {
     a.digests = List.of(RIGHT);
     b.digests = List.of(RIGHT);
@@ -162,6 +178,7 @@ class PeersTest {
                 new OriginStanding(
                     OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE), 7, 9)),
             new Gossip.AskDigest(1, 50),
+            new Gossip.PassedOn(new Gossip("b", new Gossip.Digested(RIGHT))),
             new Gossip.Digested(RIGHT));
     int refused = 0;
     for (int round = 0; round < 20_000; round++) {

@@ -8,9 +8,15 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
+import io.tidemark.api.write.Erased;
+import io.tidemark.api.write.Receipt;
+import io.tidemark.api.write.Submission;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Courier;
 import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.ByteArrayInputStream;
@@ -35,7 +41,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing of an erased key comes back through a restore, and nothing else is lost to it. */
 class ErasedRestoreTest {
@@ -54,6 +59,13 @@ class ErasedRestoreTest {
   private static void write(OneOrigin origin, Change... changes) {
     try (var writer = Writer.connect(List.of(origin.url()))) {
       writer.write(List.of(changes)).join();
+    }
+  }
+
+  private static void writeNew(OneOrigin origin, Change change) {
+    try (var writer =
+        Writer.builder().origins(List.of(origin.url())).erased(Erased.SAVE).connect()) {
+      writer.write(change).join();
     }
   }
 
@@ -261,16 +273,76 @@ class ErasedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("a Writer's change that is sent again looks just like a new one")
   void aWriterThatSendsAgainDoesNotBringAnErasedRowBack() throws IOException {
     Path backup = backUp();
     write(former, Change.increment("ann", "n", 1));
     write(former, Change.erase("ann"));
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
-      write(restored, Change.increment("ann", "n", 1));
+      assertThatThrownBy(() -> write(restored, Change.increment("ann", "n", 1)))
+          .hasMessageContaining("was erased");
+      String id = restored.call(Call.post("/v1/writers")).path("writer").asString();
+      String body = "{\"writer\": \"%s\", \"seq\": 1, \"changes\": [%s]}".formatted(id, add("ann"));
+      assertThatThrownBy(() -> restored.write(body)).hasMessageContaining("was erased");
       assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
+
+      write(restored, Change.delete("ann"), Change.erase("ann"));
+      writeNew(restored, Change.increment("ann", "n", 5));
+      assertThat(restored.rows()).contains(row("ann", 5));
     }
+  }
+
+  @Test
+  void theWritesThatShareItsRequestAreJudgedEachByItself() throws IOException {
+    Path backup = backUp();
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      var ann = Change.increment("ann", "n", 1);
+      var bob = Change.increment("bob", "n", 1);
+      var overflow = Change.increment("carl", "n", Long.MAX_VALUE);
+      String id = restored.call(Call.post("/v1/writers")).path("writer").asString();
+      var parts =
+          List.of(List.of(bob, ann), List.of(bob), List.of(overflow), List.of(ann), List.of(bob));
+      Call call =
+          Call.post("/v1/changes")
+              .body(Submission.CONTENT_TYPE, new Submission(id, 1, parts).toBytes());
+      try (var origins = new Origins(List.of(restored.url()), null)) {
+        for (int tries = 0; tries < 2; tries++) {
+          byte[] answer =
+              new Courier(origins)
+                  .deliver(call, System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> {});
+          assertThat(Decoder.whole(answer, Receipt::decode).faults())
+              .map(fault -> fault.part() + " " + fault.change() + " " + fault.code())
+              .containsExactly("0 1 key_erased", "2 0 overflow", "3 0 key_erased");
+        }
+      }
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 3), row("carl", 1));
+    }
+  }
+
+  @Test
+  void aPipeThatIsFollowedAsksAboutAnErasedKey() throws Exception {
+    Path backup = backUp();
+    write(former, Change.erase("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      assertThat(pipe(restored, "ask")).contains("line 1", "--erased skip");
+      pipe(restored, "skip");
+      assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
+      pipe(restored, "save");
+      assertThat(restored.rows()).contains(row("ann", 1), row("bob", 3));
+    }
+  }
+
+  private String pipe(OneOrigin origin, String erased) throws Exception {
+    List<String> words = List.of("write", "--follow", "--origin", origin.url(), "--erased", erased);
+    Process writer = Launcher.launch(words, dir.resolve("said"));
+    try (var in = writer.getOutputStream()) {
+      in.write((add("ann") + add("bob")).getBytes(UTF_8));
+    }
+    writer.waitFor();
+    return Files.readString(dir.resolve("said"));
   }
 
   private static String add(String key) {
@@ -357,7 +429,7 @@ class ErasedRestoreTest {
       assertThat(third.rows()).containsExactlyInAnyOrder(row("bob", 2), row("carl", 1));
       // That list could as well come from a standby, which knows no writer's numbers.
       assertThatThrownBy(() -> clerk(third, 2, add("ann"))).hasMessageContaining("was erased");
-      write(third, Change.increment("ann", "n", 1));
+      writeNew(third, Change.increment("ann", "n", 1));
       assertThat(third.rows()).contains(row("ann", 1));
     }
   }

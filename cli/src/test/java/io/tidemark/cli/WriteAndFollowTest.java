@@ -1,11 +1,16 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,12 +100,83 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a follower is found by its path alone")
   void aCopyOfAFollowedFileIsNotLoaded() throws Exception {
     append(feed, 3);
     followUntil(3);
     origin.run("write", Files.copy(feed, dir.resolve("copy")));
     assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  void norIsAHardLinkThatHasGrown() throws Exception {
+    append(feed, 3);
+    followUntil(3);
+    Path link = Files.createLink(dir.resolve("link"), append(feed, 2));
+    assertThat(origin.run("write", link).err()).contains("up to 3", "--again");
+    assertThat(origin.run("write", "--follow", link).err()).contains("up to 3", "--again");
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  private String varied(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(by -> line.replace(": 1}", ": " + by + "}"))
+        .collect(joining());
+  }
+
+  private String pipe(String input, String... flags) throws Exception {
+    var words = new ArrayList<>(List.of("write", "--origin", origin.url()));
+    words.addAll(List.of(flags));
+    Process write = Launcher.launch(words, dir.resolve("piped"));
+    try (var in = write.getOutputStream()) {
+      in.write(input.getBytes(UTF_8));
+    }
+    write.waitFor();
+    return Files.readString(dir.resolve("piped"));
+  }
+
+  @Test
+  void norACopyThatIsShorterOrLongerOrPiped() throws Exception {
+    Files.writeString(feed, varied(0, 100));
+    followUntil(100);
+    for (int lines : List.of(20, 99, 1000)) {
+      Path copy = Files.writeString(dir.resolve("copy"), varied(0, lines));
+      assertThat(origin.run("write", copy).err()).contains("--follow", "--again");
+      assertThat(origin.run("write", "--follow", copy).err()).contains("--follow", "--again");
+    }
+    assertThat(pipe(varied(0, 100))).contains("up to 100");
+    assertThat(pipe(varied(0, 100), "--follow")).contains("--again");
+    assertThat(saved()).isEqualTo(100);
+
+    pipe(varied(0, 100), "--again");
+    assertThat(saved()).isEqualTo(200);
+  }
+
+  @Test
+  void inputThatOnlyStartsLikeAFollowedFileIsSaved() throws Exception {
+    append(feed, 1);
+    followUntil(1);
+    pipe(line);
+    origin.run("write", "--follow", Files.writeString(dir.resolve("other"), line + "bad\n"));
+    origin.run("write", Files.writeString(dir.resolve("job"), line + varied(2, 21)));
+    assertThat(saved()).isEqualTo(23);
+  }
+
+  @Test
+  @ExpectedToFail("it is just like a script's command, which is meant each time")
+  void aFewAlikeLinesOfAFollowedFileAreNotSavedFromAPipe() throws Exception {
+    append(feed, 3);
+    followUntil(3);
+    pipe(Files.readString(feed));
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("a followed file is known by its start")
+  void norItsLastLines() throws Exception {
+    Files.writeString(feed, varied(0, 100));
+    followUntil(100);
+    pipe(varied(90, 100));
+    assertThat(saved()).isEqualTo(100);
   }
 
   @Test

@@ -200,7 +200,7 @@ class WriteResumeTest extends WriteStory {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 31, 40, 3000})
+  @ValueSource(ints = {2, 3, 9, 31, 40, 3000})
   void anEditedFileIsAQuestionAndTheNextFileAtItsPathIsNot(int count) throws Exception {
     assertThat(origin.run("write", Files.write(feed, increments(count, 1))).code()).isZero();
     for (int edited : List.of(0, count / 2, count - 1)) {
@@ -219,7 +219,6 @@ class WriteResumeTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a job's next file of so few lines may differ as little")
   void soIsAnEditedFileOfFewIncrements() throws Exception {
     int count = 6;
     List<String> lines = increments(count, 1);
@@ -228,6 +227,92 @@ class WriteResumeTest extends WriteStory {
     origin.run("write", Files.write(feed, lines));
 
     assertThat(saved()).isEqualTo(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 300})
+  void andOneOfTwoCountersWithOneLineChangedRemovedOrPutIn(int count) throws Exception {
+    var random = new SplittableRandom(count);
+    List<String> two = increments(2, 1);
+    List<String> lines = random.ints(count, 0, 2).mapToObj(two::get).toList();
+    origin.run("write", Files.write(feed, lines));
+    for (int at : List.of(0, count / 2, count - 1)) {
+      for (int edit = 0; edit < 3; edit++) {
+        var edited = new ArrayList<>(lines);
+        if (edit != 0) {
+          edited.remove(at);
+        }
+        if (edit != 1) {
+          edited.add(at, line.strip());
+        }
+        assertThat(origin.run("write", Files.write(feed, edited)).err()).contains("--again");
+      }
+    }
+    assertThat(saved()).isEqualTo(count);
+  }
+
+  @Test
+  void soIsALongFileOfFewCountersWithOneEditInAThousand() throws Exception {
+    List<String> lines = increments(20_000, 1);
+    origin.run("write", Files.write(feed, lines));
+    for (int i = 500; i < lines.size(); i += 1000) {
+      lines.set(i, line.strip());
+    }
+    assertThat(origin.run("write", Files.write(feed, lines)).err()).contains("edited");
+  }
+
+  @Test
+  @ExpectedToFail("a job's next file of one counter differs as little")
+  void soIsALongFileOfOneCounterWithTwoEdits() throws Exception {
+    origin.run("write", append(feed, 90));
+    var lines = new ArrayList<>(Collections.nCopies(88, line.strip()));
+    lines.addAll(40, increments(2, 1));
+    origin.run("write", Files.write(feed, lines));
+
+    assertThat(saved()).isEqualTo(90);
+  }
+
+  @Test
+  void aLongerFileThatSharesOnlyItsFirstLineWithATinyOneIsSaved() throws Exception {
+    origin.run("write", Files.write(append(feed, 1), increments(1, 1), StandardOpenOption.APPEND));
+    Files.write(Files.writeString(feed, line), increments(4, 2), StandardOpenOption.APPEND);
+    assertThat(origin.run("write", feed).code()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a job's next file may share as much with the last")
+  void aFileWithManyEditsIsAQuestion() throws Exception {
+    List<String> lines = increments(90, 1);
+    origin.run("write", Files.write(feed, lines));
+    for (int i = 5; i < 90; i += 10) {
+      lines.set(i, line.strip());
+    }
+    origin.run("write", Files.write(feed, lines));
+
+    assertThat(saved()).isEqualTo(90);
+  }
+
+  @Test
+  @ExpectedToFail("a job's next file of so few lines may differ as little")
+  void soIsAShortFileWithTwoEdits() throws Exception {
+    List<String> lines = increments(6, 1);
+    origin.run("write", Files.write(feed, lines));
+    lines.set(1, line.strip());
+    lines.set(4, line.strip());
+    origin.run("write", Files.write(feed, lines));
+
+    assertThat(saved()).isEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail("any long file may hold a few lines of an earlier one")
+  void aFileThatHasAFinishedOneAsASmallPartIsAQuestion() throws Exception {
+    origin.run("write", Files.write(dir.resolve("small"), increments(10, 1)));
+    List<String> lines = increments(90, 2);
+    lines.addAll(40, increments(10, 1));
+    origin.run("write", Files.write(feed, lines));
+
+    assertThat(saved()).isEqualTo(10);
   }
 
   @ParameterizedTest
@@ -292,7 +377,7 @@ class WriteResumeTest extends WriteStory {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 90, 2000})
+  @ValueSource(ints = {6, 20, 90, 2000})
   void soIsACopyAtAnotherPathWithAnotherFirstChange(int count) throws Exception {
     origin.run("write", Files.write(feed, increments(count, 1)));
     List<String> lines = increments(count, 1);

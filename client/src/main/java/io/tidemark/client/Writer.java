@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
@@ -52,7 +53,11 @@ public final class Writer implements AutoCloseable {
   private Writer(Builder builder) {
     origins = new Origins(builder.origins, builder.credentials).onlyLog(builder.logId);
     pipeline =
-        new Pipeline(Courier.loyal(origins, builder.loading), builder.queueBytes, builder.timeout);
+        new Pipeline(
+            Courier.loyal(origins, builder.loading),
+            builder.queueBytes,
+            builder.timeout,
+            builder.erased);
     // It leaves the writer open, since the program's own hooks run beside it and may still write.
     atExit = Thread.ofPlatform().name("tidemark-writer-exit").unstarted(pipeline::flush);
     unlessExiting(() -> Runtime.getRuntime().addShutdownHook(atExit));
@@ -128,6 +133,7 @@ public final class Writer implements AutoCloseable {
     private Duration timeout = Courier.DEFAULT_TIMEOUT;
     private Duration loading = Courier.DEFAULT_LOADING;
     private long queueBytes = 16 << 20;
+    private Erased erased = Erased.ASK;
 
     private Builder() {}
 
@@ -180,6 +186,17 @@ public final class Writer implements AutoCloseable {
         throw new IllegalArgumentException("the queue must have room");
       }
       queueBytes = bytes;
+      return this;
+    }
+
+    /**
+     * What a restored cluster does with a change to a key that was erased after its backup. It
+     * cannot tell a new change from a lost one that is sent again, so by default it refuses the
+     * write, with the code {@code key_erased}. Choose {@link Erased#SAVE} for a writer that sends
+     * only new changes.
+     */
+    public Builder erased(Erased choice) {
+      erased = choice;
       return this;
     }
 

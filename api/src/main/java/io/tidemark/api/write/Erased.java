@@ -1,8 +1,8 @@
 package io.tidemark.api.write;
 
 /**
- * What a restored cluster does with a bookmarked change to a key that was erased after the backup.
- * Nothing says whether a file's line is older than that erasure. Stored by its ordinal.
+ * What a restored cluster does with a change to a key that was erased after the backup, if nothing
+ * says whether the change is older than that erasure. Stored by its ordinal.
  */
 public enum Erased {
   /** Refuses the write, with {@code key_erased}. */

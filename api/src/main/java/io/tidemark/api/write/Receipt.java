@@ -15,8 +15,16 @@ import java.util.Locale;
 public record Receipt(long after, int count, List<Fault> faults) {
   private static final int FORMAT = 1;
 
-  /** The first change of a part that the live table cannot take. Both are counted from 0. */
+  /** The first change of a part that cannot be saved. Both are counted from 0. */
   public record Fault(int part, int change, RowEditor.Outcome outcome) {
+    /**
+     * Its row could take it, but it may be older than its key's erasure. A writer of release 0.2.0
+     * reads that as a refusal too.
+     */
+    public static Fault keyErased(int part, int change) {
+      return new Fault(part, change, RowEditor.Outcome.APPLIED);
+    }
+
     public void encode(Encoder out) {
       out.varint(part).varint(change).constant(outcome);
     }
@@ -28,9 +36,16 @@ public record Receipt(long after, int count, List<Fault> faults) {
           in.constant(RowEditor.Outcome.values()));
     }
 
+    /** The status for HTTP. */
+    public int status() {
+      return outcome == RowEditor.Outcome.APPLIED ? 409 : 400;
+    }
+
     /** The error code for HTTP. */
     public String code() {
-      return outcome.name().toLowerCase(Locale.ROOT);
+      return outcome == RowEditor.Outcome.APPLIED
+          ? "key_erased"
+          : outcome.name().toLowerCase(Locale.ROOT);
     }
 
     /** Names the change and says what is wrong with it. */
@@ -43,7 +58,8 @@ public record Receipt(long after, int count, List<Fault> faults) {
         case NOT_A_NUMBER -> "it increments a tag that is not a number";
         case OVERFLOW -> "the counter would overflow 64 bits";
         case ROW_TOO_LARGE -> "the row would pass its limit of " + Limits.ROW_BYTES + " bytes";
-        case APPLIED -> "it was refused";
+        case APPLIED ->
+            "its key was erased after the backup that was restored, and this change may be older than that";
       };
     }
   }

@@ -9,7 +9,7 @@ import java.util.List;
  * The binary body of {@code POST /v1/changes}: the writes of several callers under one number. The
  * origin saves or refuses each part on its own, and answers with a {@link Receipt}.
  */
-public record Submission(String writer, long seq, List<List<Change>> parts) {
+public record Submission(String writer, long seq, List<List<Change>> parts, Erased erased) {
   public static final String CONTENT_TYPE = "application/x-tidemark-write";
 
   /** Names the leader's URL in an answer, so that writers can spare the extra hop. */
@@ -28,8 +28,16 @@ public record Submission(String writer, long seq, List<List<Change>> parts) {
 
   private static final int FORMAT = 1;
 
+  /** Earlier releases send a lower number in its place, and pass over what is there. */
+  private static final int FIRST_ERASED = 2;
+
+  public Submission(String writer, long seq, List<List<Change>> parts) {
+    this(writer, seq, parts, Erased.ASK);
+  }
+
   public byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).string(writer).varint(seq).bool(false);
+    var out =
+        new Encoder().u8(FORMAT).string(writer).varint(seq).u8(FIRST_ERASED + erased.ordinal());
     return out.list(parts, (part, to) -> to.list(part, Change::encode)).toBytes();
   }
 
@@ -39,8 +47,10 @@ public record Submission(String writer, long seq, List<List<Change>> parts) {
         in -> {
           String writer = in.allowing(WriteSize.MOST_ITEMS).format("write", FORMAT).string();
           long seq = in.varint();
-          in.bool(); // A hint that writers of release 0.1 set.
-          return new Submission(writer, seq, in.list(part -> part.list(Change::decode)));
+          int erased = Math.max(0, in.u8() - FIRST_ERASED);
+          Decoder.require(erased < Erased.values().length, "unknown choice for erased keys");
+          return new Submission(
+              writer, seq, in.list(part -> part.list(Change::decode)), Erased.values()[erased]);
         });
   }
 }

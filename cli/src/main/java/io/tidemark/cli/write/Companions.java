@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.zip.ZipException;
@@ -17,9 +19,12 @@ import java.util.zip.ZipException;
  * compressing leaves the old files where they are.
  */
 final class Companions {
-  private Companions() {}
+  /** Whether the first of a pair was packed from the second, so that each is unpacked once. */
+  private final Map<List<FileId>, Boolean> verdicts = new HashMap<>();
 
-  static Set<FeedFile> among(List<FeedFile> rotated) throws IOException {
+  Set<FeedFile> among(List<FeedFile> rotated) throws IOException {
+    Set<FileId> ids = rotated.stream().map(FeedFile::id).collect(Collectors.toSet());
+    verdicts.keySet().removeIf(pair -> !ids.containsAll(pair));
     var found = new HashSet<FeedFile>();
     for (List<FeedFile> peers :
         rotated.stream().collect(Collectors.groupingBy(FeedFile::rank)).values()) {
@@ -35,24 +40,47 @@ final class Companions {
     return found;
   }
 
-  private static boolean hasOtherLines(FeedFile file, FeedFile main) throws IOException {
+  private boolean hasOtherLines(FeedFile file, FeedFile main) throws IOException {
     if (!file.isCompressed()
         || file.size() == 0
-        || file.modifiedMillis() <= main.modifiedMillis()) {
+        || file.modifiedMillis() == main.modifiedMillis()) {
       return false;
     }
     try {
-      return file.isReadable() ? !startAlike(file, main) : isFinished(file);
-    } catch (EOFException | ZipException | NoSuchFileException underWay) {
+      return file.isReadable()
+          ? hasTimeOfAnother(file, main) || !isPackedFrom(file, main)
+          : isFinished(file);
+    } catch (NoSuchFileException underWay) {
       return false;
     }
   }
 
-  private static boolean startAlike(FeedFile one, FeedFile other) throws IOException {
-    try (OpenFeed first = OpenFeed.open(one);
-        OpenFeed second = OpenFeed.open(other)) {
-      return first.startsLike(second);
+  /** Whether it was given a time that the main file has never had. */
+  private static boolean hasTimeOfAnother(FeedFile file, FeedFile main) {
+    return file.id().bornMicros() != 0
+        && !file.hasTimeOfPacking()
+        && (file.modifiedMillis() > main.modifiedMillis()
+            || file.modifiedMillis() <= main.id().bornMicros() / 1000);
+  }
+
+  private boolean isPackedFrom(FeedFile file, FeedFile main) throws IOException {
+    List<FileId> pair = List.of(file.id(), main.id());
+    Boolean verdict = verdicts.get(pair);
+    if (verdict == null) {
+      try (OpenFeed copy = OpenFeed.open(file);
+          OpenFeed original = OpenFeed.open(main)) {
+        // The original may have gained lines after it was packed.
+        verdict =
+            original.startsWithAllOf(copy)
+                && (copy.size() == original.size()
+                    || main.modifiedMillis() > file.modifiedMillis()
+                    || copy.isUnmistakable(copy.size()));
+      } catch (EOFException | ZipException underWay) {
+        verdict = true;
+      }
+      verdicts.put(pair, verdict);
     }
+    return verdict;
   }
 
   /** A compressor ends by giving it the time of its original. Until then it is only written to. */

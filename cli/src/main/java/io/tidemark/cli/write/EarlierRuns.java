@@ -33,6 +33,9 @@ final class EarlierRuns {
 
   private static final int LANDMARKS_SOUGHT = 8;
 
+  /** An input of so few changes may have no stretch, so its first two stand in for those. */
+  private static final int SHORT = 32;
+
   /**
    * @param keys that it is listed under. The directory may still lead others to its slot
    * @param bookmark the one that the run moves, which says how much of it was saved
@@ -88,6 +91,12 @@ final class EarlierRuns {
     listed = new TreeSet<>(near);
     Stream.ofNullable(sketch.bag()).map(this::key).forEach(listed::add);
     landmarks.stream().limit(LANDMARKS_LISTED).forEach(listed::add);
+    if (input.count() > 1 && input.count() <= SHORT) {
+      var hashes = new ArrayList<Long>();
+      input.replay((_, change) -> hashes.add(Sketch.hash(change)));
+      // Complements, as one change's hash may also be that of a whole input.
+      hashes.subList(0, 2).forEach(hash -> listed.add(key(~hash)));
+    }
   }
 
   private long key(long hash) {

@@ -8,8 +8,17 @@ import java.util.regex.Pattern;
  *
  * @param rank what a rotation has put in its name: a number or a date. Empty for any other name
  * @param packing what follows a rotated name, such as {@code .gz}. Empty if nothing does
+ * @param ownTime whether its time is that of the last write to it, and was not taken over from
+ *     another file
  */
-record FeedFile(Path path, FileId id, long modifiedMillis, long size, String rank, String packing) {
+record FeedFile(
+    Path path,
+    FileId id,
+    long modifiedMillis,
+    long size,
+    String rank,
+    String packing,
+    boolean ownTime) {
   private static final Pattern BACKUP_NAME = Pattern.compile(".*(~|\\.(bak|backup|orig|save))");
   private static final Pattern COMPRESSED =
       Pattern.compile("\\.(gz|xz|zst|zstd|bz2|lz|lz4|lzma|lzo|Z|7z|zip|br|sz)");
@@ -29,7 +38,7 @@ record FeedFile(Path path, FileId id, long modifiedMillis, long size, String ran
 
   /** Whether its time is that of its packing, which says nothing of the age of its lines. */
   boolean hasTimeOfPacking() {
-    return isPacked() && id.bornMicros() != 0 && modifiedMillis >= id.bornMicros() / 1000;
+    return isPacked() && ownTime;
   }
 
   /** Whether it is named as editors name the original of a file that they have replaced. */

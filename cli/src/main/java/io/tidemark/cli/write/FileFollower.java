@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Failure;
+import io.tidemark.core.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class FileFollower {
   private final Folder folder;
   private final Marker marker;
   private final RunIndex runs;
+  private final Openings openings;
   private final FeedProof proof;
   private final boolean again;
   private final Consumer<String> progress;
@@ -43,6 +45,7 @@ final class FileFollower {
       boolean again,
       Consumer<String> progress) {
     this.runs = runs;
+    this.openings = new Openings(runs);
     this.again = again;
     this.folder = new Folder(path);
     this.marker = marker;
@@ -81,6 +84,7 @@ final class FileFollower {
                 (next, changes) -> marker.move(next.toNote(), changes),
                 progress,
                 System::nanoTime)) {
+          tail.tell((feed, from, to) -> openings.add(runs.ofFollower(folder.path), feed, from, to));
           if (trusts) {
             tail.trustNoneMissing();
           }
@@ -125,10 +129,27 @@ final class FileFollower {
     return again ? place : new Loaded(folder, runs, resume).skip(place);
   }
 
+  private void requireNoCopy() throws IOException {
+    FeedFile live = folder.describe(folder.path);
+    if (live == null || again) {
+      return;
+    }
+    try (OpenFeed feed = OpenFeed.open(live)) {
+      if (Piece.read(feed, Mark.start(live.id(), 0), true).lines().stream()
+          .anyMatch(line -> line.change().op() == Change.Op.INCREMENT)) {
+        openings.requireNoCopy(feed, live.id(), /* load= */ false);
+      }
+    } catch (Failure copy) {
+      marker.confirm(CONFIRM); // Another follower of this very path may have begun meanwhile.
+      throw copy;
+    }
+  }
+
   private Place begin(Bookmark unknown, @Nullable Place beginning, boolean resume)
       throws IOException {
     if (!marker.isGone()) {
       Place place = pastRuns(Tail.start(folder), resume);
+      requireNoCopy();
       marker.move(place.toNote(), List.of());
       progress.accept(
           "following %s from %s%s"

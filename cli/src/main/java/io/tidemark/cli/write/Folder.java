@@ -33,11 +33,22 @@ final class Folder {
   final Path path;
   private final Path folder;
   private final Pattern rotatedName;
+  private final Companions companions = new Companions();
 
   /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
   private boolean keepsBirths;
 
+  private final boolean readsBirths;
+
   Folder(Path path) {
+    this(path, true);
+  }
+
+  /**
+   * @param readsBirths false to see the files as a file system with no times of birth shows them
+   */
+  Folder(Path path, boolean readsBirths) {
+    this.readsBirths = readsBirths;
     this.path = path;
     this.folder = path.resolveSibling("");
     String name = path.getFileName().toString();
@@ -63,7 +74,7 @@ final class Folder {
     // The path comes first: whatever has been rotated away from that file is then listed too.
     FeedFile live = describe(path);
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
-    rotated.removeAll(Companions.among(rotated));
+    rotated.removeAll(companions.among(rotated));
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (FeedFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
@@ -128,21 +139,27 @@ final class Folder {
     }
     try {
       Map<String, Object> about = attributes(file);
-      long born = keepsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
+      long born =
+          keepsBirths && readsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
+      FileTime modified = time(about, "lastModifiedTime");
+      // Setting a time changes the ctime. So does a rename, which a time of birth does not mind.
+      boolean ownTime =
+          born == 0 ? modified.equals(time(about, "ctime")) : modified.toMillis() >= born / 1000;
       return new FeedFile(
           file,
           new FileId(number(about, "ino"), born),
-          time(about, "lastModifiedTime").toMillis(),
+          modified.toMillis(),
           number(about, "size"),
           rank(file),
-          rotation(file).map(name -> name.group(3)).orElse(""));
+          rotation(file).map(name -> name.group(3)).orElse(""),
+          ownTime);
     } catch (NoSuchFileException e) {
       return null;
     }
   }
 
   private Map<String, Object> attributes(Path file) throws IOException {
-    var about = Files.readAttributes(file, "unix:ino,size,creationTime,lastModifiedTime");
+    var about = Files.readAttributes(file, "unix:ino,size,ctime,creationTime,lastModifiedTime");
     keepsBirths |= !time(about, "creationTime").equals(time(about, "lastModifiedTime"));
     return about;
   }

@@ -15,7 +15,8 @@ final class Followed {
   private Followed() {}
 
   /**
-   * Throws if the file is followed, or was rotated from a followed path. Either may be a link.
+   * Throws if the file is followed, or was rotated from a followed path. Either may be a link. So
+   * it does for a copy of such a file.
    *
    * @param file with its folder's real path
    */
@@ -24,6 +25,12 @@ final class Followed {
     Path target = targetOf(file);
     if (target != null) {
       requireNotAt(target, runs);
+    }
+    FeedFile listed = new Folder(file).describe(file);
+    if (listed != null) {
+      try (OpenFeed feed = OpenFeed.open(listed)) {
+        new Openings(runs).requireNoCopy(feed, listed.id(), /* load= */ true);
+      }
     }
   }
 

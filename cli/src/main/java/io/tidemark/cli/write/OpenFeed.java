@@ -13,6 +13,8 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class OpenFeed implements Closeable {
 
   private static final int PRINT_BYTES = 4096;
 
+  /** How many different lines make the start of a file its own. */
+  private static final int VARIED = 8;
+
+  private static final int VARIED_IF_LONG = 4;
+
   private final FileChannel file;
   private @Nullable InputStream packed;
   private long leastSize = Long.MAX_VALUE;
@@ -32,6 +39,10 @@ final class OpenFeed implements Closeable {
   private OpenFeed(FileChannel file, @Nullable InputStream packed) {
     this.file = file;
     this.packed = packed;
+  }
+
+  static OpenFeed of(FileChannel plain) {
+    return new OpenFeed(plain, null);
   }
 
   static OpenFeed open(FeedFile listed) throws IOException {
@@ -104,6 +115,14 @@ final class OpenFeed implements Closeable {
     return head.substring(0, head.lastIndexOf('\n') + 1).lines().distinct().count() > 1;
   }
 
+  /** Whether the lines before the offset are too varied for another file to start so by chance. */
+  boolean isUnmistakable(long offset) throws IOException {
+    String head = head(offset);
+    List<String> lines = head.substring(0, head.lastIndexOf('\n') + 1).lines().toList();
+    int enough = head.length() == PRINT_BYTES ? Math.min(VARIED_IF_LONG, lines.size()) : VARIED;
+    return Set.copyOf(lines).size() >= enough;
+  }
+
   boolean hasWholeLine() throws IOException {
     String head = head(PRINT_BYTES);
     return head.length() == PRINT_BYTES || head.contains("\n");
@@ -128,12 +147,12 @@ final class OpenFeed implements Closeable {
         telling);
   }
 
-  private long print(long offset) throws IOException {
+  long print(long offset) throws IOException {
     int length = (int) Math.min(offset, PRINT_BYTES);
     return hash(new Encoder().raw(read(0, length)).raw(read(offset - length, length)).toBytes());
   }
 
-  private long firstLine(long within) throws IOException {
+  long firstLine(long within) throws IOException {
     int end = head(within).indexOf('\n');
     return hash(read(0, end < 0 ? (int) Math.min(within, PRINT_BYTES) : end));
   }

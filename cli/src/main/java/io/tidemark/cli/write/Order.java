@@ -36,6 +36,11 @@ enum Order implements Comparator<FeedFile> {
     return files.stream().anyMatch(file -> PADDED.matcher(file.rank()).matches());
   }
 
+  /** Whether some have one number, as a rotation that changes its ending leaves the old files. */
+  static boolean areMixed(List<FeedFile> files) {
+    return files.stream().map(FeedFile::rank).distinct().count() < files.size();
+  }
+
   static boolean isLaterDate(FeedFile file, FeedFile than) {
     return all(List.of(file, than), DATE) && NAMES.compare(file, than) > 0;
   }

@@ -54,9 +54,12 @@ record Place(List<Mark> marks, long horizonMillis, Reach reach) {
     long horizon = horizonMillis;
     Reach left = reach;
     while (kept.size() > FINISHED_KEPT + 1) {
+      // A sealed one may have the time of its packing, and is idle all the same.
       Mark idlest =
-          Collections.min(
-              kept.subList(0, kept.size() - 2), Comparator.comparingLong(Mark::modifiedMillis));
+          kept.getFirst().state() == Mark.State.SEALED
+              ? kept.getFirst()
+              : Collections.min(
+                  kept.subList(0, kept.size() - 2), Comparator.comparingLong(Mark::modifiedMillis));
       kept.remove(idlest);
       horizon = Math.max(horizon, idlest.modifiedMillis());
       left = idlest.state() == Mark.State.EARLIER ? left : Reach.LATEST;

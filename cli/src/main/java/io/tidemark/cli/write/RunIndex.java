@@ -36,7 +36,11 @@ record RunIndex(String name, Function<String, Marker> markers) {
   }
 
   private long key(Path target) {
-    return id(target.toString().getBytes(UTF_8)).a();
+    return key(target.toString().getBytes(UTF_8));
+  }
+
+  long key(byte[] trait) {
+    return id(trait).a();
   }
 
   private String bookmark(String kind, byte[] input) {

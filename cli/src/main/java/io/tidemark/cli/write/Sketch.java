@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param starts hashes of its first 1, 2, 3 ... 16, 32, 64 ... changes
  * @param parts into how many equal ones its increments are cut
  * @param stretches the increments at the start of each part, if they are varied
- * @param few a hash of each increment, if they are too few for two parts, and not much alike
+ * @param few a hash of each increment, if they are too few for two parts
+ * @param oneEdit null if one edit could leave too little of it
  */
 record Sketch(
     long count,
@@ -32,7 +33,8 @@ record Sketch(
     List<Integer> starts,
     int parts,
     List<Stretch> stretches,
-    List<Integer> few) {
+    List<Integer> few,
+    @Nullable OneEdit oneEdit) {
   private static final int MOST_PARTS = 12;
 
   /** Fewer changes in a row may match by chance. */
@@ -41,10 +43,13 @@ record Sketch(
   /** So may any number, with fewer different ones among them. */
   private static final int VARIED = 4;
 
-  /** A stretch ends once it has this many different increments, so that edits spoil few. */
+  /**
+   * A stretch ends once this many of its increments differ from the one before, so that edits spoil
+   * few.
+   */
   private static final int AMPLE = 32;
 
-  /** A short input with fewer different increments may differ in one from the next by chance. */
+  /** Any input may start with fewer different increments of another by chance. */
   private static final int VARIED_IF_FEW = 8;
 
   /** Sums up all changes. */
@@ -53,7 +58,7 @@ record Sketch(
     private final Set<Long> different = new HashSet<>();
     private final List<Integer> starts = new ArrayList<>();
     private final List<Integer> firstIncrements = new ArrayList<>();
-    private long bag;
+    private OneEdit all = OneEdit.EMPTY;
     private long increments;
 
     /** Whether the longest of the starts has varied increments. */
@@ -63,7 +68,7 @@ record Sketch(
     public void change(long line, Change change) {
       long hash = hash(change);
       window.add(hash);
-      bag += hash;
+      all = all.then(hash);
       if (change.op() == Change.Op.INCREMENT) {
         if (increments++ < 2 * SHORTEST) {
           firstIncrements.add(Long.hashCode(hash));
@@ -79,7 +84,7 @@ record Sketch(
     }
 
     @Nullable Long tellingBag() {
-      return different.size() >= Math.min(SHORTEST, increments) ? bag : null;
+      return different.size() >= Math.min(SHORTEST, increments) ? all.sum() : null;
     }
 
     static Sums of(Spool input) throws IOException {
@@ -97,6 +102,7 @@ record Sketch(
     private final long partLength;
     private final int parts;
     private boolean open;
+    private int turns;
 
     Cutter(long increments, int parts) {
       this.parts = parts;
@@ -109,11 +115,15 @@ record Sketch(
       if (length == 1) {
         open = window.count() / partLength < parts;
         different.clear();
+        turns = 0;
       }
+      turns += length == 1 || window.last(1) != hash ? 1 : 0;
       window.add(hash);
       if (open) {
         different.add(hash);
-        open = different.size() < AMPLE && length < Math.min(partLength, Stretch.LONGEST);
+        open =
+            (turns < AMPLE || different.size() < VARIED)
+                && length < Math.min(partLength, Stretch.LONGEST);
         if (!open && different.size() >= VARIED) {
           stretches.add(new Stretch((int) length, window.last((int) length)));
         }
@@ -130,9 +140,10 @@ record Sketch(
       increments(input, cutter);
       stretches = List.copyOf(cutter.stretches);
     }
-    List<Integer> few =
-        parts < 2 && sums.different.size() >= VARIED_IF_FEW ? sums.firstIncrements : List.of();
-    return new Sketch(input.count(), sums.tellingBag(), sums.starts, parts, stretches, few);
+    List<Integer> few = parts < 2 ? sums.firstIncrements : List.of();
+    OneEdit oneEdit = sums.increments > 1 || input.count() > 2 ? sums.all : null;
+    return new Sketch(
+        input.count(), sums.tellingBag(), sums.starts, parts, stretches, few, oneEdit);
   }
 
   /** The lowest hashes of increments in a row, which are the same in any copy of those. */
@@ -163,15 +174,17 @@ record Sketch(
   }
 
   /**
-   * Whether the input has the same changes in any order, the stretches of half of the parts, or the
-   * few increments with one edit.
+   * Whether the input has the same changes in any order, or but for one edit; the stretches of half
+   * of the parts; or the few increments with one edit.
    */
   boolean isRepeatedBy(Spool input) throws IOException {
     return isRepeatedBy(input, Sums.of(input));
   }
 
   private boolean isRepeatedBy(Spool input, Sums sums) throws IOException {
-    if ((bag != null && bag == sums.bag) || areFewAtStartOf(sums.firstIncrements)) {
+    if ((bag != null && bag == sums.all.sum())
+        || (oneEdit != null && oneEdit.leadsTo(input, sums.all))
+        || (areFewTelling(input) && areFewAtStartOf(sums.firstIncrements))) {
       return true;
     }
     var missing = new ArrayList<>(stretches);
@@ -185,16 +198,20 @@ record Sketch(
     return parts > 0 && 2 * (stretches.size() - missing.size()) >= parts;
   }
 
+  /** Whether they are varied, or but for one would make up half of the input. */
+  private boolean areFewTelling(Spool input) {
+    return Set.copyOf(few).size() >= VARIED_IF_FEW || 2L * (few.size() - 1) >= input.count();
+  }
+
   /** Allows for one that was replaced, removed or put in. */
   private boolean areFewAtStartOf(List<Integer> others) {
     int same = 0;
     while (same < Math.min(few.size(), others.size()) && few.get(same).equals(others.get(same))) {
       same++;
     }
-    return !few.isEmpty()
-        && (goOnAlike(same + 1, others, same + 1)
-            || goOnAlike(same + 1, others, same)
-            || goOnAlike(same, others, same + 1));
+    return goOnAlike(same + 1, others, same + 1)
+        || goOnAlike(same + 1, others, same)
+        || goOnAlike(same, others, same + 1);
   }
 
   private boolean goOnAlike(int from, List<Integer> others, int theirFrom) {
@@ -210,7 +227,7 @@ record Sketch(
     });
   }
 
-  private static long hash(Change change) {
+  static long hash(Change change) {
     var encoded = new Encoder();
     change.encode(encoded);
     return ChunkId.of(encoded.toBytes()).a();
@@ -219,7 +236,7 @@ record Sketch(
   void encode(Encoder out) {
     out.varint(count).optional(bag, (hash, to) -> to.i64(hash));
     out.list(starts, Sketch::encodeHash).varint(parts).list(stretches, Stretch::encode);
-    out.list(few, Sketch::encodeHash);
+    out.list(few, Sketch::encodeHash).optional(oneEdit, OneEdit::encode);
   }
 
   private static void encodeHash(int hash, Encoder out) {
@@ -233,7 +250,8 @@ record Sketch(
         hashes(in),
         in.upTo(MOST_PARTS),
         in.list(Stretch::decode),
-        hashes(in));
+        hashes(in),
+        in.optional(OneEdit::decode));
   }
 
   private static List<Integer> hashes(Decoder in) {

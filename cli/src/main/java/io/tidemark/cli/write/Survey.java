@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,8 @@ final class Survey {
   private final OpenFeeds feeds;
   private final Folder.@Nullable Listing before;
   private final List<FeedFile> unknown;
+
+  /** Whether the names may start over, or are of two series, so that only times give the order. */
   private final boolean wraps;
 
   /** Every rotated file, the oldest first as far as is known. */
@@ -41,7 +44,7 @@ final class Survey {
     this.listing = listing;
     this.before = before;
     this.feeds = feeds;
-    this.wraps = Order.mayWrap(listing.rotated());
+    this.wraps = Order.mayWrap(listing.rotated()) || Order.areMixed(listing.rotated());
     Order usual = wraps ? Order.TIMES : Order.NAMES;
     this.unknown = usual.sorted(listing.rotated());
     for (Mark mark : place.finished()) {
@@ -101,6 +104,11 @@ final class Survey {
       if (all.stream()
           .anyMatch(file -> !file.isPacked() && file.id().isSurely(place.current().file()))) {
         unknown.stream().filter(FeedFile::isPacked).forEach(files::add);
+      } else if (finished.stream()
+          .skip(index + 1L)
+          .map(Spot::file)
+          .anyMatch(later -> later != null && !later.isPacked())) {
+        unknown.stream().filter(FeedFile::hasTimeOfPacking).forEach(files::add);
       }
     }
     return List.copyOf(files);
@@ -217,7 +225,12 @@ final class Survey {
         newer.add(file);
       }
     }
-    if (wraps || shown.ranks(newer)) {
+    if (Order.mayWrap(listing.rotated())) {
+      // The older files are compressed first, which may give them the later times.
+      return shown.sorted(newer).stream()
+          .sorted(Comparator.comparing(file -> !file.hasTimeOfPacking()))
+          .toList();
+    } else if (wraps || shown.ranks(newer)) {
       return shown.sorted(newer);
     }
     // Copying a file back or touching it changes its time, and names can count either way.
@@ -271,14 +284,18 @@ final class Survey {
     }
     Order names = Order.shownBy(known);
     int side =
-        names.ranks(List.of(file, known.getFirst())) ? names.compare(file, known.getFirst()) : 0;
+        names.ranks(List.of(file, known.getFirst())) ? names.compare(file, known.getLast()) : 0;
     FeedFile plain = plainCurrent();
-    if (side > 0 && wraps && plain != null) {
+    boolean packedFirst =
+        plain != null
+            || known.stream()
+                .anyMatch(old -> !old.isPacked() || old.modifiedMillis() > file.modifiedMillis());
+    if (side > 0 && wraps && packedFirst) {
       side = 0; // It may be from before the numbers started over.
     }
     // The older files are compressed first, and none comes after one that is still to be renamed.
     boolean allOlder = plain != null && (!plain.equals(listing.live()) || rotatesByRenaming());
-    if (side < 0 && allOlder) {
+    if (side < 0 && allOlder && !Order.areMixed(listing.rotated())) {
       return true;
     }
     // Any file fits a mark at the first line.
@@ -293,8 +310,11 @@ final class Survey {
 
   /** The current file, if it is surely there and not compressed. */
   private @Nullable FeedFile plainCurrent() {
+    FileId current = place.current().file(); // While it is held open, no other gets its inode.
     return Stream.concat(listing.rotated().stream(), Stream.ofNullable(listing.live()))
-        .filter(file -> !file.isPacked() && file.id().isSurely(place.current().file()))
+        .filter(file ->
+            !file.isPacked()
+                && (file.id().isSurely(current) || (isWatched() && file.id().mayBe(current))))
         .findAny()
         .orElse(null);
   }

@@ -37,6 +37,11 @@ final class Tail implements Closeable {
     Saved save(Place place, List<Change> changes);
   }
 
+  /** Hears of the bytes between two offsets of a file, before any more of it is saved. */
+  interface Witness {
+    void reads(OpenFeed feed, long from, long to) throws IOException;
+  }
+
   private record Look(Survey survey, Rotation.Plan plan, List<Spot> spots) {
     /** All that the reading depends on. */
     List<@Nullable Object> outline() {
@@ -64,6 +69,7 @@ final class Tail implements Closeable {
   private boolean copySeenToAppear;
   private boolean level;
   private boolean noneMissing;
+  private Witness witness = (_, _, _) -> {};
 
   Tail(Folder folder, Place place, Store store, Consumer<String> progress, LongSupplier nanos) {
     this.folder = folder;
@@ -126,6 +132,10 @@ final class Tail implements Closeable {
   /** Takes the user's word that no file has been removed unread so far. */
   void trustNoneMissing() {
     noneMissing = true;
+  }
+
+  void tell(Witness listener) {
+    witness = listener;
   }
 
   /** Changes whenever a step may have something to do. */
@@ -221,7 +231,8 @@ final class Tail implements Closeable {
     boolean found = settle(look);
     FeedFile next = look.plan.next();
     boolean last = next == null || (next.equals(look.survey.listing.live()) && next.size() == 0);
-    if (piece != null) {
+    if (piece != null && source != null) {
+      witness.reads(source, place.marks().get(index).offset(), piece.end().offset());
       save(
           place.with(
               index,
@@ -278,6 +289,10 @@ final class Tail implements Closeable {
     if (settled == null && place.current().line() > 0) {
       progress.accept(
           "following " + folder.path + ": going on after line " + place.current().line());
+      OpenFeed current = look.plan.current().feed();
+      if (current != null && current.holds(place.current())) {
+        witness.reads(current, 0, place.current().offset());
+      }
     }
     settled = look;
     noneMissing = false;

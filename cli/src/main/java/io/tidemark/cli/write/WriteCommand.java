@@ -9,6 +9,7 @@ import io.tidemark.client.Saved;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
+import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
@@ -16,12 +17,14 @@ import io.tidemark.formats.Lines;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -113,11 +116,16 @@ public final class WriteCommand extends Action {
         throw usage("a pipe cannot be resumed");
       } else if (follow) {
         progress("a pipe cannot be resumed; `write --follow FILE` goes on where it stopped");
-        try (Writer writer = writer()) {
-          report(follow(in, writer), true);
+        try (Writer writer = writer();
+            var pipe = new Recording(in)) {
+          report(follow(pipe, writer), true);
         }
-      } else {
+      } else if (path != null && Files.isRegularFile(path)) {
         whole(in, path);
+      } else {
+        try (var pipe = new Recording(in)) {
+          whole(pipe, path);
+        }
       }
     }
     return 0;
@@ -199,8 +207,8 @@ public final class WriteCommand extends Action {
           courier.onNewLog(run::onNewLog);
           run.save(
               () -> {
-                if (path != null && Files.isRegularFile(path) && spool.hasIncrements() && !again) {
-                  requireUnfollowed(real(path), runs);
+                if (spool.hasIncrements() && !again) {
+                  requireUnfollowed(in, path, runs, !command);
                 }
               },
               sender -> report(sender, false));
@@ -209,9 +217,27 @@ public final class WriteCommand extends Action {
     }
   }
 
-  private void requireUnfollowed(Path real, RunIndex runs) throws IOException {
+  private void requireUnfollowed(InputStream in, @Nullable Path path, RunIndex runs, boolean load)
+      throws IOException {
     for (RunIndex each : Stream.of(runs, new RunIndex(name, runs.markers())).distinct().toList()) {
-      Followed.requireNot(real, each);
+      if (in instanceof Recording pipe) {
+        new Openings(each).requireNoCopy(pipe.soFar(), null, load);
+      } else if (path != null) {
+        Followed.requireNot(real(path), each);
+      }
+    }
+  }
+
+  /** Judges a followed pipe by what came before its first write, as it cannot wait for more. */
+  private void requireUnfollowed(Recording pipe, List<Change> first) {
+    try (pipe) {
+      if (!again && first.stream().anyMatch(change -> change.op() == Change.Op.INCREMENT)) {
+        try (Origins origins = cluster.connect()) {
+          requireUnfollowed(pipe, null, index(courier(origins), _ -> Bookmark.OF_RUN), false);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -224,7 +250,7 @@ public final class WriteCommand extends Action {
   }
 
   private Writer writer() {
-    var builder = Writer.builder().origins(cluster.urls());
+    var builder = Writer.builder().origins(cluster.urls()).erased(erased);
     Optional.ofNullable(timeout).ifPresent(builder::timeout);
     Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
     Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
@@ -256,8 +282,15 @@ public final class WriteCommand extends Action {
     out().flush();
   }
 
-  private static Sender follow(InputStream in, Writer writer) throws IOException {
-    var sender = new Sender((changes, _) -> writer.write(changes).join(), false, "");
+  private Sender follow(Recording in, Writer writer) throws IOException {
+    Sender.Sink sink =
+        (changes, _) -> {
+          if (in.isOn()) {
+            requireUnfollowed(in, changes);
+          }
+          return writer.write(changes).join();
+        };
+    var sender = new Sender(sink, false, "");
     var flushing =
         new FilterInputStream(in) {
           @Override

@@ -36,6 +36,8 @@ abstract class FeedStory {
   /** Whether a follower that has finished no file yet is started with {@code --resume}. */
   boolean resumesFirstFile;
 
+  boolean hasBirths = true;
+
   private long nanos;
   private long fileMillis = 1_700_000_000_000L;
 
@@ -60,7 +62,7 @@ abstract class FeedStory {
 
   private Tail started() throws IOException {
     if (tail == null) {
-      var folder = new Folder(feed);
+      var folder = new Folder(feed, hasBirths);
       note = note == null ? Tail.start(folder).toNote() : note;
       tail = new Tail(folder, Place.fromNote(note), this::save, _ -> {}, () -> nanos);
       if (resumesFirstFile && Place.fromNote(note).finished().isEmpty()) {
@@ -75,6 +77,13 @@ abstract class FeedStory {
       follow();
       nanos += Duration.ofSeconds(1).toNanos();
     }
+  }
+
+  /** Lets a minute pass, in which it seals the finished files that are compressed. */
+  void followForAMinute() throws IOException {
+    follow();
+    nanos += Duration.ofMinutes(1).toNanos();
+    followFor(1);
   }
 
   void assertAllSavedOnce() throws IOException {

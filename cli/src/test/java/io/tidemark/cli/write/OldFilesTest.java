@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,67 @@ class OldFilesTest extends FeedStory {
     append(feed, "c");
     Files.move(pack(rename(dir.resolve("new"))), rotated("1.gz"));
     append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 101", "true, 101", "true, 99"})
+  void norOneThatStartsAlike(boolean newTime, int lines) throws IOException {
+    append(feed, Collections.nCopies(100, "same").toArray(String[]::new));
+    follow();
+    rename(rotated(1));
+    followFor(10);
+    stop();
+    append(feed, Collections.nCopies(lines, "same").toArray(String[]::new));
+    Path plain = rename(dir.resolve("new"));
+    Files.move(newTime ? packWithNewTime(plain) : pack(plain), rotated("1.gz"));
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterFileDoesNotHideACompressedOneThatWasLeftBehind(boolean alike) throws IOException {
+    rotateAndStop(true);
+    append(feed, "c");
+    shift(9);
+    pack(rename(rotated(1)));
+    append(feed, alike ? "c" : "d", "e");
+    rename(rotated(1));
+    append(feed, "f");
+    assertAllSavedOnce();
+  }
+
+  /** As logrotate, which moves only the files that have the ending which it gives. */
+  private void rotate(String ending) throws IOException {
+    for (int number = 20; number > 0; number--) {
+      if (Files.exists(rotated(number + ending))) {
+        Files.move(rotated(number + ending), rotated((number + 1) + ending));
+      }
+    }
+    Files.deleteIfExists(rotated(1));
+    Path plain = rename(rotated(1));
+    if (!ending.isEmpty()) {
+      pack(plain);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', .gz, 10, 2", "'', .gz, 4, 6", ".gz, '', 10, 2", ".gz, '', 3, 6"})
+  void filesThatWereLeftBehindDoNotConfuseTheOrder(String before, String after, int up, int down)
+      throws IOException {
+    for (int day = 0; day < up + down; day++) {
+      append(feed, "a" + day, "b" + day);
+      if (day < up) {
+        followFor(70);
+      }
+      rotate(day < 3 ? before : after);
+      if (day < up) {
+        followFor(70);
+      } else {
+        stop();
+      }
+    }
     assertAllSavedOnce();
   }
 

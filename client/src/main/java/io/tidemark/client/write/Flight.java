@@ -96,7 +96,9 @@ final class Flight {
       }
       outcomes[fault.part()] =
           new Outcome(
-              null, RefusedException.ofChange(400, fault.code(), fault.message(), fault.change()));
+              null,
+              RefusedException.ofChange(
+                  fault.status(), fault.code(), fault.message(), fault.change()));
     }
     for (int part = 0; part < outcomes.length; part++) {
       if (outcomes[part] == null) {

@@ -1,5 +1,6 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
@@ -28,6 +29,7 @@ public final class Pipeline {
   private final Carrier carrier;
   private final Outbox outbox;
   private final Duration timeout;
+  private final Erased erased;
   private final UnheardFailures unheard = new UnheardFailures();
   private final Losses losses = new Losses();
   private final Teller teller;
@@ -38,13 +40,18 @@ public final class Pipeline {
   private boolean sessionSpent;
 
   public Pipeline(Carrier carrier, long queueBytes, Duration timeout) {
-    this(carrier, queueBytes, timeout, Thread::startVirtualThread);
+    this(carrier, queueBytes, timeout, Erased.ASK);
+  }
+
+  public Pipeline(Carrier carrier, long queueBytes, Duration timeout, Erased erased) {
+    this(carrier, queueBytes, timeout, erased, Thread::startVirtualThread);
   }
 
   /**
    * @param threads on which futures complete
    */
-  Pipeline(Carrier carrier, long queueBytes, Duration timeout, Executor threads) {
+  Pipeline(Carrier carrier, long queueBytes, Duration timeout, Erased erased, Executor threads) {
+    this.erased = erased;
     this.carrier = carrier;
     this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos);
     carrier.onNewLog(losses::moved);
@@ -121,7 +128,7 @@ public final class Pipeline {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
       used = session(flight.deadlineNanos());
-      CompletableFuture<Receipt> receipt = used.send(flight.writes);
+      CompletableFuture<Receipt> receipt = used.send(flight.writes, erased);
       flight.sent(used, before, receipt);
       receipt.whenComplete((_, _) -> teller.wake());
     } catch (Throwable e) {

@@ -1,5 +1,6 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
@@ -77,7 +78,7 @@ final class Session {
   }
 
   /** Sends the writes under the next number. For one calling thread. */
-  CompletableFuture<Receipt> send(List<Pending> writes) {
+  CompletableFuture<Receipt> send(List<Pending> writes, Erased erased) {
     if (latest.size() == Submission.NUMBERS_KEPT) {
       // This number makes the origins forget the oldest, whose answer may have been lost.
       latest.remove().awaitEnd();
@@ -88,7 +89,8 @@ final class Session {
       before.awaitEnd();
       disordered = false;
     }
-    var body = new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList());
+    var body =
+        new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList(), erased);
     var request = new Request();
     latest.add(request);
     Call call = Call.post("/v1/changes").body(Submission.CONTENT_TYPE, body.toBytes());

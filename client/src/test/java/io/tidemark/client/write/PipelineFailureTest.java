@@ -3,6 +3,7 @@ package io.tidemark.client.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Change;
@@ -74,7 +75,7 @@ class PipelineFailureTest {
   @ParameterizedTest
   @MethodSource("noThreads")
   void aFutureCompletesWithoutAThreadOfItsOwn(Executor threads) {
-    var pipeline = new Pipeline(origins, 1 << 20, Duration.ofMinutes(1), threads);
+    var pipeline = new Pipeline(origins, 1 << 20, Duration.ofMinutes(1), Erased.ASK, threads);
     assertThat(write(pipeline, "first").join()).isEqualTo(new Saved(1, 1));
     var last = write(pipeline, "last");
     pipeline.close();

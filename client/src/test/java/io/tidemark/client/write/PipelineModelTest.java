@@ -3,6 +3,7 @@ package io.tidemark.client.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -182,6 +183,7 @@ class PipelineModelTest {
             held,
             16 << 20,
             TIMEOUT,
+            Erased.ASK,
             task -> {
               threads.incrementAndGet();
               task.run();

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -9,6 +10,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -18,19 +20,50 @@ public sealed interface Proposal {
    * Changes to save.
    *
    * @param separate whether a part at fault is left out, rather than refusing them all
-   * @param faults the parts that the leader has taken out
+   * @param faults the parts that have been taken out, by their places in the request
    * @param unscreened whether its origin knew of no finished seed, and so of nothing that a restore
    *     withholds. A log that has a seed refuses it
+   * @param erased a generated writer's choice. Only its origin needs that, so it is not encoded
    */
   record Save(
       Claim claim,
       List<Write> parts,
       boolean separate,
       List<Receipt.Fault> faults,
-      boolean unscreened)
+      boolean unscreened,
+      Erased erased)
       implements Proposal {
+    public Save(
+        Claim claim,
+        List<Write> parts,
+        boolean separate,
+        List<Receipt.Fault> faults,
+        boolean unscreened) {
+      this(claim, parts, separate, faults, unscreened, Erased.ASK);
+    }
+
     public Save(Claim claim, List<Write> parts, boolean separate, List<Receipt.Fault> faults) {
       this(claim, parts, separate, faults, false);
+    }
+
+    /** Takes out more parts. The faults name them by their places among those that are left. */
+    public Save without(List<Receipt.Fault> more) {
+      var kept = new ArrayList<Write>();
+      var all = new ArrayList<Receipt.Fault>();
+      int old = 0;
+      int added = 0;
+      for (int place = 0; place < parts.size() + faults.size(); place++) {
+        int part = place - old;
+        if (old < faults.size() && faults.get(old).part() == place) {
+          all.add(faults.get(old++));
+        } else if (added < more.size() && more.get(added).part() == part) {
+          Receipt.Fault fault = more.get(added++);
+          all.add(new Receipt.Fault(place, fault.change(), fault.outcome()));
+        } else {
+          kept.add(parts.get(part));
+        }
+      }
+      return new Save(claim, kept, separate, all, unscreened, erased);
     }
   }
 

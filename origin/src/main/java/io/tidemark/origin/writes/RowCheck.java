@@ -7,7 +7,6 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.RowDraft;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -140,23 +139,18 @@ final class RowCheck implements AutoCloseable {
       return judgeRecords(trials, undo);
     }
     int first = 0;
-    var kept = new ArrayList<Write>();
     var faults = new ArrayList<Receipt.Fault>();
     for (int part = 0; part < save.parts().size(); part++) {
       int size = save.parts().get(part).changes().size();
       Receipt.Fault fault = attempt(part, first, 0, size, trials, undo);
       first += size;
-      if (fault == null) {
-        kept.add(save.parts().get(part));
-      } else if (save.separate()) {
+      if (fault != null && save.separate()) {
         faults.add(fault);
-      } else {
+      } else if (fault != null) {
         return decline(fault, List.of());
       }
     }
-    return faults.isEmpty()
-        ? save
-        : new Proposal.Save(save.claim(), kept, true, faults, save.unscreened());
+    return faults.isEmpty() ? save : save.without(faults);
   }
 
   /** Names each record at fault, so that the feed can set them all aside at once. */

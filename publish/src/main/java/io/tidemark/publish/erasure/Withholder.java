@@ -6,6 +6,7 @@ import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
+import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -30,10 +31,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what sources, named writers and {@code write} send again after a restore from bringing
- * erased rows back. A change that is known to be older than its key's erasure does nothing. One
- * that may be is set aside if it has a source, and refused if not. What is {@link Withheld} comes
- * with the seed and never changes. Safe on any thread.
+ * Keeps what sources, writers and {@code write} send again after a restore from bringing erased
+ * rows back. A change that is known to be older than its key's erasure does nothing. One that may
+ * be is set aside if it has a source, and refused if not. What is {@link Withheld} comes with the
+ * seed and never changes. Safe on any thread.
  */
 public final class Withholder {
   private final BuildSite site;
@@ -91,7 +92,9 @@ public final class Withholder {
       case Claim.Numbered claim when !claim.isGenerated() ->
           once(save, read -> filter(save, read, Screen.ofWriter(claim.writer()), claim.seq()));
       case Claim.Marked claim when mayRepeat(claim) && Write.count(save.parts()) > 0 ->
-          once(save, read -> filterLines(save, read, claim.erased()));
+          once(save, read -> filterUndated(save, read, claim.erased()));
+      case Claim.Numbered _ when save.erased() != Erased.SAVE && Write.count(save.parts()) > 0 ->
+          once(save, read -> filterUndated(save, read, save.erased()));
       case Claim.Resolve _ -> {
         save.parts().forEach(replays::check);
         yield save;
@@ -119,24 +122,35 @@ public final class Withholder {
     return read.keys().isEmpty() ? save : judge.apply(read);
   }
 
-  /** A file is cut into other writes each time, so none of its lines can be dated. */
-  private static Proposal filterLines(Proposal.Save save, Known read, Erased erased) {
+  /**
+   * A file is cut into other writes each time, and a program takes a new id, so none of their
+   * changes can be dated.
+   */
+  private static Proposal filterUndated(Proposal.Save save, Known read, Erased erased) {
     KeyHash.Hasher hasher = read.list().hasher();
-    var changes = new ArrayList<>(save.parts().getFirst().changes());
-    for (int i = 0; i < changes.size(); i++) {
-      Change change = changes.get(i);
-      KeyHash key = hasher.of(change.key());
-      boolean harmless =
-          change.op() == Change.Op.DELETE
-              || (change.op() == Change.Op.ERASE && !read.lifted().contains(key));
-      if (read.keys().contains(key) && !harmless) {
-        if (erased == Erased.ASK) {
-          return refused(save, i);
+    var parts = new ArrayList<Write>();
+    var faults = new ArrayList<Receipt.Fault>();
+    for (Write part : save.parts()) {
+      var changes = new ArrayList<>(part.changes());
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = changes.get(i);
+        KeyHash key = hasher.of(change.key());
+        boolean harmless =
+            change.op() == Change.Op.DELETE
+                || (change.op() == Change.Op.ERASE && !read.lifted().contains(key));
+        if (!read.keys().contains(key) || harmless) {
+          continue;
+        } else if (erased == Erased.ASK) {
+          faults.add(Receipt.Fault.keyErased(parts.size(), i));
+          break;
         }
         changes.set(i, nothing(change));
       }
+      parts.add(Write.of(changes));
     }
-    return new Proposal.Save(save.claim(), List.of(Write.of(changes)), false, save.faults());
+    return faults.isEmpty() || save.separate()
+        ? new Proposal.Save(save.claim(), parts, save.separate(), save.faults()).without(faults)
+        : refused(save, faults.getFirst().change());
   }
 
   private static Proposal refused(Proposal.Save save, int change) {

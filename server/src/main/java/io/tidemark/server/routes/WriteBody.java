@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Submission;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
@@ -69,7 +70,7 @@ final class WriteBody {
       throw new FormatException("more than " + Submission.MAX_PARTS + " parts");
     }
     List<Write> parts = submission.parts().stream().map(Write::of).toList();
-    return numbered(submission.writer(), submission.seq(), parts, true);
+    return numbered(submission.writer(), submission.seq(), parts, true, submission.erased());
   }
 
   static Proposal.Save fromBookmarked(byte[] bytes) {
@@ -95,12 +96,12 @@ final class WriteBody {
   }
 
   private static Proposal.Save numbered(
-      String writer, long seq, List<Write> parts, boolean separate) {
+      String writer, long seq, List<Write> parts, boolean separate, Erased erased) {
     if (seq < 1) {
       throw new FormatException("seq counts from 1");
     }
     var claim = new Claim.Numbered(checkedName("writer", writer), seq, Write.fingerprint(parts));
-    return new Proposal.Save(claim, parts, separate, List.of());
+    return new Proposal.Save(claim, parts, separate, List.of(), false, erased);
   }
 
   static String checkedName(String field, String name) {
@@ -169,7 +170,11 @@ final class WriteBody {
       }
     }
     return numbered(
-        names.getOrDefault("writer", ""), number("seq"), List.of(Write.of(changes)), false);
+        names.getOrDefault("writer", ""),
+        number("seq"),
+        List.of(Write.of(changes)),
+        false,
+        Erased.ASK);
   }
 
   private Proposal.Save fromSource() {

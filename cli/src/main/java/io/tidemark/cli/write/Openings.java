@@ -1,0 +1,85 @@
+package io.tidemark.cli.write;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.cli.Failure;
+import io.tidemark.core.Encoder;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the followed files start, by which a copy of one is known under any name, or with none. A
+ * file's first line leads to its follower's {@link Place}. For a copy that is shorter than that, or
+ * older, its prints at 256 bytes, 512 and so on are listed too.
+ */
+final class Openings {
+  private static final long SHORTEST_BYTES = 256;
+
+  /** A script may well send this many lines twice, or fewer. */
+  private static final int COMMAND_LINES = 7;
+
+  private final RunIndex runs;
+  private final Directory directory;
+
+  Openings(RunIndex runs) {
+    this.runs = runs;
+    directory = new Directory("openings/", runs.markers());
+  }
+
+  /** Call it before the bytes between these offsets are saved. */
+  void add(String follower, OpenFeed feed, long from, long to) throws IOException {
+    if (from == 0 && to > 0) {
+      put(key(0, feed.firstLine(to)), follower);
+    }
+    for (long offset = SHORTEST_BYTES; offset <= to; offset *= 2) {
+      if (offset > from && feed.isUnmistakable(offset)) {
+        put(key(offset, feed.print(offset)), "");
+      }
+    }
+  }
+
+  private void put(long key, String word) {
+    directory.put(key, word, there -> !word.equals(there));
+  }
+
+  /**
+   * Throws if the input starts with lines that a follower has saved.
+   *
+   * @param id null for a pipe
+   * @param load whether it is a whole input that is meant once. Any other may start like another
+   *     feed of the same few lines
+   */
+  void requireNoCopy(OpenFeed input, @Nullable FileId id, boolean load) throws IOException {
+    long size = input.size();
+    String follower = directory.get(key(0, input.firstLine(size)));
+    String note = follower == null ? null : runs.markers().apply(follower).read().place();
+    if (note != null && !Bookmark.lastSure(note).isEmpty()) {
+      for (Mark mark : Place.fromNote(Bookmark.lastSure(note)).marks().reversed()) {
+        if (mark.state() != Mark.State.EARLIER
+            && mark.offset() > 0
+            && input.holds(mark)
+            && ((id != null && id.mayBe(mark.file()))
+                || input.isUnmistakable(mark.offset())
+                || (load && mark.telling())
+                || (size == mark.offset() && (load || mark.line() > COMMAND_LINES)))) {
+          throw refusal("the lines up to " + mark.line());
+        }
+      }
+    }
+    long most = Long.highestOneBit(size);
+    if (most >= SHORTEST_BYTES
+        && input.isUnmistakable(most)
+        && directory.get(key(most, input.print(most))) != null) {
+      throw refusal("most of these lines");
+    }
+  }
+
+  private long key(long offset, long hash) {
+    return runs.key(new Encoder().varint(offset).i64(hash).toBytes());
+  }
+
+  private static Failure refusal(String lines) {
+    return new Failure(
+        "nothing was saved: %s are those of a file that `write --follow` has read. If this is a copy of it, let that follower save the rest, or write only the lines that are not saved, with --again. To save all of it, add --again"
+            .formatted(lines));
+  }
+}

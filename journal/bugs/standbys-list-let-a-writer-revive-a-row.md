@@ -10,7 +10,7 @@
 
 A standby of a restored cluster inherited its screens, though named writers start there at 1. After a takeover their new changes to those keys did nothing. They are now refused.
 
-A standby with no table yet may list erasures that it has not copied, so its offsets do not bound them. Sources are then screened as with a list of release 0.2.0. No test covers this.
+A standby with no table yet may list erasures that it has not copied, so its offsets do not bound them. Sources are then screened as with a list of release 0.2.0. `ReloadTest.aStandbyWithNoTable…` shows it, and fails with that rule taken out.
 
 **Test.** `ErasedRestoreTest.aStandbysListLetsNoNamedWriter…` and `aRestoredClustersStandby…`. Both failed before. The case that first showed the bug now holds, as does its control. `aNamedWritersChangeThatMayBeOlder…` wanted the writer's next number to be saved with a restored cluster's list. It now wants a refusal, and the change saved by a `Writer`.
 

@@ -707,6 +707,37 @@ class ReloadTest {
   }
 
   @Test
+  void aStandbyWithNoTableListsErasuresThatItsOffsetsDoNotBound() throws IOException {
+    String erase = "{\"op\": \"erase\", \"key\": \"%s\"}";
+    count(primary, 0);
+    write(primary, 1, erase.formatted("other"));
+    Path backup = dir.resolve("backup");
+    Path list = dir.resolve("list");
+    ok(primary.run("backup", "--to", backup));
+    String log = primary.call(Call.get("/v1/seed")).path("log_id").asString();
+    String other = "00000000-0000-0000-0000-000000000000";
+    link.before(
+        "/v1/erasures",
+        () -> {
+          count(primary, 1);
+          write(primary, 2, erase.formatted("u"));
+          // This ends the follower before its first copy.
+          link.edit(
+              "/v1/status", body -> new String(body, UTF_8).replace(log, other).getBytes(UTF_8));
+        });
+    try (var late = new OneOrigin(dir.resolve("late"));
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      assertThat(late.run("follow", "--from", link.url(), "--until-end").err())
+          .contains("changed its log");
+      ok(late.run("backup", "--to", list, "--only-erasures"));
+      ok(restored.run("restore", "--from", backup, "--erasures", list));
+      count(restored, 1);
+      assertThat(restored.rows()).isEmpty();
+      assertThat(restored.run("set-aside").out()).contains("offset 1  erasure_undated");
+    }
+  }
+
+  @Test
   void anEmptyClusterWaitsForAPrimaryThatIsAway() throws IOException {
     try (var late = new OneOrigin(dir.resolve("late"))) {
       for (int i = 0; i < 3; i++) {

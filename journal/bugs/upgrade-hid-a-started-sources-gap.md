@@ -1,4 +1,4 @@
-# After an upgrade, a table from before a source's start hid its records (open for a table that 0.2.0 had already rolled back)
+# After an upgrade, a table from before a source's start hid its records (open for a table that 0.2.0 itself rolled back)
 
 **Found by:** An independent test of the latest fixes.
 
@@ -14,7 +14,7 @@ Each copy names the first version there that can be such a build: the newest, or
 as 0.2.0 makes a source before it commits. Otherwise no build started it. Following begins only while no version is on its way there, so the first table is no older than any start, unless 0.2.0 has rolled back.
 With a real 0.2.0, a rollback on either side set 100 records aside, and a placed source set none.
 
-**No fix exists** for a table that 0.2.0 had rolled back before it was backed up or first followed. Two real clusters of 0.2.0 started a source at 99 in version 2. One then rolled back, and lacked 100 records. The other published a right build that reset the counter.
+**No fix exists** for 0.2.0's own rollback, in its backup or at a standby that began after the start. Two real clusters of 0.2.0 started a source at 99 in version 2. One then rolled back, and lacked 100 records. The other published a right build that reset the counter.
 Their backups were equal, apart from the log's id, the time and the address. A follower sees that there was a rollback, but not whether any build started a source. Either copy serves just what 0.2.0 served.
 
 **Tried and dropped**, on paper:

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
@@ -14,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds room for one snapshot when the served table has filled the memory cap, or has rotted whole.
+ * Finds room for one snapshot when the served table has filled the memory cap, has lost its log, or
+ * has rotted whole.
  *
  * <p>Such a table can never catch up by itself. If the snapshot fits only in its place, the served
  * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table.
@@ -59,10 +61,21 @@ final class Room {
    * Is asked once the manifest has come. Has the replica woken when the answer may have changed.
    *
    * @param due whether it is this version's turn to be served
+   * @param serving whether the host has been let in
    */
-  Verdict makeFor(boolean due) {
+  Verdict makeFor(boolean due, boolean serving) {
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
+    if (failedBeside && due && hasLostItsLog()) {
+      // The estimate leaves a margin, which a table may have grown into.
+      boolean fits = table.hasRoomInstead(manifest) || snapshot.rowBytes() <= table.rowBytes();
+      if (fits || !serving) {
+        return emptyInTurn(serving ? snapshot.rowBytes() : 0, false);
+      }
+    }
+    if (!table.loaded() || parts.served().foreign()) {
+      return Verdict.GO;
+    }
     if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
       empty(); // It answers no read as it is.
       return Verdict.WAIT;
@@ -90,8 +103,22 @@ final class Room {
       turn = null;
       return Verdict.WAIT;
     }
-    if (turn == null || (turn.isDone() && !shrunk && table.position() != stuckAt)) {
-      turn = awaitTurn(snapshot);
+    return emptyInTurn(snapshot.rowBytes(), shrunk);
+  }
+
+  private boolean hasLostItsLog() {
+    Catalog catalog = parts.feed().catalog();
+    Served served = parts.served();
+    return table.loaded() && catalog != null && (served.foreign() || served.logIsGone(catalog));
+  }
+
+  /**
+   * @param spreadBytes the load over which the fleet's turns are spread
+   * @param evenIfMoving false if a table that has applied changes meanwhile gets another wait
+   */
+  private Verdict emptyInTurn(long spreadBytes, boolean evenIfMoving) {
+    if (turn == null || (turn.isDone() && !evenIfMoving && table.position() != stuckAt)) {
+      turn = awaitTurn(spreadBytes);
     }
     if (turn.isDone()) {
       empty();
@@ -100,11 +127,10 @@ final class Room {
   }
 
   /** Reads go on until the snapshot is on the disk, or the disk has failed to take it. */
-  private CompletableFuture<Void> awaitTurn(Manifest.Table snapshot) {
+  private CompletableFuture<Void> awaitTurn(long spreadBytes) {
     stuckAt = table.position();
     double share = parts.env().random().nextDouble();
-    Duration wait =
-        STUCK.plusMillis((long) (share * snapshot.rowBytes() * 1000 / SPREAD_BYTES_PER_SECOND));
+    Duration wait = STUCK.plusMillis((long) (share * spreadBytes * 1000 / SPREAD_BYTES_PER_SECOND));
     var due =
         download
             .stored()

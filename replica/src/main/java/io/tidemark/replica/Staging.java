@@ -298,7 +298,7 @@ final class Staging {
   }
 
   private boolean hasRoom() {
-    Room.Verdict verdict = sameHistory ? room.makeFor(released) : Room.Verdict.GO;
+    Room.Verdict verdict = room.makeFor(released, admission.serving());
     if (verdict == Room.Verdict.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
     }
@@ -356,7 +356,7 @@ final class Staging {
       if (step.kind() == Step.Kind.DELTA) {
         staged.startOverlaying(chunk);
       } else {
-        staged.startReplacing(chunk);
+        staged.startReplacing(chunk, step.shards()::get);
       }
     }
     if (filling || chunk != null) {

@@ -5,6 +5,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /** One chunk on its way into a stage's shards, a few rows at a time. */
 final class Filling {
@@ -14,6 +15,7 @@ final class Filling {
   private final Shard[] staged;
   private final BitSet replaced;
   private final PreparedChunk prepared;
+  private final IntPredicate wanted;
   private final byte[] bytes;
   private final boolean delta;
   private int number;
@@ -25,12 +27,14 @@ final class Filling {
       Shard[] staged,
       BitSet replaced,
       PreparedChunk prepared,
+      IntPredicate wanted,
       boolean delta) {
     this.engine = engine;
     this.served = served;
     this.staged = staged;
     this.replaced = replaced;
     this.prepared = prepared;
+    this.wanted = wanted;
     this.delta = delta;
     bytes = prepared.rows.array();
     number = prepared.firstShard;
@@ -43,6 +47,10 @@ final class Filling {
     }
     int left = budget;
     while (left > 0 && number < prepared.endShard) {
+      if (!wanted.test(number)) {
+        number++;
+        continue;
+      }
       PreparedChunk.Part part = prepared.part(number);
       if (next == 0 && !(delta && part.entries.isEmpty())) {
         fork(part);

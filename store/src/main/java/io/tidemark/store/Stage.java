@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,12 @@ public final class Stage {
    * that equals the served row costs no memory.
    */
   public void startReplacing(PreparedChunk prepared) {
-    start(prepared, false);
+    startReplacing(prepared, _ -> true);
+  }
+
+  /** The same for some of the chunk's shards. The others need no room. */
+  public void startReplacing(PreparedChunk prepared, IntPredicate wanted) {
+    start(prepared, wanted, false);
     engine.allocator.expect(prepared.forAllShards(prepared.rows.length()));
     formerExcess = formerExcess.plus(prepared.formerExcess);
   }
@@ -100,16 +106,16 @@ public final class Stage {
    */
   public void startOverlaying(PreparedChunk prepared) {
     require(table.loaded() && table.position() >= position, "the table has not reached the delta");
-    start(prepared, true);
+    start(prepared, _ -> true, true);
     overlaid = true;
     engine.allocator.expect(0);
     var chunk = new RowChunk(0, Shards.COUNT, prepared.edits.array(), prepared.edits.length());
     editing = new Editing(engine, served, shards, edits, chunk, table.stepBefore(position));
   }
 
-  private void start(PreparedChunk prepared, boolean delta) {
+  private void start(PreparedChunk prepared, IntPredicate wanted, boolean delta) {
     requireBetweenChunks();
-    filling = new Filling(engine, served, shards, replaced, prepared, delta);
+    filling = new Filling(engine, served, shards, replaced, prepared, wanted, delta);
   }
 
   private void requireBetweenChunks() {

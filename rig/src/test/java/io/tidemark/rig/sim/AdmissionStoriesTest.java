@@ -304,6 +304,77 @@ class AdmissionStoriesTest {
     until(() -> ready() && host().health().position() == fleet.truth().head());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableWhoseLogIsGoneGivesWayToASnapshotThatFitsOnlyInItsPlace(boolean restarted) {
+    loseTheLogWhileRowsChange(200);
+    if (restarted) {
+      host().start();
+    }
+    until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  @Test
+  void aTableWhoseLogIsGoneIsKeptIfNoSnapshotFitsInItsPlace() {
+    loseTheLogWhileRowsChange(400);
+    sim.afterEachEvent(() -> assertThat(ready()).isTrue());
+    until(() -> host().health().reason().contains("memory cap"));
+    sim.runFor(ofSeconds(40));
+  }
+
+  /** The host has 200 large rows, and room for 100 more. So many are written while it is away. */
+  private void loseTheLogWhileRowsChange(int rows) {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 200));
+    restartWithRoomFor(6 << 20);
+    fleet.isolate(List.of(host()));
+    for (int row = 0; row < rows; row++) {
+      fleet.write(List.of(Change.put("large" + row, Map.of("blob", "y".repeat(60_000)))));
+      until(fleet::isIdle);
+    }
+    for (int second = 0; fleet.catalog().logAfter() < fleet.truth().head(); second++) {
+      assertThat(second).isLessThan(30);
+      fleet.cutSnapshot();
+      fleet.dropLog();
+      sim.runFor(ofSeconds(1));
+    }
+    for (Member member : fleet.members()) {
+      if (!member.equals(host())) {
+        member.host.kill();
+        if (member instanceof SimRelay || member instanceof SimSubscriber) {
+          member.wipe();
+        }
+        member.start();
+      }
+    }
+    fleet.healNetwork();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableOfAFormerLogGivesWayToAnAdoptedOneThatFitsOnlyInItsPlace(boolean vetoed) {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 200));
+    restartWithRoomFor(6 << 20);
+    UUID former = host().health().logId();
+    fleet.isolate(List.copyOf(fleet.subscribers()));
+    fleet.recreateLog();
+    until(fleet::isSettled);
+    publish(blobs("other", 200));
+    fleet.healNetwork();
+    fleet.adopt();
+    if (vetoed) {
+      bad.add(2L);
+      until(() -> host().health().reason().contains("vetoed"));
+      assertThat(ready()).isFalse();
+      fleet.publish(blobs("third", 200));
+    }
+    until(() -> ready() && !former.equals(host().health().logId()));
+    until(() -> host().health().state() == LIVE);
+  }
+
   @Test
   void aHostCloseToItsCapStartsAgainAndRepairsRot() {
     start();
@@ -313,6 +384,33 @@ class AdmissionStoriesTest {
     until(() -> host().health().state() == LIVE);
     host().reader().rot("large7");
     until(() -> host().subscription().replica().counts().repairs() == 1);
+  }
+
+  @Test
+  void aRepairNeedsRoomOnlyForItsOwnShards() {
+    checking = false; // Its views would keep replaced rows until they filled the cap.
+    start();
+    fleet.writing(false);
+    List<String> oneChunk =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "row" + i)
+            .filter(key -> Shards.of(key.getBytes(UTF_8)) < 16)
+            .limit(1000)
+            .toList();
+    publish(oneChunk.stream().collect(toMap(key -> key, _ -> Map.of("blob", "x".repeat(1000)))));
+    // The first restart sheds the memory that the refresh left free.
+    restartWithRoomFor(4 << 20);
+    restartWithRoomFor(512 << 10);
+    for (int first = 0; first < oneChunk.size(); first += 50) {
+      fleet.write(
+          oneChunk.subList(first, first + 50).stream()
+              .map(key -> Change.put(key, Map.of("blob", "y".repeat(1000))))
+              .toList());
+      sim.runFor(ofSeconds(1));
+    }
+    host().reader().rot(oneChunk.getFirst());
+    until(() -> host().subscription().replica().counts().repairs() == 1);
+    assertThat(host().health().state()).isEqualTo(LIVE);
   }
 
   @Test

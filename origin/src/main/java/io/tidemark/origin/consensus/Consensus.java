@@ -440,7 +440,7 @@ public final class Consensus {
   }
 
   /** If this member leads, passes that to one of these. Completes within about half a second. */
-  CompletableFuture<Boolean> handOver(Predicate<String> heirs) {
+  public CompletableFuture<Boolean> handOver(Predicate<String> heirs) {
     return replication.raft().handOver(heirs);
   }
 

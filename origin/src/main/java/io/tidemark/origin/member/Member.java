@@ -36,6 +36,7 @@ public final class Member implements Peers.Local {
   private final OriginFeed feed;
   private final Bulk bulk;
   private final OriginTables tables;
+  private final TableChores chores;
   private final ChunkKeeper keeper;
   private volatile @Nullable Catalog followed;
   private volatile boolean complete;
@@ -46,13 +47,15 @@ public final class Member implements Peers.Local {
       ControlState state,
       OriginFeed feed,
       Bulk bulk,
-      OriginTables tables) {
+      OriginTables tables,
+      TableChores chores) {
     this.env = env;
     this.consensus = consensus;
     this.state = state;
     this.feed = feed;
     this.bulk = bulk;
     this.tables = tables;
+    this.chores = chores;
     this.keeper = new ChunkKeeper(env, bulk);
   }
 
@@ -105,6 +108,7 @@ public final class Member implements Peers.Local {
             feed.problem(),
             bulk.problem(),
             tables.problem(),
+            chores.problem(),
             env.network().credentialsProblem())
         .filter(Objects::nonNull)
         .findFirst()

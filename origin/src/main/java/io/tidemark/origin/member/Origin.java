@@ -75,6 +75,7 @@ public final class Origin {
   private final OriginFeed feed;
   private final OriginTables tables;
   private final Consensus consensus;
+  private final TableChores tableChores;
   private final Member member;
   private final FleetWatch watch;
   private final Peers peers;
@@ -109,7 +110,9 @@ public final class Origin {
     chores = new Chores(loops.control, loops.threads);
     opened.push(chores);
 
-    member = new Member(loops.control, consensus, state, feed, bulk, tables);
+    tableChores =
+        new TableChores(loops.control.clock(), self.name(), this::spareBytes, consensus::handOver);
+    member = new Member(loops.control, consensus, state, feed, bulk, tables, tableChores);
     watch =
         new FleetWatch(
             loops.control.clock(), Roster.MAX_NODES, () -> state.control().roster().nodes());
@@ -134,21 +137,33 @@ public final class Origin {
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);
-    consensus.start(name ->
-        Optional.ofNullable(peers.standing(name)).filter(OriginStanding::ready).isPresent());
+    consensus.start(name -> ifReady(name).isPresent());
     var steward =
         new DeciderRunner(
             state, proposer, watch, settings.control, consensus::wallMillis, feed::positionAt);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
-    chores.repeat(OFTEN, "roll back a halted version", asLeader(() -> rollbacks.afterHalt(random)));
     chores.repeat(
-        SELDOM, "cut a fresh snapshot", asLeader(() -> cutter.cutIfDue(consensus.wallMillis())));
+        OFTEN,
+        "roll back a halted version",
+        tableChores.rollback(asLeader(() -> rollbacks.afterHalt(random))));
+    chores.repeat(
+        SELDOM,
+        "cut a fresh snapshot",
+        tableChores.snapshot(asLeader(() -> cutter.cutIfDue(consensus.wallMillis()))));
     chores.every(
         Duration.ofMinutes(1),
         "prune reports",
         () -> watch.prune(state.control().roster().nodes().keySet()));
+  }
+
+  private Optional<OriginStanding> ifReady(String origin) {
+    return Optional.ofNullable(peers.standing(origin)).filter(OriginStanding::ready);
+  }
+
+  private long spareBytes(String origin) {
+    return ifReady(origin).map(OriginStanding::spareBytes).orElse(Long.MIN_VALUE);
   }
 
   private void listenToFeed() {

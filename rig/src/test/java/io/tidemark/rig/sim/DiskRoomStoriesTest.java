@@ -70,6 +70,24 @@ class DiskRoomStoriesTest {
   }
 
   @Test
+  void aLeaderWithoutRoomForASnapshotMakesWayForOneThatCutsIt() {
+    fleet.retainLogFor(ofSeconds(20));
+    fleet.start();
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+    publishSixMegabytes();
+    Catalog.Transfer before = snapshot();
+    OriginHost leader =
+        fleet.origins().stream()
+            .filter(origin -> origin.life().origin().consensus().isLeader())
+            .findFirst()
+            .orElseThrow();
+    SimDisk disk = leader.host.disk();
+    disk.capacity(disk.usedBytes() + (5 << 20));
+
+    sim.runUntil(() -> snapshot().position() > before.position(), ofSeconds(40));
+  }
+
+  @Test
   void aSnapshotThatWouldFillAMajoritysDisksIsCutOnlyOnceThereIsRoom() {
     fleet.start();
     sim.runUntil(fleet::isSettled, ofSeconds(60));

@@ -7,12 +7,16 @@ and refusing that shard 90 s later.
 
 **Cause:** A repair reads the origins' snapshot of the served version, and they keep none of a retired one.
 
-**Fix:** With no snapshot that it may load, the host repairs the shards from its own checkpoint and the log since. The result must
-have the digest that the table has kept.
+**Fix:** With no snapshot that it may load, the host repairs the shards from its own checkpoint and the log since. The checkpoint's chunks and the log's chain are checked.
+The origins state no digest for that version, so none is required of the result.
 
 **Test:** `AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersionRepairsRotFromItsCheckpoint`.
 
 **Cost:** None. A host with no checkpoint of that version still refuses those shards until a version that it accepts comes.
 
 **Still open:** `AdmissionStoriesTest.aHostOnARetiredVersionRepairsRotThough…` shows that with a broken disk, and is expected to fail. No copy of those rows is then left to repair from, and the host refuses them.
-Not tried: in the minutes between a delta and its checkpoint, the older checkpoint and the delta could serve, as they do for a restart.
+
+**Tried and dropped:** Between a delta and its checkpoint, repairing from the older checkpoint, with each delta replayed as changes at its position. It took about 160 lines.
+That is a second way to apply a delta, so its result had to match the digest that the table has kept. In the simulator, under writes, it repaired seven rotted rows, and was refused for good at the eighth.
+With the comparison taken out it repaired 15 and no read was wrong, so it seems that the kept digest was lost, as when a change meets a rotted row. But nothing would then check that second way.
+It also could not use a checkpoint that is later than the delta's position. A restart rebuilds the version by the usual way, which `onARetiredVersionARestartMendsRot…` now shows.

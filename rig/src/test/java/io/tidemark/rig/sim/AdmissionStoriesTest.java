@@ -128,6 +128,29 @@ class AdmissionStoriesTest {
     assertThat(host().health().version()).isEqualTo(kept);
   }
 
+  @Test
+  void onARetiredVersionARestartMendsRotFromAnOlderCheckpointAndTheDeltaSince() {
+    start();
+    fleet.refresh(0.3, true);
+    until(fleet::isSettled);
+    host().host.disk().full(true);
+    fleet.isolate(List.of(host()));
+    bad.add(3L);
+    refresh();
+    fleet.healNetwork();
+    until(() -> host().health().reason().contains("vetoed"));
+    until(() -> host().health().reason().contains("could not write a checkpoint"));
+    var rows = fleet.truth().rows(2);
+    var keys = rows.keySet().stream().filter(key -> rows.get(key).size() > 1).toList();
+    host().reader().rot(keys.getLast());
+    until(() -> host().health().state() == DIVERGED);
+
+    host().host.disk().full(false);
+    host().start();
+    until(() -> ready() && host().health().state() == LIVE);
+    assertThat(host().health().version()).isEqualTo(2);
+  }
+
   /** With so little log between them that the deltas are the cheaper way. */
   private void restartAfterTwoNights() {
     fleet.writing(false);

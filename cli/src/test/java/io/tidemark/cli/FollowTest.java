@@ -50,7 +50,8 @@ class FollowTest {
   @Test
   void aStandbyTakesEachChangeOnceAndEachTableOnlyWhenAsked() throws IOException {
     try (var primary = new OneOrigin(Files.createDirectory(dir.resolve("a")), TABLE);
-        var standby = new OneOrigin(dir.resolve("b"))) {
+        var standby = new OneOrigin(dir.resolve("b"));
+        var _ = new FollowerStandIn(standby)) {
       Object[] follow = {"follow", "--from", primary.url(), "--until-end"};
       count(primary, 0);
       tag(primary, 1);
@@ -90,7 +91,8 @@ class FollowTest {
   @Test
   void replayedRecordsAndReusedOffsetsAreEachAppliedOnce() throws IOException {
     try (var primary = new OneOrigin(Files.createDirectory(dir.resolve("a")), TABLE);
-        var standby = new OneOrigin(dir.resolve("b"))) {
+        var standby = new OneOrigin(dir.resolve("b"));
+        var _ = new FollowerStandIn(standby)) {
       Object[] follow = {"follow", "--from", primary.url(), "--until-end"};
       tag(primary, 1);
       primary.write(
@@ -137,7 +139,8 @@ class FollowTest {
   @Test
   void aRecordThatBothClustersSetAsideIsReplayedOnce() throws IOException {
     try (var primary = new OneOrigin(Files.createDirectory(dir.resolve("a")), TABLE);
-        var standby = new OneOrigin(dir.resolve("b"))) {
+        var standby = new OneOrigin(dir.resolve("b"));
+        var _ = new FollowerStandIn(standby)) {
       Object[] follow = {"follow", "--from", primary.url(), "--until-end"};
       tag(primary, 1);
       count(primary, 0);
@@ -162,7 +165,8 @@ class FollowTest {
   @Test
   void aReloadBesideAConnectorThatIsAheadStopsAtLostOffsets() throws IOException {
     try (var primary = new OneOrigin(Files.createDirectory(dir.resolve("a")), TABLE);
-        var standby = new OneOrigin(dir.resolve("b"))) {
+        var standby = new OneOrigin(dir.resolve("b"));
+        var _ = new FollowerStandIn(standby)) {
       Object[] reload = {"follow", "--from", primary.url(), "--until-end", "--reload"};
       tag(primary, 1);
       assertLevel(standby, reload);

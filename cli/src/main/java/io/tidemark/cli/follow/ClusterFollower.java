@@ -53,6 +53,7 @@ final class ClusterFollower {
   private final Options options;
   private final Consumer<String> progress;
   private final Tables tables;
+  private final LevelWord word;
   private final UUID log;
   private volatile @Nullable Place reached;
   private @Nullable Copier copier;
@@ -73,6 +74,7 @@ final class ClusterFollower {
     this.options = options;
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
+    word = new LevelWord(upstream, origins);
     log = begin();
   }
 
@@ -202,6 +204,7 @@ final class ClusterFollower {
     if (copier == null) {
       copier = new Copier(upstream, origins, savedPlace(), offsets().keySet(), options);
     }
+    word.begin();
     OptionalLong end = copier.bookmarks().ask(log);
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
@@ -218,6 +221,7 @@ final class ClusterFollower {
       beginReload(copier, taken);
     } else {
       copier.copy(look, end.orElse(look.head()), reloading != null && reloadingByOffsets);
+      word.give(look, copier.place().position());
     }
     sentBack = List.of();
     reached = copier.place();

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -14,6 +15,7 @@ import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.Ledger;
+import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
@@ -60,6 +62,9 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
       new ConcurrentSkipListMap<>();
   private volatile @Nullable Seed seed;
   private volatile Summary summary = new Summary(-1, null, 0, 0, List.of(), List.of());
+
+  /** The latest time on this member's clock as of which a followed cluster's log is copied. */
+  private volatile long copiedNanos = Long.MIN_VALUE;
 
   /** Whether the entry being applied holds a tick of this member's own. */
   private boolean ticked;
@@ -119,7 +124,9 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   }
 
   private static boolean onlyTellsTime(Proposal proposal) {
-    return proposal instanceof Proposal.Beat || proposal instanceof Proposal.Proof;
+    return proposal instanceof Proposal.Beat
+        || proposal instanceof Proposal.Proof
+        || proposal instanceof Proposal.Level;
   }
 
   /** How far the log has come; null until this member has seen the head, as a replay is behind. */
@@ -188,6 +195,17 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   @Override
   public void agreed(StateDigest digest) {
     feed.agreed(digest);
+  }
+
+  @Override
+  public void copied(Moment moment) {
+    copiedNanos = Math.max(copiedNanos, moment.readings().getOrDefault(clockId, Long.MIN_VALUE));
+  }
+
+  @Override
+  public boolean isCopyBehind(long nanos) {
+    return copiedNanos < nanos
+        && feeds().stream().map(Feeds.Feed::name).anyMatch(Copy.SOURCE::equals);
   }
 
   /**

@@ -96,6 +96,11 @@ public final class Proofs {
     return submit.apply(new Proposal.Proof(feed, newSources, clocks.extended(moment)));
   }
 
+  /** See {@link Proposal.Level}. */
+  public CompletableFuture<Outcome> level(long through, Moment moment) {
+    return submit.apply(new Proposal.Level(through, clocks.extended(moment)));
+  }
+
   /**
    * Restates each proof for the members that have started since. Without this, restarting one
    * origin while a feed is down would turn a known lag into an unknown one.

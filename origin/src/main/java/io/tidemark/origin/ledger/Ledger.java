@@ -42,6 +42,9 @@ public final class Ledger {
     void tick(Proposal.Beat beat, Tick tick);
 
     void agreed(StateDigest digest);
+
+    /** The log holds all that the followed cluster had saved at this moment. */
+    default void copied(Moment moment) {}
   }
 
   private final ReplicatedState control;
@@ -157,6 +160,7 @@ public final class Ledger {
             case Proposal.Sow sow -> sow(sow);
             case Proposal.FinishSeed finish -> finishSeed(finish.id());
             case Proposal.Proof proof -> prove(proof);
+            case Proposal.Level level -> level(level);
             case Proposal.Beat beat -> beat(beat);
             case Proposal.OpenWriter open ->
                 new Outcome.Answered(
@@ -271,6 +275,13 @@ public final class Ledger {
     }
     proof.newSources().stream().filter(sources::has).forEach(herald::described);
     return Objects.requireNonNullElse(refusal, new Outcome.Answered(index, new byte[0]));
+  }
+
+  private Outcome level(Proposal.Level level) {
+    if (sources.offset(Copy.SOURCE) >= level.through()) {
+      output.copied(level.moment());
+    }
+    return new Outcome.Answered(index, new byte[0]);
   }
 
   /** An earlier release's batches state no feeds. */

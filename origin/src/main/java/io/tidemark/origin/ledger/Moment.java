@@ -31,6 +31,13 @@ public record Moment(Map<Long, Long> readings) {
     return new Moment(Collections.unmodifiableMap(merged));
   }
 
+  /** The moment this long before. */
+  public Moment before(long nanos) {
+    var earlier = new LinkedHashMap<>(readings);
+    earlier.replaceAll((_, reading) -> reading - nanos);
+    return new Moment(Collections.unmodifiableMap(earlier));
+  }
+
   void encode(Encoder out) {
     out.list(readings.entrySet(), (each, to) -> to.i64(each.getKey()).i64(each.getValue()));
   }

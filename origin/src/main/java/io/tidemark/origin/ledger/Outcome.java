@@ -37,7 +37,8 @@ public sealed interface Outcome {
     ALREADY_BUILT(409),
     TICKET_ENDED(409),
     KEY_ERASED(409),
-    FOLLOWED_TWICE(409);
+    FOLLOWED_TWICE(409),
+    COPY_BEHIND(429);
 
     private final int status;
 

@@ -104,6 +104,12 @@ public sealed interface Proposal {
    */
   record Proof(String feed, List<String> newSources, Moment moment) implements Proposal {}
 
+  /**
+   * A follower's word that at a moment the followed log had nothing past this position. Unlike its
+   * proof, it says nothing of that cluster's feeds or table. It changes no state.
+   */
+  record Level(long through, Moment moment) implements Proposal {}
+
   /** Stops expecting writes from a source or a feed, until its next one. */
   record Retire(String source) implements Proposal {}
 
@@ -184,6 +190,7 @@ public sealed interface Proposal {
         out.u8(20).string(p.feed).list(p.newSources, (name, to) -> to.string(name));
         p.moment.encode(out);
       }
+      case Level p -> p.moment.encode(out.u8(21).varint(p.through));
       case Retire p -> out.u8(5).string(p.source);
       case Redact p -> out.u8(70).list(p.ids, (id, to) -> to.varint(id));
       case OnlyErasures p -> out.u8(71).varint(p.after).varint(p.through);
@@ -222,6 +229,7 @@ public sealed interface Proposal {
       case 32 -> new Sow(in.string(), in.uuid(), Cursors.decode(in), in.varint());
       case 31 -> new FinishSeed(in.string());
       case 20 -> new Proof(in.string(), in.list(Decoder::string), Moment.decode(in));
+      case 21 -> new Level(in.varint(), Moment.decode(in));
       default -> throw new MalformedException("unknown kind of proposal");
     };
   }

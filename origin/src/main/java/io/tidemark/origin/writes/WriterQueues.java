@@ -92,6 +92,11 @@ public final class WriterQueues {
           Reason.BUSY,
           "this writer's earlier changes are still being applied; send the same write again");
 
+  private static final Outcome.Refused COPY_BEHIND =
+      new Outcome.Refused(
+          Reason.COPY_BEHIND,
+          "this cluster follows another, whose earlier writes must come first, and `tidemark follow` is stopped or behind; send the same write again. To stop following, run `tidemark sources retire tidemark.followed`");
+
   /** Comes back from the ledger only for a claim that it would have taken. */
   private static final Outcome.Refused IN_TURN = new Outcome.Refused(Reason.BUSY, "it is in turn");
 
@@ -107,6 +112,11 @@ public final class WriterQueues {
 
     /** Whether {@link #isSpent} may wait for a large entry, which a caller's thread must not. */
     default boolean isBusy() {
+      return false;
+    }
+
+    /** Whether the log follows another, and may lack what that one had saved at this time. */
+    default boolean isCopyBehind(long nanos) {
       return false;
     }
 
@@ -319,12 +329,12 @@ public final class WriterQueues {
     }
     recent.headIs(applied.head());
     Outcome.Refused refusal = applied.isSpent(claim) ? Router.BUSY : lackOfDisk(first.save);
-    if (refusal == null && isAhead(queue)) {
-      if (clock.nanos() - first.atNanos < PATIENCE.toNanos()) {
+    if (refusal == null) {
+      refusal = wouldOvertakeCopy(first) ? COPY_BEHIND : isAhead(queue) ? OWN_BACKLOG : null;
+      if (refusal != null && clock.nanos() - first.atNanos < PATIENCE.toNanos()) {
         lookAgain(queue);
         return false;
       }
-      refusal = OWN_BACKLOG;
     }
     if (refusal != null) {
       decline(take(queue), refusal);
@@ -396,6 +406,17 @@ public final class WriterQueues {
             "no majority of origins has room: the disk is nearly full at "
                 + members
                 + "; free some of it, then send the same write again");
+  }
+
+  /**
+   * A followed cluster may have acknowledged a write before this one was sent. Copied later, it
+   * would undo this one. The ledger itself refuses a replay while it follows.
+   */
+  private boolean wouldOvertakeCopy(Waiting write) {
+    Claim claim = write.save.claim();
+    return !(claim instanceof Claim.Copied || claim instanceof Claim.Resolve)
+        && applied.isCopyBehind(write.atNanos)
+        && Write.count(write.save.parts()) > 0;
   }
 
   private boolean isAhead(Queue queue) {

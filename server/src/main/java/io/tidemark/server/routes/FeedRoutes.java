@@ -1,5 +1,7 @@
 package io.tidemark.server.routes;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Tick;
 import io.tidemark.formats.ChangeJson;
@@ -39,6 +41,7 @@ public record FeedRoutes(Consensus member) {
         Permission.WRITE,
         _ -> Response.json(Json.object("token", proofs().now().token())));
     server.post("/v1/feeds/proof", Permission.WRITE, this::proof);
+    server.post("/v1/copies/level", Permission.WRITE, this::level);
     server.get("/v1/feeds", Permission.OBSERVE, _ -> list());
   }
 
@@ -83,6 +86,20 @@ public record FeedRoutes(Consensus member) {
     var all = new HashSet<>(declared);
     all.addAll(added);
     return Response.json(Json.object("proved", proved != null, "offsets", proofs.offsets(all)));
+  }
+
+  /** A follower's word, which holds as of {@code lag_ms} before its token. */
+  private Response level(Request request) throws Exception {
+    long lagMillis = request.queryLong("lag_ms");
+    if (lagMillis < 0 || lagMillis > Integer.MAX_VALUE) {
+      throw new FormatException("lag_ms is out of range");
+    }
+    Moment moment = moment(request.requiredQuery("token")).before(MILLISECONDS.toNanos(lagMillis));
+    if (proofs().level(request.queryLong("through"), moment).get()
+        instanceof Outcome.Refused refused) {
+      throw WriteRoutes.error(refused);
+    }
+    return Response.json(Json.object());
   }
 
   /** Otherwise two provers, each with half of the sources, would each hide the other's lag. */

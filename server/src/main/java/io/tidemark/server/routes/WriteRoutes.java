@@ -348,7 +348,7 @@ public final class WriteRoutes {
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE, KEY_ERASED ->
           withFaults(error.with("change", refused.number()), refused.faults());
-      case BUSY, TABLE_BEHIND, DISK_FULL, SEEDING -> error.header("Retry-After", "1");
+      case BUSY, TABLE_BEHIND, COPY_BEHIND, DISK_FULL, SEEDING -> error.header("Retry-After", "1");
       case WRONG_IDENTITY,
           NO_SUCH_SOURCE,
           NOT_EMPTY,

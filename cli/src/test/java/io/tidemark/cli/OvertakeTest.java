@@ -1,0 +1,138 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write that is sent to a standby comes after all that its primary had saved before. */
+class OvertakeTest {
+  private static final String TABLE = "{\"key\":\"kept\",\"tags\":{\"n\":\"1\"}}";
+  private static final String TAG =
+      "\"op\": \"set_tags\", \"key\": \"u\", \"tags\": {\"a\": \"b\"}";
+  private static final String ERASE = "\"op\": \"erase\", \"key\": \"u\"";
+
+  @TempDir Path dir;
+  OneOrigin primary;
+  OneOrigin standby;
+  final List<Thread> followers = new ArrayList<>();
+
+  @BeforeEach
+  void start() throws IOException {
+    primary = new OneOrigin(dir, TABLE);
+    standby = new OneOrigin(dir.resolve("standby"));
+    copy(primary, standby);
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    stopFollowers();
+    standby.close();
+    primary.close();
+  }
+
+  private static void copy(OneOrigin from, OneOrigin to) {
+    Outcome outcome = to.run("follow", "--from", from.url(), "--until-end");
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+  }
+
+  private void follow(OneOrigin from, OneOrigin to) {
+    followers.add(Thread.ofPlatform().start(() -> to.run("follow", "--from", from.url())));
+  }
+
+  private void stopFollowers() throws InterruptedException {
+    for (Thread follower : followers) {
+      follower.interrupt();
+      follower.join();
+    }
+  }
+
+  private static Call post(String json) {
+    return Call.post("/v1/changes").json(json.getBytes(UTF_8)).retryFor(Duration.ofMinutes(1));
+  }
+
+  private static Call written(int seq, String change) {
+    return post("{\"writer\": \"w\", \"seq\": %d, \"changes\": [{%s}]}".formatted(seq, change));
+  }
+
+  private static Call fed(int offset, String change) {
+    return post(
+        "{\"source\": \"t-0\", \"after\": %d, \"through\": %d, \"changes\": [{%s, \"offset\": %2$d}]}"
+            .formatted(offset - 1, offset, change));
+  }
+
+  private static void assertHeldBack(OneOrigin origin, Call write) {
+    assertThatThrownBy(() -> origin.call(write.retryFor(Duration.ZERO)))
+        .hasMessageContaining("whose earlier writes must come first");
+  }
+
+  @Test
+  void anOlderCopiedWriteDoesNotBringAnErasedRowBack() {
+    primary.call(written(1, TAG));
+    assertHeldBack(standby, fed(0, ERASE));
+    follow(primary, standby);
+    standby.call(fed(0, ERASE));
+    primary.call(fed(0, ERASE));
+    copy(primary, standby);
+    assertThat(standby.rows()).containsExactly(TABLE);
+  }
+
+  @Test
+  void anOlderCopiedErasureDoesNotWipeANewerWrite() {
+    primary.call(fed(0, ERASE));
+    assertHeldBack(standby, written(1, TAG));
+    follow(primary, standby);
+    standby.call(written(1, TAG));
+    copy(primary, standby);
+    assertThat(standby.rows()).hasSize(2);
+  }
+
+  @Test
+  void aRunningFollowerIsNotOvertakenThoughThePrimarysConnectorIsDead() {
+    String feed = "{\"feed\": \"t\", \"ends\": {\"t-0\": -1}}";
+    primary.call(Call.post("/v1/feeds/proof").json(feed.getBytes(UTF_8)));
+    follow(primary, standby);
+    for (int i = 0; i < 10; i++) {
+      primary.call(written(i + 1, TAG));
+      standby.call(fed(i, ERASE));
+    }
+    copy(primary, standby);
+    assertThat(
+            standby.log().stream().map(change -> change.path("op").asString()).toList().toString())
+        .isEqualTo("[" + "set_tags, erase, ".repeat(9) + "set_tags, erase]");
+  }
+
+  @Test
+  void aTakeoverEndsTheWait() {
+    assertHeldBack(standby, written(1, TAG));
+    assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
+    standby.call(written(1, TAG));
+    assertThat(standby.rows()).hasSize(2);
+  }
+
+  @Test
+  void aStandbyOfAStandbyWaitsForBothFollowers() throws Exception {
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      copy(standby, third);
+      follow(standby, third);
+      primary.call(written(1, TAG));
+      assertHeldBack(third, fed(0, ERASE));
+      follow(primary, standby);
+      third.call(fed(0, ERASE));
+      stopFollowers();
+      copy(standby, third);
+      assertThat(third.log()).hasSize(2);
+      assertThat(third.rows()).containsExactly(TABLE);
+    }
+  }
+}

@@ -7,12 +7,15 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A standby beside a primary. The audit's {@code side-by-side} follows the last release. */
@@ -185,6 +188,18 @@ class FollowTest {
       assertThat(standby.rows()).isEqualTo(rows(16, 1));
       assertThat(standby.call(Call.get("/v1/cuts")).toString()).doesNotContain("cut-follow");
       assertThat(primary.call(Call.get("/v1/cuts")).toString()).doesNotContain("cut-follow");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aFollowerThatIsToEndGivesUpOnAnAddressThatNeverAnswers() throws IOException {
+    try (var standby = new OneOrigin(dir);
+        var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String url = "http://127.0.0.1:" + silent.getLocalPort();
+      Outcome outcome = standby.run("follow", "--from", url, "--until-end");
+      assertThat(outcome.code()).isNotZero();
+      assertThat(outcome.err()).contains(url).doesNotContain("retrying");
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.feed.Prover;
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
@@ -81,6 +82,10 @@ public final class FollowCommand extends Action {
         fromCredentials == null ? cluster.credentials() : Credentials.load(fromCredentials);
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
+      if (untilEnd || erasuresBack) {
+        // A follower waits out any failure, and at a wrong address a script would never go on.
+        List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
+      }
       var options =
           new ClusterFollower.Options(reload, splitWrites, dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);

@@ -43,6 +43,7 @@ class ReloadTest {
   OneOrigin primary;
   OneOrigin standby;
   HttpProxy link;
+  FollowerStandIn standIn;
 
   private static String row(String build, int n) {
     return "{\"key\":\"u\",\"tags\":{\"build\":\"%s\",\"n\":\"%d\"}}".formatted(build, n);
@@ -81,12 +82,14 @@ class ReloadTest {
   void start() throws IOException {
     primary = new OneOrigin(dir, row("good", 0));
     standby = new OneOrigin(dir.resolve("standby"));
+    standIn = new FollowerStandIn(standby);
     link = new HttpProxy(primary.url());
     ok(reload(link.url()));
   }
 
   @AfterEach
   void stop() {
+    standIn.close();
     link.close();
     standby.close();
     primary.close();

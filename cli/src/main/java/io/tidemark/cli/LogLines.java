@@ -16,6 +16,7 @@ import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMarkerFactory;
 import org.slf4j.helpers.LegacyAbstractLogger;
 import org.slf4j.helpers.MessageFormatter;
+import org.slf4j.helpers.NOPLogger;
 import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
@@ -27,6 +28,11 @@ import org.slf4j.spi.SLF4JServiceProvider;
 public final class LogLines implements SLF4JServiceProvider {
   private static final int MOST_QUEUED_CHARS = 1 << 20;
   private static final Duration FLUSH_LIMIT = Duration.ofSeconds(1);
+
+  /** Its only error is a deserializer's refusal, which is how the connector ends a full poll. */
+  private static final String UNPACKER =
+      "org.apache.kafka.clients.consumer.internals.CompletedFetch";
+
   private static volatile @Nullable LogQueue queue;
 
   private final Level level =
@@ -93,7 +99,10 @@ public final class LogLines implements SLF4JServiceProvider {
 
   @Override
   public ILoggerFactory getLoggerFactory() {
-    return name -> new Source(name, level.toInt() + 10 * levelsLess(name));
+    return name ->
+        name.equals(UNPACKER)
+            ? NOPLogger.NOP_LOGGER
+            : new Source(name, level.toInt() + 10 * levelsLess(name));
   }
 
   private static int levelsLess(String logger) {

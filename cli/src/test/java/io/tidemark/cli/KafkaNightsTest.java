@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -59,7 +61,10 @@ class KafkaNightsTest {
     admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrapServers()));
     // Broker 0 never stops, so the groups always have their coordinator.
     admin
-        .createTopics(List.of(new NewTopic("__consumer_offsets", Map.of(0, List.of(0)))))
+        .createTopics(
+            List.of(
+                new NewTopic("__consumer_offsets", Map.of(0, List.of(0))),
+                new NewTopic("__transaction_state", Map.of(0, List.of(0)))))
         .all()
         .get();
   }
@@ -200,6 +205,53 @@ class KafkaNightsTest {
 
     assertThat(ingest("--until-end").code()).isZero();
     assertThat(increments()).containsExactly(11L, 12L);
+  }
+
+  @Test
+  void aStampAtATransactionsMarkerHasTheEpochOfThatMarker() throws Exception {
+    create("markers", Map.of(0, List.of(1, 2)));
+    try (var producer = transactional()) {
+      inTransaction(producer, 0, 1, 5, "");
+      producer.commitTransaction();
+      inTransaction(producer, 0, 90, 90, "");
+      stop(1);
+      producer.abortTransaction();
+      start(1);
+      patiently().until(() -> partition(0).isr().size() == 2);
+      stop(2);
+      inTransaction(producer, 0, 6, 10, "");
+      producer.commitTransaction();
+    }
+    assertThat(ingest("--until-end").code()).isZero();
+
+    // The first epoch ends with a marker and an aborted record, and the second has only a marker.
+    assertThat(source(0).path("mark").asString()).matches("0@0,[0-9]+@7,[0-9]+@8");
+    assertThat(publishRead(5, epochAt(8), sum(1, 5)).err()).contains("has lost the record");
+    Outcome right = publishRead(5, epochAt(4), sum(1, 5));
+    assertThat(right.code()).as(right.err()).isZero();
+    assertThat(origin.rows().toString()).contains("\"" + sum(1, 10) + "\"");
+  }
+
+  private KafkaProducer<String, String> transactional() {
+    var text = new StringSerializer();
+    var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka.bootstrapServers(), "transactional.id", topic),
+            text,
+            text);
+    producer.initTransactions();
+    return producer;
+  }
+
+  /** Leaves the transaction open. */
+  private void inTransaction(
+      KafkaProducer<String, String> producer, int partition, int from, int through, String pad) {
+    producer.beginTransaction();
+    for (int by = from; by <= through; by++) {
+      producer.send(
+          new ProducerRecord<>(topic, partition, null, WithKafka.increment("k", "n", by) + pad));
+    }
+    producer.flush();
   }
 
   private int epochAt(long offset) {
@@ -414,6 +466,35 @@ class KafkaNightsTest {
       limitFetches(null);
     }
     assertThat(log()).content().contains("is throttled").containsOnlyOnce("Now reading");
+  }
+
+  @Test
+  void aThrottledConnectorWorksOffTransactionsInManyPartitions() throws Exception {
+    int partitions = 24;
+    create(
+        "metered",
+        IntStream.range(0, partitions).boxed().collect(Collectors.toMap(n -> n, _ -> List.of(0))));
+    int last = 0;
+    try (var producer = transactional()) {
+      for (int round = 0; round < 4; round++) {
+        for (int partition = 0; partition < partitions; partition++) {
+          last++;
+          inTransaction(producer, partition, last, last, " ".repeat(25_000));
+          producer.commitTransaction();
+        }
+      }
+    }
+    List<Long> all = upTo(last);
+    limitFetches(100_000.0);
+    try {
+      connect(origin.url());
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .untilAsserted(() -> assertThat(increments()).containsExactlyInAnyOrderElementsOf(all));
+    } finally {
+      limitFetches(null);
+    }
+    assertThat(log()).content().doesNotContain("retrying");
   }
 
   private static void limitFetches(Double bytesPerSecond) throws Exception {

@@ -52,7 +52,7 @@ final class Launcher {
   }
 
   /** Runs a command as a process of its own. */
-  static Process launch(List<String> arguments, Path log) throws IOException {
+  static Process launch(List<String> arguments, Path log, String... flags) throws IOException {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
         new ArrayList<>(
@@ -61,8 +61,9 @@ final class Launcher {
                 "-XX:TieredStopAtLevel=1",
                 "-Xmx256m",
                 "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
+                System.getProperty("java.class.path")));
+    command.addAll(List.of(flags));
+    command.add(Main.class.getName());
     command.addAll(arguments);
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

@@ -35,10 +35,23 @@ final class Brokers implements AutoCloseable {
   private static final int IN_FLIGHT = 100;
   private static final long TURN_MILLIS = 50;
 
-  private record Question(
-      Node broker,
-      AbstractRequest.Builder<?> request,
-      CompletableFuture<AbstractResponse> answer) {}
+  private static final class Question {
+    final Node broker;
+    final AbstractRequest.Builder<?> request;
+    final CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
+    long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LIMIT_MILLIS);
+    boolean sent;
+
+    Question(Node broker, AbstractRequest.Builder<?> request) {
+      this.broker = broker;
+      this.request = request;
+    }
+
+    void giveUp() {
+      answer.completeExceptionally(
+          new TimeoutException("no answer from Kafka's broker " + broker.id()));
+    }
+  }
 
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
@@ -73,31 +86,44 @@ final class Brokers implements AutoCloseable {
 
   /** The future always completes, and what depends on it must not block. */
   <T> CompletableFuture<T> ask(Node broker, AbstractRequest.Builder<?> request, Class<T> type) {
-    var answer = new CompletableFuture<AbstractResponse>();
-    asked.add(new Question(broker, request, answer));
-    client.wakeup();
-    return answer
-        .orTimeout(LIMIT_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(failure ->
-            CompletableFuture.failedFuture(
-                failure instanceof java.util.concurrent.TimeoutException
-                    ? new TimeoutException("no answer from Kafka's broker " + broker.id())
-                    : failure))
-        .thenApply(type::cast);
+    var question = new Question(broker, request);
+    asked.add(question);
+    if (closed) {
+      question.giveUp();
+    } else {
+      client.wakeup();
+    }
+    return question.answer.thenApply(type::cast);
   }
 
   private void run() {
     try (metrics;
         client) {
       while (!closed) {
-        asked.removeIf(question -> question.answer.isDone() || send(question));
+        asked.forEach(this::tend);
+        asked.removeIf(question -> question.answer.isDone());
         client.poll(TURN_MILLIS, Time.SYSTEM.milliseconds());
       }
+    } finally {
+      closed = true;
+      asked.forEach(Question::giveUp);
     }
   }
 
-  /** Returns false while the question must wait for its connection. */
-  private boolean send(Question question) {
+  /** A broker that enforces a quota has said how long it will be silent, so that is no failure. */
+  private void tend(Question question) {
+    long nowNanos = System.nanoTime();
+    if (client.throttleDelayMs(question.broker, Time.SYSTEM.milliseconds()) > 0) {
+      question.dueNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(LIMIT_MILLIS);
+    } else if (nowNanos - question.dueNanos > 0) {
+      question.giveUp();
+    } else if (!question.sent) {
+      send(question);
+    }
+  }
+
+  /** Does nothing while the question must wait for its connection. */
+  private void send(Question question) {
     Node broker = question.broker;
     Node before = dialled.put(broker.id(), broker);
     if (before != null && !before.equals(broker)) {
@@ -114,9 +140,10 @@ final class Brokers implements AutoCloseable {
               LIMIT_MILLIS,
               response -> settle(question, response)),
           now);
-      return true;
+      question.sent = true;
+    } else if (client.connectionFailed(broker)) {
+      question.answer.completeExceptionally(lost(broker));
     }
-    return client.connectionFailed(broker) && question.answer.completeExceptionally(lost(broker));
   }
 
   private void settle(Question question, ClientResponse response) {

@@ -11,12 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.errors.DisconnectException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -81,8 +84,7 @@ final class ClientSetup {
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
     // A killed connector's partitions wait this long, and Kafka's default is 45 s. Under the
     // consumer protocol the broker decides, and the client refuses these.
-    String protocol = properties.getProperty(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "");
-    if (!protocol.strip().equalsIgnoreCase("consumer")) {
+    if (isClassic(properties)) {
       properties.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "6000");
       properties.putIfAbsent(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, "1000");
     }
@@ -98,6 +100,30 @@ final class ClientSetup {
     // With a rack it would read a follower, which may have compacted more than the leader has.
     properties.remove(ConsumerConfig.CLIENT_RACK_CONFIG);
     return properties;
+  }
+
+  /** Whether one of the group's members assigns the partitions, and not the broker. */
+  static boolean isClassic(Properties properties) {
+    String protocol = properties.getProperty(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "");
+    return !protocol.strip().equalsIgnoreCase("consumer");
+  }
+
+  /**
+   * Makes a client. Kafka takes brokers whose names do not resolve for a wrong setting, but a pod
+   * or a container has no name while it is down, so that is thrown as an error that may pass.
+   */
+  static <T> T open(Properties properties, Supplier<T> client) {
+    try {
+      return client.get();
+    } catch (KafkaException e) {
+      if (e.getCause() instanceof ConfigException cause
+          && String.valueOf(cause.getMessage()).matches("(No resolvable|Unknown host) .*")) {
+        throw new DisconnectException(
+            "the names of Kafka's brokers do not resolve: "
+                + properties.getProperty(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
+      }
+      throw e;
+    }
   }
 
   /**

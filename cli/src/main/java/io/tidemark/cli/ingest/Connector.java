@@ -19,16 +19,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +59,9 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   /** How often in a row the consumer has taken another broker for a partition's leader. */
   private final Map<TopicPartition, Integer> disputes = new HashMap<>();
 
+  /** A static member that subscribes is given what it had, however the topic has grown since. */
+  private final boolean keepsAssignment;
+
   private final Every locateDue = new Every(Outage.RETRY);
   private final Every growthDue = new Every(Duration.ofMillis(500));
   private final Every goalDue = new Every(Outage.RETRY);
@@ -70,8 +72,10 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private boolean inTrouble;
 
   Connector(Properties properties, TopicFeed feed, Locator locator) {
-    var bytes = new ByteArrayDeserializer();
-    this.consumer = new KafkaConsumer<>(unintercepted.tapped(properties), bytes, bytes);
+    this.consumer = BoundedConsumer.open(unintercepted.tapped(properties));
+    this.keepsAssignment =
+        ClientSetup.isClassic(properties)
+            && properties.containsKey(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     this.feed = feed;
     this.locator = locator;
     this.groupOffsets = new GroupOffsets(consumer);
@@ -158,7 +162,8 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
 
   /**
    * The consumer looks for new partitions every five minutes, and whenever it subscribes. Making it
-   * look more often makes the group rebalance as often while a broker throttles it.
+   * look more often makes the group rebalance as often while a broker throttles it. A static member
+   * asks for a rebalance once it has looked, which Kafka grants if it is the one that assigns.
    */
   private void followGrowth() {
     if (!joined) {
@@ -171,7 +176,10 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       if (known < partitions) {
         LOG.info("Partitions of {}: {} -> {}", topic, known, partitions);
         consumer.unsubscribe();
+        joined = false;
         consumer.subscribe(List.of(topic), this);
+      } else if (keepsAssignment && consumer.assignment().size() < known) {
+        consumer.enforceRebalance("the topic may have grown");
       }
       partitionsSeen = known;
     }

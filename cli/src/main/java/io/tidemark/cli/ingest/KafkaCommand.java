@@ -98,13 +98,12 @@ public final class KafkaCommand extends Action {
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
         var tally = new Tally(setAsideFile)) {
-      Admin admin = Admin.create(properties);
+      Admin admin = patiently(() -> ClientSetup.open(properties, () -> Admin.create(properties)));
       try (var brokers = new Brokers(properties)) {
-        Supplier<Topic> find = () -> Topic.find(admin, brokers, topic);
         var feed =
             new TopicFeed(
                 Objects.requireNonNullElse(source, topic),
-                placing.given() ? find.get() : Outage.outlast(startLimit(), find),
+                patiently(() -> Topic.find(admin, brokers, topic)),
                 origins,
                 new Courier(origins),
                 tombstones,
@@ -119,6 +118,11 @@ public final class KafkaCommand extends Action {
     } finally {
       finished.complete(null);
     }
+  }
+
+  /** An operator who places sources is there to be told at once. */
+  private <T> T patiently(Supplier<T> work) {
+    return placing.given() ? work.get() : Outage.outlast(startLimit(), work);
   }
 
   /** A connector is supervised by its feed's lag, but a job that never ends tells nobody. */
@@ -168,7 +172,7 @@ public final class KafkaCommand extends Action {
 
   private boolean consume(
       Properties properties, TopicFeed feed, Locator locator, @Nullable Goal goal) {
-    try (var connector = new Connector(properties, feed, locator)) {
+    try (var connector = patiently(() -> new Connector(properties, feed, locator))) {
       return connector.run(goal, () -> stopped);
     }
   }

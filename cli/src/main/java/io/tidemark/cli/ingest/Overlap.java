@@ -17,10 +17,8 @@ import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -45,8 +43,7 @@ record Overlap(TopicFeed feed, Properties properties) {
     var own = new Properties();
     own.putAll(properties);
     own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-    var bytes = new ByteArrayDeserializer();
-    try (var consumer = new KafkaConsumer<>(own, bytes, bytes)) {
+    try (var consumer = BoundedConsumer.open(own)) {
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       var ends = consumer.endOffsets(partitions, PATIENCE);
@@ -64,7 +61,7 @@ record Overlap(TopicFeed feed, Properties properties) {
         } else if (left < leastLeft) {
           leastLeft = left;
           movedNanos = System.nanoTime();
-        } else if (System.nanoTime() - movedNanos > PATIENCE.toNanos()) {
+        } else if (System.nanoTime() - movedNanos > PATIENCE.plus(consumer.throttle()).toNanos()) {
           throw new TimeoutException("a first start must read every partition, and one is silent");
         }
         var keys = new ArrayList<byte[]>();

@@ -140,7 +140,9 @@ final class Partition {
       }
     }
     if (next != null) {
-      if (!enter(next.leaderEpoch(), next.offset() - 1, through)) {
+      // A poll that was cut short gives the epoch of the record that comes next.
+      boolean entered = !records.isEmpty() && records.getLast().offset() == next.offset() - 1;
+      if (!entered && !enter(next.leaderEpoch(), next.offset() - 1, through)) {
         return stopBefore(next.leaderEpoch(), advance, through);
       }
       moved |= next.offset() - 1 > through;
@@ -176,8 +178,28 @@ final class Partition {
         && (moved || epoch.get() < latest.get() || isLater(epoch.get()))) {
       return false;
     }
-    epochs = epochs.with(epoch.get(), Math.min(at, through + 1));
+    begin(epoch.get(), at, through + 1);
     return true;
+  }
+
+  /**
+   * Notes where the epoch of the offset {@code at} begins. The offsets that lead up to it from
+   * {@code unread} gave no record, and may be of earlier epochs: a stamp can name any of them.
+   */
+  private void begin(int epoch, long at, long unread) {
+    EpochEndOffset before = at > unread && epoch > 0 ? leader.endOf(epoch - 1) : null;
+    int latest = epochs.latest().orElse(-1);
+    long first = Math.min(at, unread);
+    if (before != null
+        && before.leaderEpoch() >= latest
+        && before.endOffset() > unread
+        && before.endOffset() <= at) {
+      first = before.endOffset();
+      if (before.leaderEpoch() > latest) {
+        begin(before.leaderEpoch(), first - 1, unread);
+      }
+    }
+    epochs = epochs.with(epoch, first);
   }
 
   private boolean isLater(int epoch) {

@@ -9,13 +9,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
@@ -32,7 +32,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * offset still means anything. Each partition is answered by itself, so that one with no broker
  * holds up no other. Safe on any thread.
  */
-record Topic(Admin admin, String name, String id, Leaders leaders) {
+final class Topic {
   private static final Duration HEDGE = Duration.ofMillis(200);
 
   /**
@@ -43,6 +43,21 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
    */
   record Layout(List<TopicPartition> all, List<TopicPartition> online, Set<Node> replicas) {}
 
+  private final Admin admin;
+  private final String name;
+  private final String id;
+  private final Leaders leaders;
+  private final SharedQuestion<Layout> layout = new SharedQuestion<>(this::readLayout);
+  private final Map<String, SharedQuestion<Map<TopicPartition, OffsetAndMetadata>>> groups =
+      new ConcurrentHashMap<>();
+
+  private Topic(Admin admin, String name, String id, Leaders leaders) {
+    this.admin = admin;
+    this.name = name;
+    this.id = id;
+    this.leaders = leaders;
+  }
+
   static Topic find(Admin admin, Brokers brokers, String name) {
     try {
       Uuid id = describe(admin, name).topicId();
@@ -52,6 +67,18 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
     }
   }
 
+  String name() {
+    return name;
+  }
+
+  String id() {
+    return id;
+  }
+
+  Leaders leaders() {
+    return leaders;
+  }
+
   /** Before Kafka 2.8 all topics have the same. */
   boolean hasId() {
     return !id.equals(Uuid.ZERO_UUID.toString());
@@ -59,6 +86,10 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
 
   /** Once this returns, whatever was read before the call came from this life of the topic. */
   Layout confirm() {
+    return layout.ask();
+  }
+
+  private Layout readLayout() {
     TopicDescription topic = describe(admin, name);
     if (!topic.topicId().toString().equals(id)) {
       throw replaced(name, id, topic.topicId().toString());
@@ -89,10 +120,10 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
 
   /** Every partition's leader, asked afresh. Throws unless all are known. */
   List<Leader> allLeaders() {
-    Layout layout = confirm();
-    var found = leaders.find(layout.all(), layout.replicas());
+    Layout now = confirm();
+    var found = leaders.find(now.all(), now.replicas());
     List<Leader> all =
-        layout.all().stream().map(found::get).map(Topic::await).map(Leader::sure).toList();
+        now.all().stream().map(found::get).map(Topic::await).map(Leader::sure).toList();
     if (leaders.partitions() > all.size()) {
       throw new LeaderNotAvailableException("the topic has just grown");
     }
@@ -133,16 +164,18 @@ record Topic(Admin admin, String name, String id, Leaders leaders) {
 
   /** The last offset that a group's connectors have reported as saved. */
   OptionalLong savedBy(String group, TopicPartition partition) {
-    var spec = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
     OffsetAndMetadata next =
-        await(
-                future(
-                    admin
-                        .listConsumerGroupOffsets(Map.of(group, spec), options)
-                        .partitionsToOffsetAndMetadata(group)))
+        groups
+            .computeIfAbsent(group, _ -> new SharedQuestion<>(() -> offsetsOf(group)))
+            .ask()
             .get(partition);
     return next == null ? OptionalLong.empty() : OptionalLong.of(next.offset() - 1);
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) {
+    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
+    return await(
+        future(admin.listConsumerGroupOffsets(group, options).partitionsToOffsetAndMetadata()));
   }
 
   private static <T> CompletableFuture<T> future(KafkaFuture<T> answer) {

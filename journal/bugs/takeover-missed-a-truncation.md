@@ -8,6 +8,6 @@
 
 **Fix.** A copy carries the mark, read after the changes so that it covers them, and the connector cuts it to its offset. It is kept after `copied:`, so that it does not pass for the sign that a connector here reads the source.
 
-**Test.** `ReloadTest.aSourcesMarkIsCarriedAndOutlastsARewindThatHasNoChangeYet`.
+**Test.** `ReloadTest.aSourcesMarkIsCarried…`.
 
 **Cost.** Two more calls to the followed cluster in each round that copies marked sources.

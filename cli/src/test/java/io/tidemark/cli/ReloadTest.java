@@ -158,7 +158,7 @@ class ReloadTest {
   }
 
   @Test
-  void aSourcesMarkIsCarriedAndOutlastsARewindThatHasNoChangeYet() {
+  void aSourcesMarkIsCarriedWithItsOffsetThroughARewindThatHasNoChangeYet() {
     String marked = "{\"source\": \"t-0\", \"mark\": ";
     primary.write(
         marked
@@ -166,13 +166,17 @@ class ReloadTest {
             + ADD
             + ", \"offset\": 9}]}");
     ok(reload(link.url()));
+    var source = standby.call(Call.get("/v1/sources")).at("/sources/0");
+    assertThat(source.path("offset").asLong()).isEqualTo(9);
+    assertThat(source.path("mark").asString()).isEqualTo("copied:3@0");
+
     primary.write(
         marked
             + "\"4@5\", \"after\": 9, \"through\": 4, \"generation\": 0, \"rewind\": true, \"changes\": []}");
     ok(reload(link.url()));
-    var source = standby.call(Call.get("/v1/sources")).at("/sources/0");
-    assertThat(source.path("offset").asLong()).isEqualTo(9);
-    assertThat(source.path("mark").asString()).isEqualTo("copied:3@0");
+    source = standby.call(Call.get("/v1/sources")).at("/sources/0");
+    assertThat(source.path("offset").asLong()).isEqualTo(4);
+    assertThat(source.path("mark").asString()).isEqualTo("copied:4@5");
 
     // A copied mark does not pass for a connector here, which would stop the follower.
     count(primary, 5);
@@ -738,6 +742,106 @@ class ReloadTest {
       assertThat(restored.rows()).isEmpty();
       assertThat(restored.run("set-aside").out()).contains("offset 1  erasure_undated");
     }
+  }
+
+  /** What a cluster says to a build that holds the source through this offset. */
+  private Outcome publishThrough(OneOrigin origin, long offset, String... more) throws IOException {
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": " + offset + "}");
+    Path file = Files.writeString(dir.resolve("night.jsonl"), row("night", (int) offset + 1));
+    Stream<Object> words = Stream.of("publish", file, "--at-offsets", offsets, "--wait");
+    return origin.run(Stream.concat(words, Stream.of(more)).toArray());
+  }
+
+  private void replayAtPrimary() throws IOException {
+    count(primary, 0);
+    primary.write(
+        """
+        {"source": "t-0", "after": 0, "through": 1, "changes": [],
+         "unusable": [{"offset": 1, "error": "bad"}]}\
+        """);
+    count(primary, 2);
+    String id = primary.call(Call.get("/v1/set-aside")).at("/records/0/id").asString();
+    Path mended = Files.writeString(dir.resolve("mended.json"), "{" + ADD + "}");
+    ok(primary.run("set-aside", "replay", id, "--value", mended));
+    ok(publishThrough(primary, 0));
+    ok(reload(link.url()));
+  }
+
+  @Test
+  void aReplayIsRememberedThroughATableThatHasNotPassedIt() throws IOException {
+    replayAtPrimary();
+    takeOver();
+    assertThat(publishThrough(standby, 2).err()).contains("--force=replayed");
+  }
+
+  @Test
+  void andThroughOneThatHasOnlyForARollback() throws IOException {
+    replayAtPrimary();
+    ok(publishThrough(primary, 2, "--force=replayed"));
+    ok(reload(link.url()));
+    takeOver();
+    ok(publishThrough(standby, 2, "--dry-run"));
+    ok(standby.run("rollback", "--wait"));
+    assertThat(publishThrough(standby, 2).err()).contains("--force=replayed");
+  }
+
+  @Test
+  void aSourceThatWasPlacedWhileNothingFollowedKeepsItsFloor() throws IOException {
+    primary.write("{\"source\": \"t-0\", \"after\": -1, \"through\": 99, \"changes\": []}");
+    count(primary, 100);
+    ok(reload(link.url()));
+    takeOver();
+    assertThat(publishThrough(standby, 59).err()).contains("--force=gap");
+    ok(publishThrough(standby, 99));
+  }
+
+  @Test
+  void offsetsThatWereReusedInOneWriteAreKnownAfterATakeover() throws IOException {
+    for (long offset = 0; offset < 3; offset++) {
+      count(primary, offset);
+    }
+    ok(reload(link.url()));
+    primary.write(
+        """
+        {"source": "t-0", "after": 2, "through": 0, "rewind": true, "generation": 0, "changes": []}\
+        """);
+    primary.write(
+        """
+        {"source": "t-0", "after": 0, "through": 3,
+         "changes": [{%s, "offset": 1}, {%1$s, "offset": 2}, {%1$s, "offset": 3}]}\
+        """
+            .formatted(ADD));
+    ok(reload(link.url()));
+    takeOver();
+    assertThat(publishThrough(standby, 1).err()).contains("--force=reused");
+    ok(publishThrough(standby, 3));
+  }
+
+  @Test
+  void aTableThatStartsASourcePastTheConnectorHereMovesItThere() throws IOException {
+    count(standby, 0);
+    publishStartingASource("next");
+    for (int look = 0; look < 100; look++) {
+      link.edit("/v1/sources", ReloadTest::longSilent);
+    }
+    ok(reload(link.url()));
+    awaitRow("next", 100);
+    assertThat(takeOver().path("offset").asLong()).isEqualTo(99);
+  }
+
+  @Test
+  void aSourceThatGoesBackOverOffsetsWithNoChangeDoesSoHereToo() {
+    count(primary, 0);
+    primary.write("{\"source\": \"t-0\", \"after\": 0, \"through\": 9, \"changes\": []}");
+    ok(reload(link.url()));
+    primary.write(
+        """
+        {"source": "t-0", "after": 9, "through": 4, "rewind": true, "generation": 0, "changes": []}\
+        """);
+    count(primary, 5);
+    ok(reload(link.url()));
+    awaitRow("good", 2);
+    assertThat(takeOver().path("offset").asLong()).isEqualTo(5);
   }
 
   @Test

@@ -41,12 +41,12 @@ public record SourcePast(
     return new SourcePast(generation, reused, floor, next, built, replayed);
   }
 
-  void encode(Encoder out) {
+  public void encode(Encoder out) {
     holders.encode(out.varint(generation).list(reused, Span::encode).varint(floor + 1));
     out.varint(built + 1).optional(replayed, Span::encode);
   }
 
-  static SourcePast decode(Decoder in) {
+  public static SourcePast decode(Decoder in) {
     return new SourcePast(
         in.varint(),
         in.list(Span::decode),

@@ -3,6 +3,7 @@ package io.tidemark.api.write;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import java.util.List;
@@ -51,18 +52,22 @@ public record Copy(
    *
    * @param rewound whether it had gone back, and so may stand before where it does here
    * @param mark its feed's note on that offset or a later one, as {@link #copied}; or empty
+   * @param past what a stamp must know of it there, at that offset or a later one. The changes do
+   *     not show that. Only the generation, the reused offsets, the floor and the replays count
    */
-  public record Reach(String source, String identity, long offset, boolean rewound, String mark) {
+  public record Reach(
+      String source, String identity, long offset, boolean rewound, String mark, SourcePast past) {
     public Reach(String source, String identity, long offset, boolean rewound) {
-      this(source, identity, offset, rewound, "");
+      this(source, identity, offset, rewound, "", SourcePast.NONE);
     }
 
     public void encode(Encoder out) {
-      out.string(source).string(identity).varint(offset).bool(rewound).string(mark);
+      past.encode(out.string(source).string(identity).varint(offset).bool(rewound).string(mark));
     }
 
     public static Reach decode(Decoder in) {
-      return new Reach(in.string(), in.string(), in.varint(), in.bool(), in.string());
+      return new Reach(
+          in.string(), in.string(), in.varint(), in.bool(), in.string(), SourcePast.decode(in));
     }
 
     /** As release 0.2.0 wrote it. */

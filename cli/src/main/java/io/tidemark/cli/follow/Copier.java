@@ -8,6 +8,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.client.write.Courier;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Saves the followed log here, piece by piece. For one thread. */
@@ -34,6 +37,9 @@ final class Copier {
 
   /** The sources that this cluster has. A stamp can start one that never writes. */
   private final Set<String> known = new HashSet<>();
+
+  /** Each source as this cluster has it, or as the last copy that was level with it gave it. */
+  private final Map<String, Upstream.Source> told = new HashMap<>();
 
   private List<Standing> standings = List.of();
   private @Nullable List<Standing> sent;
@@ -53,6 +59,7 @@ final class Copier {
       Set<String> sources,
       ClusterFollower.Options options) {
     known.addAll(sources);
+    new Upstream(origins).look().sources().forEach(own -> told.put(own.name(), own));
     this.upstream = upstream;
     this.courier = new Courier(origins);
     this.place = place;
@@ -111,17 +118,40 @@ final class Copier {
           || bookmarks.areDue(position)
           || !standings.equals(sent)
           || startsBy != sentStartsBy
-          || look.sources().stream().anyMatch(source -> isNew(source, look))) {
+          || !news(look, position).isEmpty()) {
         save(look, look.sources(), List.of());
       }
     }
   }
 
-  private boolean isNew(Upstream.Source source, Upstream.Look look) {
-    return !source.retired()
-        && source.position() <= place.position()
-        && !known.contains(source.name())
-        && upstream.servesStartOf(source, look);
+  private static boolean isLevel(Upstream.Source source, long through) {
+    return !source.retired() && source.position() <= through;
+  }
+
+  /** A source can move, and its past can change, with no change in the log. */
+  private Set<Upstream.Source> news(Upstream.Look look, long through) {
+    Predicate<Upstream.Source> served = upstream.servesStarts(look);
+    return look.sources().stream()
+        .filter(source -> isLevel(source, through))
+        .filter(source -> hasMovedOn(source) ? served.test(source) : hasAnotherPast(source))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasMovedOn(Upstream.Source source) {
+    Upstream.Source last = told.get(source.name());
+    return last == null || source.offset() > last.offset();
+  }
+
+  private boolean hasAnotherPast(Upstream.Source source) {
+    Upstream.Source last = told.get(source.name());
+    return last == null || !source.past().equals(last.past());
+  }
+
+  /** The log shows a rewind only with a later change, and only if the lost tail held one. */
+  private static boolean hasGoneBack(Upstream.Source source, Upstream.@Nullable Source last) {
+    return last != null
+        && source.past().generation() > last.past().generation()
+        && source.offset() < last.offset();
   }
 
   private boolean isContactDue() {
@@ -161,19 +191,21 @@ final class Copier {
       Upstream.Look look, List<Upstream.Source> later, List<LoggedChange> piece, long through) {
     Map<String, Long> offsets = new TreeMap<>();
     Map<String, String> identities = new HashMap<>();
+    Set<String> rewound = new HashSet<>();
     boolean contactDue = isContactDue();
+    Set<Upstream.Source> news = news(look, through);
     for (Upstream.Source source : look.sources()) {
       identities.put(source.name(), source.identity());
       boolean alive = source.silentMs() < 2 * CONTACT.toMillis();
-      boolean isKnown = known.contains(source.name());
-      if (!source.retired()
-          && source.position() <= through
-          && (isKnown ? contactDue && alive : upstream.servesStartOf(source, look))) {
+      boolean contact = contactDue && alive && known.contains(source.name());
+      if (contact ? isLevel(source, through) : news.contains(source)) {
         offsets.put(source.name(), source.offset());
+        if (hasGoneBack(source, told.put(source.name(), source))) {
+          rewound.add(source.name());
+        }
       }
     }
     offsets.remove(Copy.SOURCE); // It may itself have followed a cluster, in other positions.
-    Set<String> rewound = new HashSet<>();
     for (LoggedChange change : piece) {
       if (change.rewound()) {
         rewound.add(change.source());
@@ -187,7 +219,9 @@ final class Copier {
     }
     known.addAll(offsets.keySet());
     Map<String, String> marks = new HashMap<>();
+    Map<String, SourcePast> pasts = new HashMap<>();
     for (Upstream.Source source : later) {
+      pasts.put(source.name(), source.past());
       if (source.offset() >= offsets.getOrDefault(source.name(), Long.MAX_VALUE)) {
         marks.put(source.name(), Copy.copied(source.mark()));
       }
@@ -199,7 +233,8 @@ final class Copier {
                 identities.getOrDefault(end.getKey(), ""),
                 end.getValue(),
                 rewound.contains(end.getKey()),
-                marks.getOrDefault(end.getKey(), "")))
+                marks.getOrDefault(end.getKey(), ""),
+                pasts.getOrDefault(end.getKey(), SourcePast.NONE)))
         .toList();
   }
 }

@@ -8,7 +8,9 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
 import io.tidemark.core.Standing;
 import java.net.URI;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -39,6 +42,7 @@ final class Upstream {
    * One of its sources, as of that source's latest write.
    *
    * @param startedBy see {@link SourcePast}, as for the floor; null before release 0.3.0
+   * @param past see {@link Copy.Reach#past}
    */
   record Source(
       String name,
@@ -50,7 +54,8 @@ final class Upstream {
       String mark,
       long unresolved,
       @Nullable Long startedBy,
-      long floor) {}
+      long floor,
+      SourcePast past) {}
 
   /** One origin's view, which holds all that was saved before it was asked for. */
   record Look(URI origin, UUID log, long version, long head, List<Source> sources) {}
@@ -100,7 +105,8 @@ final class Upstream {
               source.path("mark").stringValue(""),
               source.path("unresolved").asLong(0),
               startedBy(source.path("started_by")),
-              source.path("started_at").asLong(-1)));
+              source.path("started_at").asLong(-1),
+              past(source)));
     }
     JsonNode status = status(origin);
     long head = status.path("head").asLong();
@@ -109,6 +115,22 @@ final class Upstream {
       heads.add(head);
     }
     return new Look(origin, logOf(status), status.path("version").asLong(0), head, sources);
+  }
+
+  /** Before release 0.3.0 only the number of rewinds is said, so any offset may be reused. */
+  private static SourcePast past(JsonNode source) {
+    long generation = source.path("generation").asLong(0);
+    List<Span> reused =
+        source.has("reused") || generation == 0
+            ? source.path("reused").valueStream().map(Upstream::span).toList()
+            : List.of(new Span(0, Math.max(0, source.path("offset").asLong())));
+    Span replayed = source.hasNonNull("replayed") ? span(source.path("replayed")) : null;
+    return new SourcePast(
+        generation, reused, source.path("started_at").asLong(-1), Holders.ALL, -1, replayed);
+  }
+
+  private static Span span(JsonNode span) {
+    return new Span(span.path("from").asLong(), span.path("through").asLong());
   }
 
   private static @Nullable Long startedBy(JsonNode version) {
@@ -141,10 +163,10 @@ final class Upstream {
     return List.copyOf(all.values());
   }
 
-  /** Whether the live table holds the records that a build may have started this source past. */
-  boolean servesStartOf(Source source, Look look) {
-    Long startedBy = source.startedBy();
-    return startedBy == null ? servesNewestBuild(look) : startedBy <= look.version();
+  /** Whether the live table holds the records that a build may have started a source past. */
+  Predicate<Source> servesStarts(Look look) {
+    boolean newest = !notesStarts(look) && servesNewestBuild(look);
+    return source -> source.startedBy() == null ? newest : source.startedBy() <= look.version();
   }
 
   /** See {@link Copy#startsBy}. It is asked after the look, and so covers that one's sources. */

@@ -120,7 +120,8 @@ public final class ControlState implements ReplicatedState {
   private static Stamped stamped(long version, VersionHistory history) {
     long build = history.buildBehind(version);
     Basis basis = history.get(build).map(known -> known.terms().basis()).orElse(null);
-    return new Stamped(version, build, basis == null ? null : basis.offsets(), basis == null);
+    String id = history.get(version).orElseThrow().terms().id();
+    return new Stamped(version, build, basis == null ? null : basis.offsets(), basis == null, id);
   }
 
   private static void logChanges(Control before, Control after, long head) {

@@ -206,13 +206,14 @@ record Admission(
       }
       // The job of a followed table may have read any record that is set aside here.
       long read = offsets == null ? source.offset() : stamp(offsets, source);
-      if (followed != null && followed < sources.startsBy()) {
-        coverage.mayHaveRead(read, build.number());
-      } else {
+      boolean holds = followed == null || followed >= sources.startsBy();
+      if (followed == null) {
         coverage.build(read, build.number());
-        if (offsets != null) {
-          unmark(source);
-        }
+      } else {
+        coverage.followedBuild(read, build.number(), holds, sources.startsBy() == 0);
+      }
+      if (holds && offsets != null) {
+        unmark(source);
       }
       moved.accept(source.name());
     }

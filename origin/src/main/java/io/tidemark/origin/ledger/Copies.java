@@ -189,6 +189,9 @@ record Copies(Sources sources) {
       if (reach.rewound() || reach.offset() >= sources.offset(reach.source())) {
         sources.advance(moving(reach), head, nowMillis);
       }
+      if (!sources.earlier() && sources.has(reach.source())) {
+        sources.follow(reach.source(), reach.past());
+      }
     }
   }
 

@@ -31,6 +31,9 @@ final class Coverage {
 
   private long passedBy;
 
+  /** Whether the followed cluster has replays that none of its builds has passed. */
+  private boolean replayedThere;
+
   /** A position in the batch of the latest replay. */
   private long replayedAt;
 
@@ -106,22 +109,47 @@ final class Coverage {
     built = Math.max(built, offset);
   }
 
+  /** Takes over what the followed cluster says, for a source that stands at this offset here. */
+  void follow(SourcePast there, long offset) {
+    passedUnread(Math.min(there.floor(), offset));
+    Span pending = there.replayed();
+    replayedThere = pending != null;
+    replayed = pending == null ? replayed : pending.joined(replayed);
+  }
+
   /** Notes a build that holds the source through this offset, and so owns all up to it. */
   void build(long offset, long version) {
+    reach(offset, version);
+    stamped(offset);
+    passReplays(offset, version);
+  }
+
+  /**
+   * Notes a followed table, whose job may have read as far as this offset.
+   *
+   * @param holds whether it counts as holding what the source was started past
+   * @param told whether its cluster says which replays its builds have passed
+   */
+  void followedBuild(long offset, long version, boolean holds, boolean told) {
+    if (holds) {
+      reach(offset, version);
+    }
+    stamped(offset);
+    if (told && !replayedThere) {
+      passReplays(offset, version);
+    }
+  }
+
+  private void reach(long offset, long version) {
     if (offset >= floor) {
       waivedBy = 0;
       heldBy(version);
     } else if (waivedBy == 0) {
       waivedBy = version;
     }
-    mayHaveRead(offset, version);
   }
 
-  /**
-   * Notes a build that owns all up to this offset, and may lack what the source was started past.
-   */
-  void mayHaveRead(long offset, long version) {
-    stamped(offset);
+  private void passReplays(long offset, long version) {
     Span pending = replayed;
     if (pending != null && pending.from() <= offset) {
       passed = pending.joined(passed);
@@ -189,7 +217,7 @@ final class Coverage {
   void encode(Encoder out) {
     holders.encode(out.varint(floor + 1).varint(waivedBy));
     out.varint(built + 1).optional(replayed, Span::encode).varint(replayedAt);
-    out.optional(passed, Span::encode).varint(passedBy);
+    out.optional(passed, Span::encode).varint(passedBy).bool(replayedThere);
     out.optional(readHere, Span::encode).list(holes, Span::encode);
   }
 
@@ -203,6 +231,7 @@ final class Coverage {
     coverage.replayedAt = in.varint();
     coverage.passed = in.optional(Span::decode);
     coverage.passedBy = in.varint();
+    coverage.replayedThere = in.bool();
     coverage.readHere = in.optional(Span::decode);
     coverage.holes.addAll(in.list(Span::decode));
     return coverage;

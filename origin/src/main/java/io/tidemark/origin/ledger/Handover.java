@@ -84,6 +84,8 @@ final class Handover {
       }
       if (sources.offset(name) >= 0) {
         markGaps(there, sources);
+      }
+      if (sources.has(name)) {
         moved.accept(name);
       }
     }

@@ -50,7 +50,8 @@ public interface ReplicatedState {
    * @param offsets that build's; null if it has none
    * @param unknown whether release 0.1 published it, which kept no stamps
    */
-  record Stamped(long version, long build, @Nullable Map<String, Long> offsets, boolean unknown) {
+  record Stamped(
+      long version, long build, @Nullable Map<String, Long> offsets, boolean unknown, String id) {
     boolean names(String source) {
       return offsets != null && offsets.containsKey(source);
     }

@@ -59,6 +59,10 @@ public record Source(
     return with(retired, timeline.marked(mark), kept);
   }
 
+  Source with(Timeline next) {
+    return with(retired, next, kept);
+  }
+
   private Source with(boolean isRetired, Timeline next, List<SetAside.Kept> records) {
     return new Source(
         name,

@@ -274,6 +274,16 @@ final class Sources {
             kept));
   }
 
+  /** Takes over what a followed cluster says of a source that is known here. */
+  void follow(String name, SourcePast there) {
+    Source source = Objects.requireNonNull(byName.get(name));
+    coverage(name).follow(there, source.offset());
+    // An earlier release only counts its rewinds, so its range covers one that is not known here.
+    if (startsBy == 0 || there.generation() > source.timeline().generation()) {
+      byName.put(name, source.with(source.timeline().with(there)));
+    }
+  }
+
   /** A refusal, or null if any of the records is still set aside. */
   @Nullable Outcome settle(Claim.Resolve claim) {
     Source source = byName.get(claim.source());
@@ -371,16 +381,11 @@ final class Sources {
     return source != null && source.retired();
   }
 
-  /** Of the sources that a build has started. */
+  /** Every source's past, which says whether a build has started it. */
   Map<String, SourcePast> starts() {
     var starts = new TreeMap<String, SourcePast>();
-    for (Source source : byName.values()) {
-      SourcePast past =
-          coverages.getOrDefault(source.name(), new Coverage()).past(source.timeline());
-      if (past.startedBy() > 0) {
-        starts.put(source.name(), past);
-      }
-    }
+    byName.forEach((name, source) ->
+        starts.put(name, coverages.getOrDefault(name, new Coverage()).past(source.timeline())));
     return starts;
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,14 +24,29 @@ public record Timeline(String mark, long generation, List<Span> reused) {
     return new Timeline(next, generation, reused);
   }
 
-  /** Past the limit the two oldest ranges become one, which errs on the side of doubt. */
   Timeline rewound(Span lost) {
+    return with(lost, generation + 1);
+  }
+
+  /** With the rewinds that a followed cluster has had. */
+  Timeline with(SourcePast there) {
+    var next = new Timeline(mark, Math.max(generation, there.generation()), reused);
+    for (Span lost : there.reused()) {
+      if (next.reused.stream().noneMatch(known -> known.joined(lost).equals(known))) {
+        next = next.with(lost, next.generation);
+      }
+    }
+    return next;
+  }
+
+  /** Past the limit the two oldest ranges become one, which errs on the side of doubt. */
+  private Timeline with(Span lost, long nextGeneration) {
     var next = new ArrayList<>(reused);
     next.add(lost);
     if (next.size() > RANGES) {
       next.addFirst(next.removeFirst().joined(next.removeFirst()));
     }
-    return new Timeline(mark, generation + 1, List.copyOf(next));
+    return new Timeline(mark, nextGeneration, List.copyOf(next));
   }
 
   void encode(Encoder out) {

@@ -8,6 +8,8 @@ import io.tidemark.origin.ledger.ReplicatedState.Stamped;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
@@ -15,12 +17,22 @@ import java.util.stream.LongStream;
  * is taken from those. The rest is unknown, and is filled in so that it is refused or asked about.
  */
 record Unnoted(Sources sources) {
+  /** The id under which release 0.2.0 published a followed cluster's version. */
+  private static final Pattern FOLLOWED = Pattern.compile(Copy.SEED + "-v(\\d{1,18})-at-\\d+");
+
   /**
    * For a log that is upgraded in place.
    *
    * @param seeded whether it has had the tables of another, whose stamps it never saw
    */
   void upgrade(List<Stamped> versions, boolean seeded) {
+    for (Stamped each : versions) {
+      sources.committed(each.build(), each.version());
+      Matcher id = FOLLOWED.matcher(each.id());
+      if (seeded && id.matches()) {
+        sources.followedVersion(Long.parseLong(id.group(1)), each.version());
+      }
+    }
     for (Source source : sources.list()) {
       if (!source.name().equals(Copy.SOURCE)) {
         guessFloor(source, stamps(source, versions).boxed().toList());

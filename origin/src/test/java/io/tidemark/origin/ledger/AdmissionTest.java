@@ -12,6 +12,7 @@ import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Basis;
@@ -253,6 +254,25 @@ class AdmissionTest {
     format = 4;
     feed(0);
     assertThat(ledger.seed().lastDirectWrite()).isEqualTo(1);
+  }
+
+  @Test
+  void aStandbyOfTheFormerReleaseKnowsWhichVersionsItHasTaken() {
+    for (long startedBy : List.of(2L, 3L)) {
+      empty();
+      format = Entry.FORMAT_3;
+      sow("follow", Cursors.none(5));
+      apply(new Proposal.FinishSeed("follow"));
+      command(new Command.Commit(draft(terms("follow-v2-at-5", null), true)));
+      format = 4;
+      var own = new Claim.Offsets(Copy.SOURCE, -1, 5, 0, "log");
+      var reaches = List.of(new Copy.Reach("t", "", 9, false));
+      var standings = List.of(new Standing("t", "", 0, startedBy, 9));
+      var claim = new Claim.Copied(own, reaches, List.of(), false, standings, 0);
+      apply(new Proposal.Save(claim, List.of(), false, List.of()));
+      apply(new Proposal.Retire(Copy.SOURCE));
+      assertThat(kept()).hasSize(startedBy == 2 ? 0 : 1);
+    }
   }
 
   @Test

@@ -70,6 +70,19 @@ class CursorsTest {
   }
 
   @Test
+  void aTakeoverStatesTheFeedOfASourceThatHasReadNothing() {
+    var log = new TestLedger();
+    log.apply(
+        new Proposal.Save(new Claim.Offsets("t", -1, -1, 0, ""), List.of(), false, List.of()));
+    log.apply(copy(log, new Standing("t", "f", 0, 0, -1)), numbered("w", 1, 1, ONE));
+    var book = new CursorBook(log.ledger.cursors(1));
+    log.apply(new Proposal.Retire(Copy.SOURCE));
+    log.apply(numbered("w", 2, 2, ONE));
+    book.apply(log.batches.getLast().contents());
+    assertThat(book.source("t").feed()).isEqualTo("f");
+  }
+
+  @Test
   void aFeedWhoseSourcesNeverWriteComesAlongInASubscribersCursors() {
     var former = new TestLedger();
     var book = new CursorBook(former.ledger.cursors(1));

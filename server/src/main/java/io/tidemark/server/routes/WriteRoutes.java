@@ -280,6 +280,10 @@ public final class WriteRoutes {
         start.startedBy() == SourcePast.LACKING ? -1 : start.startedBy(),
         "started_at",
         start.floor(),
+        "reused",
+        start.reused(),
+        "replayed",
+        start.replayed(),
         "mark",
         source.timeline().mark().isEmpty() ? null : source.timeline().mark());
   }

@@ -10,6 +10,7 @@ import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,7 +104,12 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Whether the disk is known to lack part of this manifest, which it may once have had whole. */
   public boolean isIncomplete(ChunkId manifest) {
-    return site.incomplete.contains(manifest);
+    return site.incomplete.containsKey(manifest);
+  }
+
+  /** What the disk is known to lack, by manifest. A disk that fails gives no word on that. */
+  public Map<ChunkId, Lack> lacks() {
+    return site.disk.works() ? Map.copyOf(site.incomplete) : Map.of();
   }
 
   /** What is wrong with the disk; null if nothing is. */

@@ -235,7 +235,9 @@ final class Holdings {
     }
     if (loaded) {
       if (manifest == null || stored.cardinality() < size()) {
-        site.incomplete.add(id);
+        BitSet absent = ChunkSets.copy(stored);
+        absent.flip(0, size());
+        site.incomplete.put(id, new Lack(absent));
       } else {
         site.incomplete.remove(id);
       }

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -29,7 +28,7 @@ final class SwarmHost {
   final Admission admission;
 
   /** The manifests of which the disk is known to lack something. Safe on any thread. */
-  final Set<ChunkId> incomplete = ConcurrentHashMap.newKeySet();
+  final Map<ChunkId, Lack> incomplete = new ConcurrentHashMap<>();
 
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;

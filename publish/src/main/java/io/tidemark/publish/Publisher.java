@@ -88,7 +88,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             "version_gone",
             "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
       }
-      try (var rows = new StoredSnapshot(site.chunks(), snapshot.manifest(), job);
+      try (var rows = new StoredSnapshot(site, snapshot.manifest(), job);
           Draft draft =
               Draft.build(
                   site,

@@ -14,12 +14,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Chunks in memory, which are handed out in reverse to show that no order is relied on. */
 final class MemoryChunks implements Chunks {
   final Map<ChunkId, Manifest> manifests = new ConcurrentHashMap<>();
   final AtomicInteger openWriters = new AtomicInteger();
+  BiPredicate<ChunkId, Manifest.Chunk> neverComes = (_, _) -> false;
   private final Map<ChunkId, byte[]> chunks = new ConcurrentHashMap<>();
 
   List<RowChunk> read(ChunkId manifest) {
@@ -39,6 +41,9 @@ final class MemoryChunks implements Chunks {
 
       @Override
       public CompletableFuture<Optional<Piece>> next() {
+        if (!left.isEmpty() && neverComes.test(id, left.getLast())) {
+          return new CompletableFuture<>();
+        }
         return CompletableFuture.completedFuture(
             Optional.ofNullable(left.pollLast())
                 .map(chunk -> new Piece(chunk, chunks.get(chunk.id()))));

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** An origin without Raft: a log, chunks and real tables. Each version goes live as it commits. */
 final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
@@ -60,6 +61,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   Premises premises;
 
   long spareBytes = Long.MAX_VALUE;
+  Predicate<ChunkId> lost = _ -> false;
 
   private volatile Erasures erasures = Erasures.NONE;
   private final UUID logId = UUID.randomUUID();
@@ -252,6 +254,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public CompletableFuture<?> list(Catalog.Transfer list, long keys) {
     erasures = new Erasures(list, keys, list.position(), erasures.last(), List.of());
     return completedFuture(null);
+  }
+
+  @Override
+  public boolean isLost(ChunkId manifest) {
+    return lost.test(manifest);
   }
 
   @Override

@@ -43,7 +43,16 @@ public sealed interface Command {
   /** Changes nothing, and is refused if the commit of such a build would be. */
   record Trial(Terms terms, Premises premises) implements Command {}
 
+  /** Changes nothing unless the snapshot is past the version's own. */
   record AddSnapshot(long version, Transfer snapshot) implements Command {}
+
+  /**
+   * The same in place of a snapshot that no origin has whole, which may be at the same position.
+   */
+  record ReplaceSnapshot(long version, Transfer snapshot) implements Command {}
+
+  /** Stops offering a delta that no origin has whole. */
+  record DropDelta(ChunkId manifest) implements Command {}
 
   /** Adds canaries. */
   record Draft(long version, List<String> canaries) implements Command {}
@@ -118,6 +127,8 @@ public sealed interface Command {
         c.premises.encode(out);
       }
       case AddSnapshot c -> c.snapshot.encode(out.u8(5).varint(c.version));
+      case ReplaceSnapshot c -> c.snapshot.encode(out.u8(70).varint(c.version));
+      case DropDelta c -> c.manifest.encode(out.u8(71));
       case Draft c -> out.u8(6).varint(c.version).list(c.canaries, text);
       case Advance c -> out.u8(7).varint(c.version).varint(c.fromStep);
       case Halt c -> out.u8(c.heedsWaits ? 28 : 8).varint(c.version).string(c.reason);
@@ -162,6 +173,8 @@ public sealed interface Command {
       case 41 -> new Commit(NewVersion.decode(in), Premises.decode(in));
       case 42 -> new Trial(Terms.decode(in), Premises.decode(in));
       case 5 -> new AddSnapshot(in.varint(), Transfer.decode(in));
+      case 70 -> new ReplaceSnapshot(in.varint(), Transfer.decode(in));
+      case 71 -> new DropDelta(ChunkId.decode(in));
       case 6 -> new Draft(in.varint(), in.list(Decoder::string));
       case 7 -> new Advance(in.varint(), in.upTo(Wave.LAST_STEP));
       case 8 -> new Halt(in.varint(), in.string(), false);

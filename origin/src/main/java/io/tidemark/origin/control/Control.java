@@ -74,7 +74,10 @@ public record Control(
         yield this;
       }
       case Command.AddSnapshot c ->
-          adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot()), now);
+          adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot(), false), now);
+      case Command.ReplaceSnapshot c ->
+          adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot(), true), now);
+      case Command.DropDelta c -> with(releases.dropDelta(c.manifest()), now);
       case Command.Draft c -> with(releases.draft(c.version(), c.canaries()), now);
       case Command.Advance c -> with(releases.advance(c.version(), c.fromStep(), now), now);
       case Command.Stage c -> with(releases.stage(c.version(), c.step(), c.percent()), now);

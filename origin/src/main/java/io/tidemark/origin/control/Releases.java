@@ -2,6 +2,7 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.origin.control.Published.Status;
@@ -197,16 +198,28 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
         from.steered(pause));
   }
 
-  /** Takes a newer snapshot of a version that is still in service. */
-  Releases addSnapshot(long number, Transfer snapshot) {
+  /** Takes a newer snapshot of a version that is still in service, or if asked one as new. */
+  Releases addSnapshot(long number, Transfer snapshot, boolean orAsNew) {
+    long latestReplaced = orAsNew ? snapshot.position() : snapshot.position() - 1;
     return history
         .get(number)
         .filter(version -> version.status().inService())
         .filter(version ->
-            version.snapshot() == null || version.snapshot().position() < snapshot.position())
+            version.snapshot() == null || version.snapshot().position() <= latestReplaced)
         .map(version ->
             new Releases(history.replace(version.with(snapshot, version.deltas())), wave))
         .orElse(this);
+  }
+
+  Releases dropDelta(ChunkId manifest) {
+    return new Releases(
+        history.map(version ->
+            version.with(
+                version.snapshot(),
+                version.deltas().stream()
+                    .filter(delta -> !delta.manifest().equals(manifest))
+                    .toList())),
+        wave);
   }
 
   /** Whether a rollout was halted and nothing has been published to take its canaries off it. */

@@ -40,6 +40,9 @@ public interface Versions {
 
   List<Hold> holds();
 
+  /** Whether no origin has this manifest whole, so that a read of it would never end. */
+  boolean isLost(ChunkId manifest);
+
   /** What a majority of the origins has free on disk above its reserve. */
   long spareBytes();
 

@@ -2,6 +2,7 @@ package io.tidemark.origin.fleet;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.tidemark.bulk.Lack;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -15,6 +16,7 @@ import java.util.Set;
  * @param problem why it is not ready, or what else is wrong; otherwise empty
  * @param sick what it finds wrong with any origin's disk or links, by name
  * @param stored the retained manifests whose chunks are all durable on it
+ * @param lacks what its disk is known to lack, by manifest
  * @param spareBytes what its disk has free above its reserve
  * @param cutBytes what its disk has for a fresh snapshot
  */
@@ -27,13 +29,21 @@ public record OriginStanding(
     String problem,
     Map<String, String> sick,
     Set<ChunkId> stored,
+    Map<ChunkId, Lack> lacks,
     long spareBytes,
     long cutBytes) {
   void encode(Encoder out) {
     outfit.encode(out);
     out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
     out.list(sick.entrySet(), (each, to) -> to.string(each.getKey()).string(each.getValue()));
-    out.list(stored, ChunkId::encode).varint(spareBytes).varint(cutBytes);
+    out.list(stored, ChunkId::encode);
+    out.list(
+        lacks.entrySet(),
+        (each, to) -> {
+          each.getKey().encode(to);
+          each.getValue().encode(to);
+        });
+    out.varint(spareBytes).varint(cutBytes);
   }
 
   static OriginStanding decode(Decoder in) {
@@ -47,6 +57,8 @@ public record OriginStanding(
         in.list(each -> Map.entry(each.string(), each.string())).stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
         Set.copyOf(in.list(ChunkId::decode)),
+        in.list(each -> Map.entry(ChunkId.decode(each), Lack.decode(each))).stream()
+            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
         in.varint(),
         in.varint());
   }

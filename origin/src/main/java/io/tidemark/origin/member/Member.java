@@ -2,6 +2,7 @@ package io.tidemark.origin.member;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.Outfit;
 import io.tidemark.core.Role;
@@ -13,11 +14,13 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkKeeper;
+import io.tidemark.origin.tables.LostTables;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.stream.OriginFeed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,7 @@ public final class Member implements Peers.Local {
   private final OriginTables tables;
   private final TableChores chores;
   private final ChunkKeeper keeper;
+  private final LostTables lost = new LostTables();
   private volatile @Nullable Catalog followed;
   private volatile boolean complete;
 
@@ -84,10 +88,20 @@ public final class Member implements Peers.Local {
     keeper.keep(control);
     tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.
-    if (!complete && keeper.stored().containsAll(control.committedManifests()) && tables.loaded()) {
+    if (!complete && hasAllThereIs(control) && tables.loaded()) {
       complete = true;
       LOG.info("catching up -> ready at position {}", consensus.head());
     }
+  }
+
+  private boolean hasAllThereIs(Control control) {
+    Set<ChunkId> stored = keeper.stored();
+    return control.committedManifests().stream()
+        .allMatch(id -> stored.contains(id) || lost.contains(id));
+  }
+
+  LostTables lost() {
+    return lost;
   }
 
   /** The catalog for the fleet; null until this origin has caught up once. */
@@ -97,7 +111,10 @@ public final class Member implements Peers.Local {
 
   public @Nullable String whyNotReady() {
     String waiting = consensus.waitingFor();
-    return waiting != null || complete ? waiting : "fetching and loading the published tables";
+    return waiting != null || complete
+        ? waiting
+        : Objects.requireNonNullElse(
+            lost.problem(state.control()), "fetching and loading the published tables");
   }
 
   /** The first thing that is wrong with this origin; empty if nothing is. */
@@ -108,6 +125,7 @@ public final class Member implements Peers.Local {
             feed.problem(),
             bulk.problem(),
             tables.problem(),
+            lost.problem(state.control()),
             chores.problem(),
             env.network().credentialsProblem())
         .filter(Objects::nonNull)
@@ -132,6 +150,7 @@ public final class Member implements Peers.Local {
         problem(),
         consensus.sick(),
         keeper.intact(),
+        bulk.lacks(),
         consensus.spareBytes(),
         consensus.cutBytes());
   }

@@ -3,6 +3,8 @@ package io.tidemark.origin.member;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
+import io.tidemark.bulk.Lack;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -34,6 +36,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +121,8 @@ public final class Origin {
             loops.control.clock(), Roster.MAX_NODES, () -> state.control().roster().nodes());
     peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
-    versions = new OriginVersions(state, proposer, tables, bulk, peers, loops.control);
+    versions =
+        new OriginVersions(state, proposer, tables, bulk, peers, member.lost(), loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     cutter =
@@ -144,6 +148,7 @@ public final class Origin {
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
+    chores.repeat(SELDOM, "look for tables that are lost", this::noteLosses);
     chores.repeat(
         OFTEN,
         "roll back a halted version",
@@ -193,6 +198,19 @@ public final class Origin {
           sweep.oldThrough());
     }
     return step.isPresent() ? proposer.propose(step.get()) : NOTHING;
+  }
+
+  private CompletableFuture<?> noteLosses() {
+    member
+        .lost()
+        .hear(
+            settings.consensus.raft().members().stream()
+                .map(peers::standing)
+                .map(standing -> standing == null ? Map.<ChunkId, Lack>of() : standing.lacks())
+                .toList(),
+            loops.control.clock().nanos());
+    Optional<Command> drop = member.lost().dropDelta(state.control());
+    return leads() && drop.isPresent() ? proposer.propose(drop.get()) : NOTHING;
   }
 
   private CompletableFuture<?> enrol() {

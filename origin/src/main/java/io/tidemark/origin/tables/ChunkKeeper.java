@@ -49,6 +49,12 @@ public final class ChunkKeeper {
   public void keep(Control control) {
     Set<ChunkId> manifests = control.retainedManifests();
     headstarts.follow(control.holds());
+    // An open download mends the copy, or keeps it known as damaged.
+    for (ChunkId manifest : manifests) {
+      if (chunks.isIncomplete(manifest) && stored.remove(manifest)) {
+        fetch(manifest);
+      }
+    }
     if (manifests.equals(wanted)) {
       return;
     }

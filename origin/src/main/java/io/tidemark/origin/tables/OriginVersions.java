@@ -42,6 +42,7 @@ public record OriginVersions(
     OriginTables tables,
     Bulk bulk,
     Peers peers,
+    LostTables lost,
     Env env)
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
@@ -93,6 +94,11 @@ public record OriginVersions(
   @Override
   public CompletableFuture<Void> release(String name) {
     return proposer.propose(new Command.Release(name)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public boolean isLost(ChunkId manifest) {
+    return lost.contains(manifest);
   }
 
   @Override

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Cuts a fresh snapshot of a version once the log since its last has grown long, which spares
  * newcomers the replay, or old, which lets it be dropped. It also does once the table has shrunk,
- * so that nobody needs the memory to replay its peak. One call at a time.
+ * so that nobody needs the memory to replay its peak, and once no origin has the last whole. One
+ * call at a time.
  */
 public final class SnapshotCutter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCutter.class);
@@ -76,6 +77,7 @@ public final class SnapshotCutter {
       if (served
           && snapshot != null
           && (snapshot.position() < Math.max(oldThrough, shrunkAt(version))
+              || versions.isLost(snapshot.manifest())
               || outgrown(snapshot)
               || holdsErased(snapshot, wallMillis))) {
         return cut(version.number());
@@ -129,9 +131,20 @@ public final class SnapshotCutter {
   }
 
   private CompletableFuture<?> add(long version, Shipment shipment, Transfer snapshot) {
+    boolean mends =
+        versions
+            .history()
+            .get(version)
+            .map(Published::snapshot)
+            .filter(old -> versions.isLost(old.manifest()))
+            .isPresent();
+    Command add =
+        mends
+            ? new Command.ReplaceSnapshot(version, snapshot)
+            : new Command.AddSnapshot(version, snapshot);
     return versions
         .replicate(shipment, List.of(snapshot.manifest()))
-        .thenCompose(_ -> versions.proposer().propose(new Command.AddSnapshot(version, snapshot)))
+        .thenCompose(_ -> versions.proposer().propose(add))
         .thenRun(() ->
             LOG.info("version {}: fresh snapshot at position {}", version, snapshot.position()));
   }

@@ -2,6 +2,7 @@ package io.tidemark.origin.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bulk.Lack;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
@@ -18,6 +19,7 @@ import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -72,6 +74,7 @@ class PeersTest {
           "",
           Map.of(),
           stored,
+          Map.of(),
           equals(c) ? 1 : equals(a) ? 300 : 20,
           0);
     }
@@ -176,7 +179,17 @@ class PeersTest {
             new Gossip.Reports(List.of(report("x"), report("y"))),
             new Gossip.Stands(
                 new OriginStanding(
-                    OUTFIT, true, true, 5, 2, "why", Map.of("b", "slow"), Set.of(TABLE), 7, 9)),
+                    OUTFIT,
+                    true,
+                    true,
+                    5,
+                    2,
+                    "why",
+                    Map.of("b", "slow"),
+                    Set.of(TABLE),
+                    Map.of(TABLE, new Lack(BitSet.valueOf(new byte[] {5}))),
+                    7,
+                    9)),
             new Gossip.AskDigest(1, 50),
             new Gossip.PassedOn(new Gossip("b", new Gossip.Digested(RIGHT))),
             new Gossip.Digested(RIGHT));

@@ -30,7 +30,7 @@ public final class Chains {
         .filter(transfer -> transfer != null && transfer.position() == position)
         .findAny()
         .map(snapshot -> {
-          try (var stored = new StoredSnapshot(site.chunks(), snapshot.manifest(), job)) {
+          try (var stored = new StoredSnapshot(site, snapshot.manifest(), job)) {
             return Objects.requireNonNull(stored.manifest().table()).chain();
           }
         });

@@ -1,6 +1,9 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.origin.control.Consent;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Versions;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * as that would close the file channels that they share with the log.
  */
 public final class Job {
+  /** The code of the refusal to read what no origin has whole. */
+  public static final String TABLE_LOST = "table_lost";
+
   /** The longest that any one step may take, such as copying the largest table to a peer. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -106,12 +112,30 @@ public final class Job {
 
   /** Waits for a result, and throws the failure's own exception where that is unchecked. */
   public <T> T await(Future<T> future) {
+    return awaitChecking(future, () -> {});
+  }
+
+  /** The same for part of a manifest. It is refused once no origin has that whole. */
+  <T> T awaitPartOf(ChunkId manifest, Versions versions, Future<T> future) {
+    return awaitChecking(
+        future,
+        () -> {
+          if (versions.isLost(manifest)) {
+            throw new RefusedException(
+                TABLE_LOST,
+                "a stored table that this needs is damaged on every origin: see 'tidemark check'");
+          }
+        });
+  }
+
+  private <T> T awaitChecking(Future<T> future, Runnable checkHope) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
         return future.get(100, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         check();
+        checkHope.run();
         if (System.nanoTime() - deadline > 0) {
           throw new CompletionException("no progress while " + progress.step(), e);
         }

@@ -15,7 +15,7 @@ public final class RolledSnapshot implements Closeable {
   /** The caller keeps the log held. Reads wait as part of {@code job}. */
   public RolledSnapshot(BuildSite site, Transfer snapshot, Chunks.Fetch how, Job job)
       throws IOException {
-    stored = new StoredSnapshot(site.chunks(), snapshot.manifest(), how, job);
+    stored = new StoredSnapshot(site, snapshot.manifest(), how, job);
     try {
       log = new RollForward(site, snapshot.position());
     } catch (IOException e) {

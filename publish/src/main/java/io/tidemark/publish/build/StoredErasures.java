@@ -124,8 +124,8 @@ public record StoredErasures(BuildSite site, Job job) {
   private ErasureList read(ChunkId manifest) {
     try (Download download = site.chunks().fetch(manifest, Chunks.Fetch.TABLE, _ -> true)) {
       List<ByteArrayInputStream> pieces =
-          job.await(download.manifest()).chunks().stream()
-              .map(_ -> job.await(download.next()).orElseThrow())
+          job.awaitPartOf(manifest, site.versions(), download.manifest()).chunks().stream()
+              .map(_ -> job.awaitPartOf(manifest, site.versions(), download.next()).orElseThrow())
               .sorted(Comparator.comparingLong(piece -> piece.chunk().from()))
               .map(piece -> new ByteArrayInputStream(piece.bytes()))
               .toList();

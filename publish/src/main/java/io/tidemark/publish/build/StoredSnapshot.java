@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /** Reads a snapshot from the chunk store, and keeps it from being deleted meanwhile. */
 public final class StoredSnapshot implements RowSource, AutoCloseable {
-  private final Chunks chunks;
+  private final BuildSite site;
   private final ChunkId id;
   private final Chunks.Fetch how;
   private final Job job;
@@ -24,20 +24,20 @@ public final class StoredSnapshot implements RowSource, AutoCloseable {
   /** A small table's chunk covers many partitions, which are read one after another. */
   private volatile HeldChunk last = new HeldChunk(0, 0, List.of());
 
-  public StoredSnapshot(Chunks chunks, ChunkId id, Job job) {
-    this(chunks, id, Chunks.Fetch.TABLE, job);
+  public StoredSnapshot(BuildSite site, ChunkId id, Job job) {
+    this(site, id, Chunks.Fetch.TABLE, job);
   }
 
-  StoredSnapshot(Chunks chunks, ChunkId id, Chunks.Fetch how, Job job) {
+  StoredSnapshot(BuildSite site, ChunkId id, Chunks.Fetch how, Job job) {
     this.how = how;
-    this.chunks = chunks;
+    this.site = site;
     this.id = id;
     this.job = job;
-    whole = chunks.fetch(id, how, _ -> true);
+    whole = site.chunks().fetch(id, how, _ -> true);
   }
 
   Manifest manifest() {
-    return job.await(whole.manifest());
+    return job.awaitPartOf(id, site.versions(), whole.manifest());
   }
 
   @Override
@@ -68,10 +68,12 @@ public final class StoredSnapshot implements RowSource, AutoCloseable {
   }
 
   private List<HeldChunk> fetch(Predicate<Manifest.Chunk> wanted) {
-    try (Download download = chunks.fetch(id, how, wanted)) {
+    try (Download download = site.chunks().fetch(id, how, wanted)) {
       return manifest().chunks().stream()
           .filter(wanted)
-          .map(_ -> HeldChunk.unpack(job.await(download.next()).orElseThrow().bytes()))
+          .map(_ ->
+              HeldChunk.unpack(
+                  job.awaitPartOf(id, site.versions(), download.next()).orElseThrow().bytes()))
           .sorted(Comparator.comparingInt(HeldChunk::firstShard))
           .toList();
     }

@@ -21,14 +21,22 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import tools.jackson.core.JsonGenerator;
 
 /** A version's exact state at a position: one of its snapshots, rolled forward. */
 public record Export(long version, Transfer snapshot, long position) {
+  /** How long a lost snapshot is given to be cut again. */
+  private static final Duration REPLACEMENT = Duration.ofMinutes(1);
+
+  private static final Duration POLL = Duration.ofMillis(500);
+
   /**
    * Finds a snapshot at or before the position: the live version's if there is one, and otherwise
    * that of the version which was live when this very position was cut.
@@ -47,7 +55,7 @@ public record Export(long version, Transfer snapshot, long position) {
         .orElseThrow(() ->
             new RefusedException(
                 "state_gone",
-                "no cut holds position %d, and version %d has no snapshot that old: take a new cut"
+                "no cut holds position %d, and version %d has no sound snapshot that old: take a new cut"
                     .formatted(position, live.number())));
   }
 
@@ -69,13 +77,43 @@ public record Export(long version, Transfer snapshot, long position) {
     }
     return found.stream()
         .filter(export -> export.snapshot.position() <= position)
+        .filter(export -> !versions.isLost(export.snapshot.manifest()))
         .max(
             Comparator.comparingLong(Export::version)
                 .thenComparingLong(export -> export.snapshot.position()));
   }
 
-  /** Writes the rows as JSON Lines. */
+  /** Writes the rows as JSON Lines. If the snapshot turns out to be lost, another takes over. */
   public void writeTo(OutputStream out, BuildSite site, Job job) throws IOException {
+    var sent = new AtomicInteger();
+    try {
+      writeRest(sent, out, site, job);
+    } catch (RefusedException e) {
+      if (!e.code().equals(Job.TABLE_LOST)) {
+        throw e;
+      }
+      substitute(site.versions(), job).orElseThrow(() -> e).writeRest(sent, out, site, job);
+    }
+  }
+
+  /** A fresh snapshot is cut at the head, so it serves only if nothing has been written since. */
+  private Optional<Export> substitute(Versions versions, Job job) {
+    long deadline = System.nanoTime() + REPLACEMENT.toNanos();
+    while (true) {
+      boolean idle = job.await(versions.sync()) == position;
+      Optional<Export> other = find(position, versions).filter(found -> found.version == version);
+      if (other.isPresent() || !idle || System.nanoTime() - deadline > 0) {
+        return other;
+      }
+      job.check();
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** {@code sent} counts the partitions that are out. */
+  private void writeRest(AtomicInteger sent, OutputStream out, BuildSite site, Job job)
+      throws IOException {
+    int first = sent.get();
     try (var table = new RolledSnapshot(site, snapshot, Chunks.Fetch.TABLE, job);
         var _ = new LogLease(site, job)) {
       table.rollTo(position, job);
@@ -83,10 +121,13 @@ public record Export(long version, Transfer snapshot, long position) {
           .eachPartition(
               job,
               "exporting",
-              Partitions.COUNT,
+              Partitions.COUNT - first,
               5 * table.bytes() / Partitions.COUNT,
-              partition -> () -> lines(table.read(partition)),
-              lines -> send(lines, out));
+              partition -> () -> lines(table.read(first + partition)),
+              lines -> {
+                send(lines, out);
+                sent.incrementAndGet();
+              });
     }
   }
 

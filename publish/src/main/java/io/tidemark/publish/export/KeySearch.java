@@ -38,7 +38,7 @@ public final class KeySearch {
   }
 
   private boolean anyIn(Transfer snapshot, BuildSite site, Job job) {
-    try (var stored = new StoredSnapshot(site.chunks(), snapshot.manifest(), job)) {
+    try (var stored = new StoredSnapshot(site, snapshot.manifest(), job)) {
       for (var keys : byPartition.entrySet()) {
         Rows rows = stored.take(keys.getKey()).get();
         if (keys.getValue().stream().anyMatch(key -> rows.get(EncodedRow.ofKey(key)) != null)) {

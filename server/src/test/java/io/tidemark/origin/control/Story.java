@@ -156,7 +156,17 @@ public final class Story implements Clock {
         () -> head,
         name ->
             new OriginStanding(
-                Outfit.own(null), name.equals("origin-1"), true, head, 0, "", sick, Set.of(), 0, 0),
+                Outfit.own(null),
+                name.equals("origin-1"),
+                true,
+                head,
+                0,
+                "",
+                sick,
+                Set.of(),
+                Map.of(),
+                0,
+                0),
         () -> sources,
         List::of,
         () -> null,

@@ -1,0 +1,94 @@
+package io.tidemark.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.origin.control.Consent;
+import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.export.Export;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Work finds that no origin has the last chunk of the snapshot that it reads. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostSnapshotTest {
+  private TestOrigin origin;
+  private Transfer snapshot;
+  private Manifest manifest;
+  private String rows;
+
+  @BeforeEach
+  void publishAndDamage(@TempDir Path scratch) throws IOException {
+    origin = new TestOrigin(scratch);
+    Model build = Model.empty();
+    for (int i = 0; i < 4000; i++) {
+      build.row("u" + i).put("v", "x".repeat(1000) + i);
+    }
+    origin.publish(build, TestOrigin.request(Stamp.at(0), true, false));
+    snapshot = origin.history().live().orElseThrow().snapshot();
+    manifest = origin.chunks.manifests.get(snapshot.manifest());
+    assertThat(manifest.chunks()).hasSizeGreaterThan(1);
+    rows = export();
+
+    var found = new AtomicBoolean();
+    origin.lost = id -> found.get() && id.equals(snapshot.manifest());
+    origin.chunks.neverComes =
+        (id, chunk) -> {
+          boolean damaged =
+              id.equals(snapshot.manifest()) && chunk.equals(manifest.chunks().getLast());
+          found.compareAndSet(false, damaged);
+          return damaged;
+        };
+  }
+
+  @AfterEach
+  void close() {
+    origin.close();
+  }
+
+  private String export() throws IOException {
+    var out = new ByteArrayOutputStream();
+    Export.at(0, origin.log.head(), origin).writeTo(out, origin.site, new Job());
+    return out.toString(UTF_8);
+  }
+
+  @Test
+  void aRollbackIsRefused() {
+    var terms = new Terms("", 1, false, false);
+    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(2, terms, Consent.ASSUMED))
+        .hasMessageContaining("damaged on every origin");
+  }
+
+  @Test
+  void anExportGoesOnFromAnotherSnapshotWithEachRowOnce() throws IOException {
+    var other = new Transfer(ChunkId.of(new byte[1]), 0, 0, snapshot.bytes());
+    origin.chunks.manifests.put(other.manifest(), manifest);
+    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, other, List.of(), 0, 1));
+    assertThat(export()).isEqualTo(rows);
+    assertThat(origin.isLost(snapshot.manifest())).isTrue();
+  }
+
+  @Test
+  void withoutOneItFailsAndTheNextAsksForANewCut() {
+    origin.write(Change.put("u1", Map.of("v", "later")));
+    assertThatThrownBy(this::export).hasMessageContaining("damaged on every origin");
+    assertThatThrownBy(this::export).hasMessageContaining("take a new cut");
+  }
+}

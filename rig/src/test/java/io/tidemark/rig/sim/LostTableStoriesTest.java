@@ -1,0 +1,138 @@
+package io.tidemark.rig.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.member.Origin;
+import io.tidemark.simkit.SimDisk;
+import io.tidemark.simkit.Simulation;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A committed snapshot or delta is damaged on the origins' disks. */
+class LostTableStoriesTest {
+  private final Simulation sim = new Simulation(5);
+  private Fleet fleet;
+
+  private void start() {
+    fleet = new Fleet(sim, 1, 3, 0, 1);
+    fleet.writing(false);
+    fleet.start();
+    sim.runUntil(() -> fleet.isSettled() && allServe(), ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  private boolean allServe() {
+    return fleet.origins().stream().allMatch(OriginHost::serves);
+  }
+
+  private Published version(long number) {
+    return fleet.control().history().get(number).orElseThrow();
+  }
+
+  private Transfer snapshot(long number) {
+    return Objects.requireNonNull(version(number).snapshot());
+  }
+
+  private static Origin origin(OriginHost host) {
+    return Objects.requireNonNull(host.life()).origin();
+  }
+
+  private static void damage(Transfer transfer, String suffix, List<OriginHost> origins) {
+    for (OriginHost origin : origins) {
+      SimDisk disk = origin.host.disk();
+      String name = transfer.manifest() + suffix;
+      String file =
+          disk.paths().stream().filter(path -> path.endsWith(name)).findAny().orElseThrow();
+      // All through, as each origin has the chunks in its own order.
+      for (long at = 0; at < disk.size(file); at += 8) {
+        disk.corrupt(file, at);
+      }
+    }
+  }
+
+  private void refresh() {
+    fleet.refresh(0.05, true);
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+  }
+
+  private static void restart(Member member) {
+    member.host.kill();
+    member.start();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".chunks", ".manifest"})
+  void aLostRetiredSnapshotIsNamedAndKeepsNoOriginFromServing(String file) {
+    start();
+    refresh();
+    damage(snapshot(1), file, fleet.origins());
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(40));
+    assertThat(origin(fleet.anyOrigin()).member().problem()).contains("version 1", "no rollback");
+  }
+
+  @Test
+  void oneSoundCopyMendsTheOthers() {
+    start();
+    refresh();
+    List<OriginHost> damaged = fleet.origins().subList(0, 2);
+    OriginHost sound = fleet.origins().getLast();
+    damage(snapshot(1), ".chunks", damaged);
+    damaged.forEach(LostTableStoriesTest::restart);
+    sim.runUntil(this::allServe, ofSeconds(40));
+
+    sound.host.kill();
+    sim.runFor(ofSeconds(20));
+    for (OriginHost host : damaged) {
+      assertThat(origin(host).bulk().isIncomplete(snapshot(1).manifest())).isFalse();
+      assertThat(origin(host).versions().isLost(snapshot(1).manifest())).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".chunks", ".manifest"})
+  void aLostLiveSnapshotIsCutAgainFromMemory(String file) {
+    start();
+    SimSubscriber newcomer = fleet.subscribers().getFirst();
+    newcomer.host.kill();
+    newcomer.wipe();
+    sim.runFor(ofSeconds(70)); // Until the origins no longer hold the manifest in memory.
+    damage(snapshot(1), file, fleet.origins());
+    newcomer.start();
+
+    sim.runUntil(() -> newcomer.health().version() == 1, ofSeconds(60));
+    sim.runUntil(
+        () -> fleet.origins().stream().allMatch(host -> origin(host).member().problem().isEmpty()),
+        ofSeconds(10));
+  }
+
+  @Test
+  void aLostDeltaGivesWayToTheSnapshot() {
+    start();
+    SimSubscriber away = fleet.subscribers().getFirst();
+    sim.runUntil(() -> away.health().version() == 1, ofSeconds(20));
+    fleet.isolate(List.of(away));
+    fleet.refresh(0.05, true);
+    sim.runUntil(() -> fleet.control().history().get(2).isPresent(), ofSeconds(20));
+    sim.runFor(ofSeconds(2));
+    damage(version(2).deltas().getFirst(), ".chunks", fleet.origins());
+    fleet.healNetwork();
+
+    sim.runUntil(() -> away.health().version() == 2, ofSeconds(60));
+    assertThat(version(2).deltas()).isEmpty();
+  }
+}

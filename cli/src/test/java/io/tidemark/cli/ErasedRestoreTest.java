@@ -8,15 +8,14 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.api.erasure.Annals;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Erased;
-import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Courier;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.ByteArrayInputStream;
@@ -312,7 +311,7 @@ class ErasedRestoreTest {
           byte[] answer =
               new Courier(origins)
                   .deliver(call, System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> {});
-          assertThat(Decoder.whole(answer, Receipt::decode).faults())
+          assertThat(Confirmation.fromBytes(answer).receipt().faults())
               .map(fault -> fault.part() + " " + fault.change() + " " + fault.code())
               .containsExactly("0 1 key_erased", "2 0 overflow", "3 0 key_erased");
         }

@@ -3,6 +3,10 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,39 @@ class TakenAddressTest {
       delete("tuesday", address);
 
       assertThat(theirs.head()).as("changes saved in the other cluster").isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a request with no Tidemark-Log header names no cluster")
+  void norDoesAnHttpCaller() throws IOException {
+    try (var ours = new OneOrigin(dir.resolve("ours"));
+        var theirs = new OneOrigin(dir.resolve("theirs"));
+        var gate = new Gate()) {
+      String address = gate.before(ours.url());
+      gate.open();
+      post("monday", address);
+      assertThat(ours.head()).isOne();
+
+      gate.leadTo(theirs.url());
+      post("tuesday", address);
+
+      assertThat(theirs.head()).as("changes saved in the other cluster").isZero();
+    }
+  }
+
+  private static void post(String writer, String address) {
+    String body =
+        "{\"writer\": \"%s\", \"seq\": 1, \"changes\": [{\"op\": \"delete\", \"key\": \"k\"}]}"
+            .formatted(writer);
+    try (var http = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(URI.create(address + "/v1/changes"))
+              .POST(HttpRequest.BodyPublishers.ofString(body));
+      http.sendAsync(
+              request.version(HttpClient.Version.HTTP_1_1).build(),
+              HttpResponse.BodyHandlers.discarding())
+          .join();
     }
   }
 

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +151,36 @@ class WriteAndFollowTest extends WriteStory {
 
     pipe(varied(0, 100), "--again");
     assertThat(saved()).isEqualTo(200);
+  }
+
+  @Test
+  void norOneWithLateIncrementsOrATwinOrThatComesLate() throws Exception {
+    String put =
+        "{\"op\": \"put\", \"key\": \"p%d\", \"tags\": {\"a\": \"" + "x".repeat(100_000) + "\"}}\n";
+    String text =
+        line.replace("\"increment\"", "\"delete\"").replaceAll(", \"name.*}", "}")
+            + IntStream.range(0, 7).mapToObj(put::formatted).collect(joining())
+            + varied(0, 20);
+    Files.writeString(feed, text);
+    followUntil(28);
+    Path twin =
+        Files.writeString(
+            dir.resolve("twin"),
+            text.lines().findFirst().orElseThrow() + "\n" + varied(50, 70) + "bad\n");
+    assertThat(origin.run("write", "--follow", twin).err()).contains("line 22");
+
+    Path copy = Files.writeString(dir.resolve("copy"), text + put.formatted(8).repeat(9));
+    assertThat(origin.run("write", copy).err()).contains("up to 28");
+    assertThat(origin.run("write", "--follow", copy).err()).contains("up to 28");
+
+    Path late = Files.createFile(dir.resolve("late"));
+    launch("write", "--follow", late, "--origin", origin.url());
+    awaitCondition(() -> said().contains("first line"));
+    Files.writeString(
+        late,
+        varied(50, 70).transform(rest -> text.lines().findFirst().orElseThrow() + "\n" + rest));
+    await().atMost(Duration.ofMinutes(1)).until(() -> said().contains("--again"));
+    assertThat(saved()).isEqualTo(49);
   }
 
   @Test

@@ -22,6 +22,19 @@ public record Restart(long after, long process) {
             .toList();
   }
 
+  /**
+   * The process of the last one before this position, which names the history that the change there
+   * is of. It is 0 if none is left.
+   */
+  public static long before(List<Restart> all, long position) {
+    for (Restart restart : all.reversed()) {
+      if (restart.after < position) {
+        return restart.process;
+      }
+    }
+    return 0;
+  }
+
   public void encode(Encoder out) {
     out.varint(after).i64(process);
   }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code POST /v1/bookmarks}: changes that are saved only together with the move of a
  * bookmark. The answer is true and a {@link Receipt}, or false and the {@link Bookmark} as it
- * stands. No write has the number 0, so sending that reads a bookmark, and asks whether its changes
- * would be refused as {@link Erased}.
+ * stands. No write has the number 0, so sending that reads a bookmark.
  *
  * @param follows what the sender takes the bookmark to hold; null in a write of release 0.2.0
  * @param sender a process's random number, which tells its retry from another's equal write

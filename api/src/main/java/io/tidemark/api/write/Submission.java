@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The binary body of {@code POST /v1/changes}: the writes of several callers under one number. The
- * origin saves or refuses each part on its own, and answers with a {@link Receipt}.
+ * origin saves or refuses each part on its own, and answers with a {@link Confirmation}.
  */
 public record Submission(String writer, long seq, List<List<Change>> parts, Erased erased) {
   public static final String CONTENT_TYPE = "application/x-tidemark-write";
@@ -39,6 +39,14 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
     var out =
         new Encoder().u8(FORMAT).string(writer).varint(seq).u8(FIRST_ERASED + erased.ordinal());
     return out.list(parts, (part, to) -> to.list(part, Change::encode)).toBytes();
+  }
+
+  /** Whether its writer reads a {@link Confirmation}. An earlier release's reads only a receipt. */
+  public static boolean readsConfirmation(byte[] bytes) {
+    var in = new Decoder(bytes).format("write", FORMAT);
+    in.string();
+    in.varint();
+    return in.u8() >= FIRST_ERASED;
   }
 
   public static Submission fromBytes(byte[] bytes) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ final class FileFollower {
                 (next, changes) -> marker.move(next.toNote(), changes),
                 progress,
                 System::nanoTime)) {
-          tail.tell((feed, from, to) -> openings.add(runs.ofFollower(folder.path), feed, from, to));
+          tail.tell(witness(unsaved));
           if (trusts) {
             tail.trustNoneMissing();
           }
@@ -131,18 +132,49 @@ final class FileFollower {
 
   private void requireNoCopy() throws IOException {
     FeedFile live = folder.describe(folder.path);
-    if (live == null || again) {
-      return;
+    if (live != null) {
+      try (OpenFeed feed = OpenFeed.open(live)) {
+        requireNoCopy(feed, live.id());
+      }
     }
-    try (OpenFeed feed = OpenFeed.open(live)) {
-      if (Piece.read(feed, Mark.start(live.id(), 0), true).lines().stream()
-          .anyMatch(line -> line.change().op() == Change.Op.INCREMENT)) {
-        openings.requireNoCopy(feed, live.id(), /* load= */ false);
+  }
+
+  private void requireNoCopy(OpenFeed feed, @Nullable FileId id) throws IOException {
+    try {
+      if (!again) {
+        openings.requireNoCopy(feed, id, /* load= */ false, runs.ofFollower(folder.path));
       }
     } catch (Failure copy) {
-      marker.confirm(CONFIRM); // Another follower of this very path may have begun meanwhile.
-      throw copy;
+      if (hasIncrements(feed)) {
+        throw copy;
+      }
     }
+  }
+
+  private static boolean hasIncrements(OpenFeed feed) throws IOException {
+    for (Mark mark = Mark.start(FileId.NONE, 0); ; ) {
+      Piece piece = Piece.read(feed, mark, true);
+      if (piece.lines().stream().anyMatch(line -> line.change().op() == Change.Op.INCREMENT)) {
+        return true;
+      } else if (piece.end().offset() == mark.offset()) {
+        return false;
+      }
+      mark = piece.end();
+    }
+  }
+
+  /** A follower that was started on an empty file has yet to see whether it gets a copy. */
+  private Tail.Witness witness(Place start) {
+    var unjudged =
+        new AtomicBoolean(
+            start.marks().stream()
+                .allMatch(mark -> mark.offset() == 0 || mark.state() == Mark.State.EARLIER));
+    return (feed, from, to) -> {
+      if (unjudged.getAndSet(false)) {
+        requireNoCopy(feed, null);
+      }
+      openings.add(runs.ofFollower(folder.path), feed, from, to);
+    };
   }
 
   private Place begin(Bookmark unknown, @Nullable Place beginning, boolean resume)

@@ -31,6 +31,7 @@ final class Folder {
   }
 
   final Path path;
+  final UnpackedCopies unpacked = new UnpackedCopies();
   private final Path folder;
   private final Pattern rotatedName;
   private final Companions companions = new Companions();
@@ -74,6 +75,7 @@ final class Folder {
     // The path comes first: whatever has been rotated away from that file is then listed too.
     FeedFile live = describe(path);
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
+    rotated.removeAll(unpacked.among(rotated));
     rotated.removeAll(companions.among(rotated));
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (FeedFile target : List.copyOf(rotated)) {

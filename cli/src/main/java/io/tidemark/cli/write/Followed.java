@@ -29,7 +29,7 @@ final class Followed {
     FeedFile listed = new Folder(file).describe(file);
     if (listed != null) {
       try (OpenFeed feed = OpenFeed.open(listed)) {
-        new Openings(runs).requireNoCopy(feed, listed.id(), /* load= */ true);
+        new Openings(runs).requireNoCopy(feed, listed.id(), /* load= */ true, null);
       }
     }
   }

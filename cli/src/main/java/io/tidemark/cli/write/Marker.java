@@ -84,12 +84,6 @@ final class Marker {
     vouched = true;
   }
 
-  /** Saves nothing, but is refused if a move with these changes would be for an erased key. */
-  void check(List<Change> changes) {
-    // In the form that release 0.2.0 answers too.
-    deliver(new BookmarkedWrite(name, 0, null, "", sender, Erased.ASK, changes), timeout);
-  }
-
   /** Whether the bookmark did exist, and is unknown now. */
   boolean isGone() {
     return note == null && knownSeq > 0;

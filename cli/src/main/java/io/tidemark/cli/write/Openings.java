@@ -4,6 +4,9 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Failure;
 import io.tidemark.core.Encoder;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +34,8 @@ final class Openings {
       put(key(0, feed.firstLine(to)), follower);
     }
     for (long offset = SHORTEST_BYTES; offset <= to; offset *= 2) {
-      if (offset > from && feed.isUnmistakable(offset)) {
-        put(key(offset, feed.print(offset)), "");
+      if (offset > from && isListed(feed, offset)) {
+        put(key(offset, feed.print(offset)), follower);
       }
     }
   }
@@ -47,12 +50,16 @@ final class Openings {
    * @param id null for a pipe
    * @param load whether it is a whole input that is meant once. Any other may start like another
    *     feed of the same few lines
+   * @param own the bookmark of the follower that asks, if one does
    */
-  void requireNoCopy(OpenFeed input, @Nullable FileId id, boolean load) throws IOException {
+  void requireNoCopy(OpenFeed input, @Nullable FileId id, boolean load, @Nullable String own)
+      throws IOException {
     long size = input.size();
-    String follower = directory.get(key(0, input.firstLine(size)));
-    String note = follower == null ? null : runs.markers().apply(follower).read().place();
-    if (note != null && !Bookmark.lastSure(note).isEmpty()) {
+    for (String follower : followers(input)) {
+      String note = follower.equals(own) ? null : runs.markers().apply(follower).read().place();
+      if (note == null || Bookmark.lastSure(note).isEmpty()) {
+        continue;
+      }
       for (Mark mark : Place.fromNote(Bookmark.lastSure(note)).marks().reversed()) {
         if (mark.state() != Mark.State.EARLIER
             && mark.offset() > 0
@@ -66,11 +73,30 @@ final class Openings {
       }
     }
     long most = Long.highestOneBit(size);
-    if (most >= SHORTEST_BYTES
-        && input.isUnmistakable(most)
-        && directory.get(key(most, input.print(most))) != null) {
+    String follower = isListed(input, most) ? directory.get(key(most, input.print(most))) : null;
+    if (follower != null && !follower.equals(own)) {
       throw refusal("most of these lines");
     }
+  }
+
+  /** Those of the files that start alike. Each key leads only to the last of them. */
+  private Set<String> followers(OpenFeed input) throws IOException {
+    var found = new LinkedHashSet<String>();
+    Stream.ofNullable(directory.get(key(0, input.firstLine(input.size())))).forEach(found::add);
+    for (long offset = SHORTEST_BYTES; offset <= input.size() && !found.isEmpty(); offset *= 2) {
+      if (isListed(input, offset)) {
+        String follower = directory.get(key(offset, input.print(offset)));
+        if (follower == null) {
+          break;
+        }
+        found.add(follower);
+      }
+    }
+    return found;
+  }
+
+  private static boolean isListed(OpenFeed feed, long offset) throws IOException {
+    return offset >= SHORTEST_BYTES && feed.isUnmistakable(offset);
   }
 
   private long key(long offset, long hash) {

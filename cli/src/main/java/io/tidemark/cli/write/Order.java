@@ -41,6 +41,10 @@ enum Order implements Comparator<FeedFile> {
     return files.stream().map(FeedFile::rank).distinct().count() < files.size();
   }
 
+  static boolean isDated(FeedFile file) {
+    return DATE.matcher(file.rank()).matches();
+  }
+
   static boolean isLaterDate(FeedFile file, FeedFile than) {
     return all(List.of(file, than), DATE) && NAMES.compare(file, than) > 0;
   }

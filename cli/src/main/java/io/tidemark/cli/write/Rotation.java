@@ -42,6 +42,8 @@ final class Rotation {
   /** Whether the user has said that no file was removed unread. */
   private final boolean noneMissing;
 
+  private final boolean running;
+
   Rotation(
       Folder folder,
       OpenFeeds feeds,
@@ -50,6 +52,7 @@ final class Rotation {
       boolean running,
       boolean noneMissing) {
     this.noneMissing = noneMissing;
+    this.running = running;
     this.folder = folder;
     this.feeds = feeds;
     this.place = place;
@@ -61,6 +64,11 @@ final class Rotation {
 
   Plan plan() throws IOException, Doubt {
     var chain = new ArrayList<>(survey.newer());
+    if (!running && !noneMissing && survey.lacksLastPlain(chain)) {
+      throw new Doubt(
+          "compression was turned on for %s, and the last plain file from before is gone, so lines may be missing. If it was set aside, as with the ending .backup, name it %s.1 again. If it was saved or cannot be found, follow once with --resume"
+              .formatted(folder.path, folder.path));
+    }
     if (live != null) {
       chain.add(live);
     }
@@ -173,6 +181,7 @@ final class Rotation {
               .formatted(folder.path, file));
     }
     OpenFeed feed = feeds.of(file);
+    requireNotUnpacked(file, UnpackedCopies.Match.START);
     for (int i = 0; i < survey.finished.size(); i++) {
       Mark saved = place.marks().get(i);
       OpenFeed original = survey.finished.get(i).feed();
@@ -182,6 +191,14 @@ final class Rotation {
             "%s starts with the lines of a file before it. If it is no copy of that one, save it with `tidemark write --again`. Then move it away"
                 .formatted(file));
       }
+    }
+  }
+
+  private void requireNotUnpacked(FeedFile file, UnpackedCopies.Match least) throws Doubt {
+    if (folder.unpacked.of(file).compareTo(least) >= 0) {
+      throw new Doubt(
+          "%s is either a compressed file, unpacked, or a later one with the same lines. If it is the latter, save it with `tidemark write --again`. Then move it away"
+              .formatted(file));
     }
   }
 
@@ -219,6 +236,7 @@ final class Rotation {
 
   /** A file is begun at its first line only if it is no copy of one that was saved. */
   private FeedFile checked(FeedFile next) throws IOException, Doubt {
+    requireNotUnpacked(next, UnpackedCopies.Match.WHOLE);
     OpenFeed feed = feeds.of(next);
     for (Mark saved : place.marks()) {
       if (saved.telling()

@@ -72,6 +72,7 @@ final class Survey {
       FeedFile file = finished.get(i).file();
       Mark mark = place.marks().get(i);
       if (file != null
+          && !isLeftBehind(file)
           && (mark.telling()
               || file.id().isSurely(mark.file())
               || file.modifiedMillis() == mark.modifiedMillis())) {
@@ -79,6 +80,13 @@ final class Survey {
       }
     }
     return false;
+  }
+
+  /** Whether a later file has taken its number, so that it is not removed in its turn. */
+  private boolean isLeftBehind(FeedFile file) {
+    return listing.rotated().stream()
+        .anyMatch(other ->
+            other.rank().equals(file.rank()) && other.modifiedMillis() > file.modifiedMillis());
   }
 
   private Spot byInode(Mark mark) throws IOException, Doubt {
@@ -252,6 +260,35 @@ final class Survey {
     throw new Doubt(
         "%s is the older by its name, and %s by its time, and both start with the lines that are saved: touch the newer one"
             .formatted(firstByName, firstByTime));
+  }
+
+  /** Throws if the files after this one would pass for old ones, once the horizon is there. */
+  void requireLaterThan(long horizonMillis, FeedFile next) throws IOException, Doubt {
+    List<FeedFile> newer = newer();
+    if (shown() != Order.TIMES || !newer.contains(next)) {
+      return;
+    }
+    List<FeedFile> unread = newer.subList(newer.indexOf(next) + 1, newer.size());
+    if (unread.stream().anyMatch(file -> file.modifiedMillis() <= horizonMillis)) {
+      throw new Doubt(
+          "a saved file was compressed or changed after files that are not read yet, and their names do not show their age. Give these later times, one after the other, with touch: %s"
+              .formatted(unread));
+    }
+  }
+
+  /**
+   * Whether the plain numbers end above 1, no earlier than the last finished file, and packed files
+   * go on from there. Once it is told to compress, logrotate replaces the plain 1 or sets it aside.
+   */
+  boolean lacksLastPlain(List<FeedFile> newer) {
+    FeedFile last =
+        listing.rotated().stream().filter(file -> !file.isPacked()).max(Order.TIMES).orElse(null);
+    return last != null
+        && last.rank().matches("[2-9]")
+        && (newer.contains(last) || (!finished.isEmpty() && last.equals(finished.getLast().file())))
+        && newer.stream()
+            .anyMatch(file ->
+                file.isPacked() && file.rank().equals("1") && Order.TIMES.compare(file, last) > 0);
   }
 
   /** How sure it is that this is the current file. */

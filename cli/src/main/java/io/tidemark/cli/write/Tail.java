@@ -388,7 +388,9 @@ final class Tail implements Closeable {
           "%s was truncated with no copy: any line after %d is lost"
               .formatted(folder.path, left.line()));
     }
-    move(before.then(Mark.start(next.id(), next.modifiedMillis())));
+    Place after = before.then(Mark.start(next.id(), next.modifiedMillis()));
+    look.survey.requireLaterThan(after.horizonMillis(), next);
+    move(after);
     progress.accept("following " + next + " from its first line");
     return true;
   }

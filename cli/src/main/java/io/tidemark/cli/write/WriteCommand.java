@@ -172,16 +172,9 @@ public final class WriteCommand extends Action {
       } catch (FormatException e) {
         throw new Failure(e.getMessage() + "; nothing was saved", e);
       }
-      if (spool.isHarmlessToRepeat() && !resume && erased == Erased.ASK) {
-        try (Origins origins = cluster.connect();
-            Writer writer = writer()) {
-          var marker = new Marker(courier(origins), timeout(), Bookmark.OF_RUN);
-          Sender.Sink sink =
-              (changes, _) -> {
-                marker.check(changes);
-                return writer.write(changes).join();
-              };
-          var sender = new Sender(sink, true, "");
+      if (spool.isHarmlessToRepeat() && !resume) {
+        try (Writer writer = writer()) {
+          var sender = new Sender((changes, _) -> writer.write(changes).join(), true, "");
           spool.replay(sender::add);
           sender.flush();
           report(sender, true);
@@ -221,7 +214,7 @@ public final class WriteCommand extends Action {
       throws IOException {
     for (RunIndex each : Stream.of(runs, new RunIndex(name, runs.markers())).distinct().toList()) {
       if (in instanceof Recording pipe) {
-        new Openings(each).requireNoCopy(pipe.soFar(), null, load);
+        new Openings(each).requireNoCopy(pipe.soFar(), null, load, null);
       } else if (path != null) {
         Followed.requireNot(real(path), each);
       }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders as a shuffle fills them, with no file for an empty partition. */
 class NumberedPartsTest {
@@ -70,6 +71,16 @@ class NumberedPartsTest {
           .as("seed %d", seed)
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  @ExpectedToFail("a job with one partition less leaves the very same folder")
+  void aLastPartThatLeftNoTraceIsMissed() throws IOException {
+    Files.createFile(folder.resolve("_SUCCESS"));
+    var random = new SplittableRandom(1);
+    var parts = shuffle(8_000, () -> random.nextInt(8));
+    parts.remove(7);
+    assertThatThrownBy(() -> check(parts)).hasMessageContaining("part number 7,");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.cli.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.Failure;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +39,31 @@ class LatePackingTest extends FeedStory {
     }
     stamp(ofHour(hour, ".gz"));
     Files.delete(ofHour(hour, ""));
+  }
+
+  @Test
+  void aBacklogThatIsOlderThanThePackingOfSavedFilesIsNotSkipped() throws IOException {
+    for (int hour = 1; hour <= 12; hour++) {
+      append(feed, "a" + hour, "b" + hour);
+      if (hour <= 7) {
+        follow();
+      } else {
+        stop();
+      }
+      rename(ofHour(hour, ""));
+    }
+    for (int hour = 3; hour <= 6; hour++) {
+      packHour(hour);
+    }
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("touch");
+    stop();
+
+    for (int hour = 8; hour <= 12; hour++) {
+      stamp(
+          Files.setLastModifiedTime(
+              ofHour(hour, ""), Files.getLastModifiedTime(dir.resolve("clock"))));
+    }
+    assertAllSavedOnce();
   }
 
   static List<Arguments> stories() {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,7 +104,7 @@ class OldFilesTest extends FeedStory {
     append(feed, "c");
     Files.move(pack(rename(dir.resolve("new"))), rotated("1.gz"));
     append(feed, "d");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest
@@ -117,7 +119,7 @@ class OldFilesTest extends FeedStory {
     Path plain = rename(dir.resolve("new"));
     Files.move(newTime ? packWithNewTime(plain) : pack(plain), rotated("1.gz"));
     append(feed, "d");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest
@@ -164,6 +166,65 @@ class OldFilesTest extends FeedStory {
       }
     }
     assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void anOldFileThatIsUnpackedBesideItselfIsNotReadAgain(boolean dates, boolean varied)
+      throws IOException {
+    for (int day = 1; day < 9; day++) {
+      for (int i = 0; i < 10; i++) {
+        append(feed, varied ? day + "-" + i : "same");
+      }
+      follow();
+      shift(20);
+      pack(rename(rotated(dates ? "2027010" + day : 1)));
+      followFor(3);
+    }
+    Object rank = dates ? "20270102" : 7;
+    try (var in = new GZIPInputStream(Files.newInputStream(rotated(rank + ".gz")))) {
+      stamp(Files.write(rotated(rank), in.readAllBytes()));
+    }
+    if (!dates && !varied) {
+      assertThatThrownBy(() -> followFor(10)).hasMessageContaining("unpacked");
+      Files.delete(rotated(rank));
+    }
+    followFor(10);
+    stop();
+    if (!dates) {
+      rotate(".gz");
+    }
+    append(feed, "last");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anUnreadFileThatMadeWayAsCompressionWasTurnedOnIsAQuestion(int plain) throws IOException {
+    rotateAndStop(false);
+    for (int day = 0; day < plain; day++) {
+      append(feed, "c" + day);
+      rotate("");
+    }
+    Path backup = Files.move(rotated(1), rotated("1-2027010717.backup"));
+    append(feed, "d");
+    rotate(".gz");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    stop();
+
+    Files.move(backup, rotated(1));
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void norDoTheyShowThatNoLaterFileWasRemoved() throws IOException {
+    rotateAndStop(true);
+    for (String key : List.of("removed", "c", "d")) {
+      append(feed, key);
+      rotate("");
+    }
+    Files.delete(rotated(3));
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
   }
 
   @ParameterizedTest

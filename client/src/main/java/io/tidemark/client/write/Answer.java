@@ -1,9 +1,12 @@
 package io.tidemark.client.write;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,22 +22,17 @@ import java.util.function.Function;
 final class Answer<T> extends CompletableFuture<T> {
   private final UnheardFailures unheard;
 
-  /** The write's own future, which keeps the state for all of its stages. */
-  private final Answer<?> root;
+  /** Those whose failure this would pass on. Whoever hears this hears them. */
+  private final Queue<Answer<?>> sources = new ConcurrentLinkedQueue<>();
+
+  private final Queue<Answer<?>> stages = new ConcurrentLinkedQueue<>();
 
   // Changed under the lock of `unheard`, since callers may lock the future itself.
-  private List<Answer<?>> stages = List.of();
   private volatile boolean heard;
   private boolean counted;
 
   Answer(UnheardFailures unheard) {
     this.unheard = unheard;
-    this.root = this;
-  }
-
-  private Answer(Answer<?> root) {
-    this.unheard = root.unheard;
-    this.root = root;
   }
 
   /** Notes the failure that this is about to complete with, and whether somebody is listening. */
@@ -47,18 +45,29 @@ final class Answer<T> extends CompletableFuture<T> {
 
   /** A dependent that is no stage is a waiting thread, or comes from allOf or the like. */
   private boolean isAwaited() {
-    return getNumberOfDependents() > stages.size() || stages.stream().anyMatch(Answer::isAwaited);
+    var left = new ArrayDeque<Answer<?>>(List.of(this));
+    for (Answer<?> next; (next = left.poll()) != null; left.addAll(next.stages)) {
+      if (next.getNumberOfDependents() > next.stages.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void hear() {
-    if (!root.heard) {
-      synchronized (unheard) {
-        root.heard = true;
-        if (root.counted) {
-          root.counted = false;
-          unheard.remove();
+    if (heard) {
+      return;
+    }
+    var left = new ArrayDeque<Answer<?>>(List.of(this));
+    for (Answer<?> next; (next = left.poll()) != null; next.sources.clear()) {
+      synchronized (next.unheard) {
+        next.heard = true;
+        if (next.counted) {
+          next.counted = false;
+          next.unheard.remove();
         }
       }
+      left.addAll(next.sources);
     }
   }
 
@@ -68,18 +77,80 @@ final class Answer<T> extends CompletableFuture<T> {
     }
   }
 
+  private void passTo(Answer<?> stage) {
+    if (!heard && super.state() != State.SUCCESS) {
+      stages.add(stage);
+      stage.sources.add(this);
+      if (stage.heard) {
+        hear();
+      }
+    }
+  }
+
   /** Every method that attaches a stage calls this. */
   @Override
-  public <U> CompletableFuture<U> newIncompleteFuture() {
-    if (root.heard) {
-      return new CompletableFuture<>();
-    }
-    var stage = new Answer<U>(root);
-    synchronized (unheard) {
-      stages = new ArrayList<>(stages);
-      stages.add(stage);
-    }
+  public <U> Answer<U> newIncompleteFuture() {
+    var stage = new Answer<U>(unheard);
+    passTo(stage);
     return stage;
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenCompose(
+      Function<? super T, ? extends CompletionStage<U>> next) {
+    var link = new Answer<U>(unheard);
+    return link.standsFor(super.thenCompose(link.before(next)));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> next) {
+    return thenComposeAsync(next, defaultExecutor());
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> next, Executor executor) {
+    var link = new Answer<U>(unheard);
+    return link.standsFor(super.thenComposeAsync(link.before(next), executor));
+  }
+
+  /**
+   * Makes this a stage of the write that the function gives, which may run before its own exists.
+   */
+  private <V> Function<V, CompletionStage<T>> before(
+      Function<? super V, ? extends CompletionStage<T>> next) {
+    Objects.requireNonNull(next);
+    return value -> {
+      CompletionStage<T> inner = next.apply(value);
+      if (inner instanceof Answer<?> write) {
+        write.passTo(this);
+      }
+      return inner;
+    };
+  }
+
+  private CompletableFuture<T> standsFor(CompletableFuture<T> stage) {
+    passTo((Answer<?>) stage);
+    return stage;
+  }
+
+  @Override
+  public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
+    return unlessDoneIn(timeout, unit, () -> completeExceptionally(new TimeoutException()));
+  }
+
+  @Override
+  public CompletableFuture<T> completeOnTimeout(T value, long timeout, TimeUnit unit) {
+    return unlessDoneIn(timeout, unit, () -> complete(value));
+  }
+
+  /** The JDK's own stops its timer through {@link #whenComplete}, which would count as hearing. */
+  private CompletableFuture<T> unlessDoneIn(long timeout, TimeUnit unit, Runnable action) {
+    var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, timeout, unit);
+    var _ = timer.thenRun(action);
+    var _ = super.whenComplete((_, _) -> timer.cancel(false));
+    return this;
   }
 
   @Override

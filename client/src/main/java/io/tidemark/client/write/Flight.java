@@ -1,5 +1,6 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
@@ -17,7 +18,7 @@ final class Flight {
   record Outcome(@Nullable Saved saved, @Nullable RuntimeException failure) {}
 
   private record Sent(
-      Session session, Losses.Confirmed before, CompletableFuture<Receipt> receipt) {}
+      Session session, Losses.Confirmed before, CompletableFuture<Confirmation> receipt) {}
 
   final List<Pending> writes;
   final long bytes;
@@ -33,7 +34,7 @@ final class Flight {
     return writes.getLast().deadlineNanos();
   }
 
-  void sent(Session session, Losses.Confirmed before, CompletableFuture<Receipt> receipt) {
+  void sent(Session session, Losses.Confirmed before, CompletableFuture<Confirmation> receipt) {
     sent = new Sent(session, before, receipt);
   }
 
@@ -72,8 +73,9 @@ final class Flight {
   Outcome @Nullable [] outcomes(Losses losses) {
     Sent known = sent;
     if (known != null && known.receipt.state() == Future.State.SUCCESS) {
-      Receipt receipt = known.receipt.resultNow();
-      losses.saved(known.before, receipt.after(), receipt.count());
+      Receipt receipt = known.receipt.resultNow().receipt();
+      losses.saved(
+          known.before, receipt.after(), receipt.count(), known.receipt.resultNow().restart());
       return outcomes(receipt);
     }
     Throwable failure = failure();

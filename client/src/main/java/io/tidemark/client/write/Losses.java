@@ -20,13 +20,14 @@ final class Losses {
    * What was confirmed when a request was sent.
    *
    * @param history counts the times that the log was replaced or went back
+   * @param restart as the confirmation of that position gave it
    */
-  record Confirmed(long history, long through) {}
+  record Confirmed(long history, long through, long restart) {}
 
   /** How far this writer's changes reach in each log that it has left, the oldest first. */
   private final Map<UUID, Long> earlier = new LinkedHashMap<>();
 
-  private Confirmed confirmed = new Confirmed(0, 0);
+  private Confirmed confirmed = new Confirmed(0, 0, 0);
   private volatile @Nullable RefusedException untold;
 
   synchronized Confirmed confirmed() {
@@ -34,12 +35,12 @@ final class Losses {
   }
 
   /** Takes the positions of a request that was sent when {@code before} was confirmed. */
-  synchronized void saved(Confirmed before, long after, int count) {
+  synchronized void saved(Confirmed before, long after, int count, long restart) {
     if (after < before.through) {
       wentBack(before);
     }
-    if (count > 0) {
-      confirmed = new Confirmed(confirmed.history, Math.max(confirmed.through, after + count));
+    if (count > 0 && after + count > confirmed.through) {
+      confirmed = new Confirmed(confirmed.history, after + count, restart);
     }
   }
 
@@ -76,7 +77,7 @@ final class Losses {
       LOG.error("Writes were lost: {}", message);
       untold = RefusedException.ofChange(409, "writes_lost", message, 0);
     }
-    confirmed = new Confirmed(confirmed.history + 1, 0);
+    confirmed = new Confirmed(confirmed.history + 1, 0, 0);
   }
 
   /** A loss that the program has not been told of yet, if there is one. */

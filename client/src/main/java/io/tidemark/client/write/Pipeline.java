@@ -1,7 +1,7 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Erased;
-import io.tidemark.api.write.Receipt;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -128,7 +128,7 @@ public final class Pipeline {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
       used = session(flight.deadlineNanos());
-      CompletableFuture<Receipt> receipt = used.send(flight.writes, erased);
+      CompletableFuture<Confirmation> receipt = used.send(flight.writes, erased);
       flight.sent(used, before, receipt);
       receipt.whenComplete((_, _) -> teller.wake());
     } catch (Throwable e) {
@@ -142,7 +142,14 @@ public final class Pipeline {
 
   private Session session(long deadlineNanos) {
     if (session == null || sessionSpent) {
-      var next = new Session(carrier, deadlineNanos, () -> losses.wentBack(atSessionStart));
+      Losses.Confirmed last = losses.confirmed();
+      // A new id knows nothing of the old one's numbers, so only the log can show a loss.
+      boolean asks = last.restart() != 0 && session != null && !session.expiredAtKnownNumber();
+      var kept = asks ? new Confirmation.Place(last.through(), last.restart()) : null;
+      var next = new Session(carrier, deadlineNanos, kept, () -> losses.wentBack(atSessionStart));
+      if (next.foundLoss()) {
+        losses.wentBack(last);
+      }
       if (session != null && session.expiredWithLosses()) {
         losses.wentBack(atSessionStart);
       }

@@ -1,7 +1,7 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Erased;
-import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -35,6 +35,7 @@ final class Session {
   private final Carrier carrier;
   private final Runnable onWentBack;
   private final String writer;
+  private final boolean foundLoss;
   private final ArrayDeque<Request> latest = new ArrayDeque<>();
   private long seq;
   private volatile boolean ended;
@@ -50,17 +51,31 @@ final class Session {
   /**
    * Blocks until the origins have given an id.
    *
+   * @param kept a place that their log should still have
    * @param onWentBack run if they turn out not to know a request that they have confirmed
    */
-  Session(Carrier carrier, long deadlineNanos, Runnable onWentBack) {
+  Session(
+      Carrier carrier, long deadlineNanos, Confirmation.@Nullable Place kept, Runnable onWentBack) {
     this.onWentBack = onWentBack;
     this.carrier = carrier;
-    byte[] answer = carrier.deliver(Call.post("/v1/writers"), deadlineNanos, () -> {});
+    Call call = Call.post("/v1/writers");
+    call = kept == null ? call : call.body(Submission.CONTENT_TYPE, kept.toBytes());
+    byte[] answer = carrier.deliver(call, deadlineNanos, () -> {});
     try (var in = new JsonFactory().createParser(ObjectReadContext.empty(), answer)) {
       in.nextToken();
       Decoder.require("writer".equals(in.nextName()), "the server gave no writer id");
       this.writer = in.nextStringValue();
+      foundLoss = "lost".equals(in.nextName()) && Boolean.TRUE.equals(in.nextBooleanValue());
     }
+  }
+
+  /** Whether the log lacked the place that it was opened with. */
+  boolean foundLoss() {
+    return foundLoss;
+  }
+
+  boolean expiredAtKnownNumber() {
+    return expiredAtSeq > 0;
   }
 
   /** Sends no more, as it cannot be told whether the last number was used. Takes no memory. */
@@ -74,11 +89,11 @@ final class Session {
 
   /** Whether the id has expired in a log that lacks changes which were confirmed under it. */
   boolean expiredWithLosses() {
-    return expiredAtSeq > 0 && expiredAtSeq <= savedSeq.get();
+    return expiredAtKnownNumber() && expiredAtSeq <= savedSeq.get();
   }
 
   /** Sends the writes under the next number. For one calling thread. */
-  CompletableFuture<Receipt> send(List<Pending> writes, Erased erased) {
+  CompletableFuture<Confirmation> send(List<Pending> writes, Erased erased) {
     if (latest.size() == Submission.NUMBERS_KEPT) {
       // This number makes the origins forget the oldest, whose answer may have been lost.
       latest.remove().awaitEnd();
@@ -99,7 +114,7 @@ final class Session {
   }
 
   private final class Request {
-    private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    private final CompletableFuture<Confirmation> receipt = new CompletableFuture<>();
 
     /** Completes when this is next sent, or has ended: either gives the one behind it a chance. */
     private CompletableFuture<@Nullable Void> nextMove = new CompletableFuture<>();
@@ -113,10 +128,10 @@ final class Session {
       CompletableFuture<byte[]> answer = carrier.send(call, deadlineNanos, () -> doubtful = true);
       moved();
       answer
-          .thenApply(bytes -> Decoder.whole(bytes, Receipt::decode))
+          .thenApply(Confirmation::fromBytes)
           .whenComplete((given, failure) -> {
             if (failure == null) {
-              savedSeq.accumulateAndGet(given.count() > 0 ? number : 0, Math::max);
+              savedSeq.accumulateAndGet(given.receipt().count() > 0 ? number : 0, Math::max);
               receipt.complete(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;

@@ -16,7 +16,7 @@ class LossesTest {
 
   @BeforeEach
   void restoreOnce() {
-    losses.saved(losses.confirmed(), 0, 100);
+    losses.saved(losses.confirmed(), 0, 100, 0);
     losses.moved(FIRST, new Former(FIRST, 100));
     assertThat(losses.take()).isNull();
   }
@@ -38,7 +38,7 @@ class LossesTest {
 
   @Test
   void theSameBackupAgainLosesWhatWasSavedInTheSecondLog() {
-    losses.saved(losses.confirmed(), 0, 5);
+    losses.saved(losses.confirmed(), 0, 5, 0);
     losses.moved(SECOND, new Former(FIRST, 100));
     assertThat(losses.take()).hasMessageContaining("up to position 5");
   }

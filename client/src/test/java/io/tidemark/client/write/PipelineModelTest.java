@@ -21,11 +21,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The writer's promises, checked against the log of {@link UnreliableOrigins}. A seed fixes the
@@ -149,6 +152,45 @@ class PipelineModelTest {
     assertThatThrownBy(joined::join).hasCauseInstanceOf(RefusedException.class);
     assertThatThrownBy(all::join).hasCauseInstanceOf(RefusedException.class);
     assertThatThrownBy(pipeline::close).hasMessageStartingWith("2 writes failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeoutOrAChainOfWritesOnlyPassesAFailureOn(boolean asks) {
+    var pipeline = new Pipeline(new UnreliableOrigins(1, Set.of()), 1 << 20, TIMEOUT);
+    Supplier<CompletableFuture<Saved>> bad =
+        () -> pipeline.submit(List.of(Change.increment("k", "word", 1)), 1);
+    CompletableFuture<Saved> good = pipeline.submit(List.of(Change.delete("k")), 1);
+    var futures =
+        List.of(
+            bad.get().orTimeout(1, TimeUnit.HOURS),
+            bad.get().completeOnTimeout(new Saved(0, 0), 1, TimeUnit.HOURS),
+            good.thenCompose(_ -> bad.get()).thenApply(Saved::last),
+            good.thenComposeAsync(_ -> bad.get()));
+    good.join();
+    while (!futures.stream().allMatch(CompletableFuture::isDone)) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    if (asks) {
+      futures.forEach(
+          each -> assertThatThrownBy(each::join).hasCauseInstanceOf(RefusedException.class));
+      pipeline.close();
+    } else {
+      assertThatThrownBy(pipeline::close).hasMessageStartingWith("4 writes failed");
+    }
+  }
+
+  @Test
+  void aFuturesOwnTimeoutStillEndsIt() {
+    assertThatThrownBy(
+            new Answer<Saved>(new UnheardFailures()).orTimeout(1, TimeUnit.MILLISECONDS)::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    assertThat(
+            new Answer<String>(new UnheardFailures())
+                .completeOnTimeout("late", 1, TimeUnit.MILLISECONDS)
+                .join())
+        .isEqualTo("late");
   }
 
   @Test

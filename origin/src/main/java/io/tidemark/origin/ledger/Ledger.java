@@ -152,7 +152,8 @@ public final class Ledger {
     for (int i = 0; i < outcomes.length; i++) {
       outcomes[i] =
           switch (proposals.get(i)) {
-            case Proposal.Save _, Proposal.Decline _ -> outcomes[i];
+            case Proposal.Save save -> restarts.stamp(save.claim(), outcomes[i]);
+            case Proposal.Decline decline -> restarts.stamp(decline.claim(), outcomes[i]);
             case Proposal.Ticketed _ -> Proposal.Ticketed.LATE;
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());

@@ -56,8 +56,16 @@ public sealed interface Outcome {
     }
   }
 
-  /** A write is in the log, by this attempt or an earlier one. */
-  record Saved(Receipt receipt) implements Outcome {}
+  /**
+   * A write is in the log, by this attempt or an earlier one.
+   *
+   * @param restart for a generated id, see {@link io.tidemark.core.Restart#before}; otherwise 0
+   */
+  record Saved(Receipt receipt, long restart) implements Outcome {
+    public Saved(Receipt receipt) {
+      this(receipt, 0);
+    }
+  }
 
   /** The answer to anything but a write, from the Raft entry at this index. */
   record Answered(long index, byte[] answer) implements Outcome {}
@@ -96,7 +104,8 @@ public sealed interface Outcome {
 
   default void encode(Encoder out) {
     switch (this) {
-      case Saved o -> o.receipt.encode(out.u8(0));
+      case Saved o when o.restart == 0 -> o.receipt.encode(out.u8(0));
+      case Saved o -> o.receipt.encode(out.u8(3).i64(o.restart));
       case Answered o -> out.u8(1).varint(o.index).bytes(o.answer);
       case Refused o -> o.encodeFields(out.u8(2));
     }
@@ -107,6 +116,10 @@ public sealed interface Outcome {
       case 0 -> new Saved(Receipt.decode(in));
       case 1 -> new Answered(in.varint(), in.bytes());
       case 2 -> Refused.decodeFields(in);
+      case 3 -> {
+        long restart = in.i64();
+        yield new Saved(Receipt.decode(in), restart);
+      }
       default -> throw new MalformedException("unknown kind of outcome");
     };
   }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -31,6 +32,17 @@ final class Restarts {
     unstated = null;
     stated = Restart.append(stated, one);
     return new Batch.Contents(contents.writes(), contents.stated().withRestarts(one));
+  }
+
+  /** Tells a generated id which history has saved its write. */
+  Outcome stamp(Claim claim, Outcome outcome) {
+    if (claim instanceof Claim.Numbered numbered
+        && numbered.isGenerated()
+        && outcome instanceof Outcome.Saved saved) {
+      Receipt receipt = saved.receipt();
+      return new Outcome.Saved(receipt, Restart.before(stated, receipt.after() + receipt.count()));
+    }
+    return outcome;
   }
 
   List<Restart> stated() {

@@ -2,10 +2,14 @@ package io.tidemark.origin.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Change;
+import io.tidemark.core.Node;
+import io.tidemark.core.Restart;
+import io.tidemark.core.Role;
+import io.tidemark.core.Write;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredIdsTest {
   private TestLedger member = new TestLedger();
@@ -56,13 +60,23 @@ class ExpiredIdsTest {
   }
 
   @Test
-  @ExpectedToFail("the list of expired ids has an end")
   void aLossShowsHoweverManyIdsHaveComeSince() {
     String id = member.open();
     byte[] copy = member.ledger.snapshot();
-    write(id, 1);
+    long confirmed = saveAfterRestart(id, 1);
     goBackTo(copy);
+    long other = saveAfterRestart(member.open(), 2);
     pushOutAll();
-    assertThat(nextSeqOfExpired(id)).isOne();
+    assertThat(Restart.before(member.ledger.cursors(0).restarts(), 1))
+        .isEqualTo(other)
+        .isNotEqualTo(confirmed);
+  }
+
+  private long saveAfterRestart(String id, long process) {
+    member.apply(
+        new Proposal.Beat(new Node("o", Role.ORIGIN, "z", "", ""), process, 0, false, List.of()));
+    var parts = List.of(Write.of(List.of(Change.delete("k"))));
+    var save = new Proposal.Save(new Claim.Numbered(id, 1, 0), parts, false, List.of());
+    return ((Outcome.Saved) member.apply(save).getFirst()).restart();
   }
 }

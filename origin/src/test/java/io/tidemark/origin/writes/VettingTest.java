@@ -510,6 +510,25 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
+  @ExpectedToFail(
+      "a write is checked against the live version alone, and a later one may hold text")
+  void noIncrementOverwritesTextInALaterVersion() {
+    load();
+    assertThat(verdicts(write(COUNT))).containsOnlyNulls();
+    commit();
+
+    try (var next = new Table(TableSettings.defaults(), SystemClock.INSTANCE)) {
+      Stage stage = next.stage(2, 0);
+      stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      stage.switchOver();
+      next.apply(List.of(set("n", "text"), log.getFirst()), 2);
+      try (TableView view = next.newView().open()) {
+        assertThat(view.get("ann".getBytes(UTF_8)).tag("n")).isEqualTo("text");
+      }
+    }
+  }
+
+  @Test
   void whileTheTableLoadsNoRowPassesItsLimit() {
     log.add(WIDEN);
     verdicts(write(set("wider", "v".repeat(3 << 20))));

@@ -3,12 +3,15 @@ package io.tidemark.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
+import io.tidemark.core.Restart;
 import io.tidemark.core.SourcePast;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -19,7 +22,6 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.Seed;
@@ -69,9 +71,7 @@ public final class WriteRoutes {
                   .submit(body, false, hold, CopyBody::fromBytes)
                   .thenApply(WriteRoutes::positions),
           "/v1/writers",
-          (_, _, _) ->
-              submit(new Proposal.OpenWriter(RANDOM.nextLong() | 1))
-                  .thenApply(WriteRoutes::writerId));
+          (type, body, _) -> openWriter(type, body));
 
   /** Parses and submits one kind of write, without waiting. */
   private interface Kind {
@@ -184,7 +184,10 @@ public final class WriteRoutes {
       byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake
         .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
-        .thenApply(outcome -> binary(receipt(outcome)::encode));
+        .thenApply(outcome ->
+            outcome instanceof Outcome.Saved saved && Submission.readsConfirmation(body)
+                ? binary(new Confirmation(saved.receipt(), saved.restart())::encode)
+                : binary(receipt(outcome)::encode));
   }
 
   Response save(Proposal.Save save) throws Exception {
@@ -203,9 +206,34 @@ public final class WriteRoutes {
         : binary(out -> receipt(outcome).encode(out.bool(true)));
   }
 
-  private static Response writerId(Outcome outcome) {
+  private CompletableFuture<Response> openWriter(@Nullable String contentType, byte[] body) {
+    var kept =
+        Submission.CONTENT_TYPE.equals(contentType) && body.length > 0
+            ? Confirmation.Place.fromBytes(body)
+            : null;
+    CompletableFuture<String> id =
+        submit(new Proposal.OpenWriter(RANDOM.nextLong() | 1)).thenApply(WriteRoutes::writerId);
+    if (kept == null) {
+      return id.thenApply(writer -> Response.json(Json.object("writer", writer)));
+    }
+    return id.thenCompose(writer ->
+        member
+            .current()
+            .handle((_, failure) -> {
+              if (failure != null) {
+                throw ApiException.unavailable("this origin is behind its log; try another");
+              }
+              Cursors now = member.cursors(0);
+              boolean lost =
+                  now.position() < kept.position()
+                      || Restart.before(now.restarts(), kept.position()) != kept.restart();
+              return Response.json(Json.object("writer", writer, "lost", lost));
+            }));
+  }
+
+  private static String writerId(Outcome outcome) {
     if (outcome instanceof Outcome.Answered answered) {
-      return Response.json(Json.object("writer", new String(answered.answer(), UTF_8)));
+      return new String(answered.answer(), UTF_8);
     }
     throw error((Outcome.Refused) outcome);
   }
@@ -293,9 +321,6 @@ public final class WriteRoutes {
     Proposal screened = screen.apply(proposal);
     if (screened == null) {
       throw ApiException.unavailable("this origin is reading the list of erased keys; try another");
-    } else if (screened instanceof Proposal.Decline(Claim.Marked read, var refusal)
-        && read.seq() == 0) {
-      return CompletableFuture.completedFuture(refusal); // The ledger would answer it as a read.
     }
     return member.submit(screened, DEADLINE);
   }

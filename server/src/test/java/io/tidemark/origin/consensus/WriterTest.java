@@ -14,6 +14,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Carrier;
 import io.tidemark.client.write.Courier;
 import io.tidemark.client.write.Pipeline;
 import io.tidemark.core.Change;
@@ -40,15 +41,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterTest {
@@ -351,6 +355,56 @@ class WriterTest {
       var _ = isSaved(writer, "first");
       assertLossIsTold(writer);
       writer.write(Change.delete("after")).join();
+    }
+  }
+
+  /**
+   * The origins answer for an id only while they list it, and a writer leaves one that timed out.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  @Execution(CONCURRENT)
+  void aLossShowsWithoutTheOldId(boolean goesBack, boolean expires) throws Exception {
+    try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
+        var origins = new Origins(cluster.urls(), null)) {
+      var courier = new Courier(origins);
+      var mishap = new AtomicReference<@Nullable RuntimeException>();
+      Carrier carrier =
+          (call, deadline, onDoubt) -> {
+            RuntimeException failure = mishap.getAndSet(null);
+            return failure == null
+                ? courier.send(call, deadline, onDoubt)
+                : CompletableFuture.failedFuture(failure);
+          };
+      var pipeline = new Pipeline(carrier, 1 << 20, Duration.ofMinutes(1));
+      Runnable write =
+          () -> pipeline.submit(List.of(Change.delete("k")), 1).handle((_, _) -> 0).join();
+      write.run();
+      cluster.stop("a");
+      TestCluster.copy(cluster.folder("a"), root.resolve("copy"));
+      cluster.startAll();
+      write.run();
+      cluster.stop("a");
+      if (goesBack) {
+        cluster.wipe("a");
+        TestCluster.copy(root.resolve("copy"), cluster.folder("a"));
+      }
+      cluster.startAll();
+      cluster.write("a", "other", 1, "x", "y", "z").positions();
+
+      mishap.set(
+          expires
+              ? RefusedException.of(409, "{\"error\": \"writer_expired\"}".getBytes(UTF_8))
+              : Carrier.noAnswer());
+      write.run();
+      if (!expires) {
+        write.run();
+      }
+      if (goesBack) {
+        assertThatThrownBy(pipeline::close).hasMessageContaining("up to position 2");
+      } else {
+        pipeline.close();
+      }
     }
   }
 

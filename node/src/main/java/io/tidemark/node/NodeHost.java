@@ -8,6 +8,8 @@ import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Transport;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -48,14 +50,18 @@ public final class NodeHost implements AutoCloseable {
     }
   }
 
-  /** A relay needs nothing that is on its disk, so a broken one is no reason not to start. */
+  /**
+   * A relay needs nothing that is on its disk, so a broken or full one is no reason not to start. A
+   * path at which it may never make a folder is a mistake, and is.
+   */
   private void lock(Role role, Path folder) throws IOException {
     try {
       opened.push(FolderLock.acquire(folder));
     } catch (IOException e) {
-      if (role != Role.RELAY
-          || e instanceof FolderLock.InUseException
-          || !Files.isDirectory(folder)) {
+      boolean wrongPath =
+          (e instanceof AccessDeniedException || e instanceof FileAlreadyExistsException)
+              && !Files.isDirectory(folder);
+      if (role != Role.RELAY || e instanceof FolderLock.InUseException || wrongPath) {
         throw e;
       }
       LOG.warn("going on without a lock on {}: {}", folder, e.toString());

@@ -7,9 +7,17 @@ In the simulator, one that was only cut off stayed behind for good, and so did o
 
 **Cause:** The snapshot did not fit beside the old rows, and those were dropped only if they had filled the cap or rotted whole.
 
-**Fix:** A table that can take no more changes, as its log is gone or the origins have another, gives way to a snapshot that has failed to fit beside it. A host that serves does so only if the snapshot should fit, and in its turn.
+**Fix:** A table whose log is gone gives way to a snapshot that has failed to fit beside it. A host that serves does so only if the snapshot should fit, and in its turn.
 
-**Test:** `AdmissionStoriesTest.aTableWhoseLogIsGoneGivesWay…` and `aTableOfAFormerLogGivesWay…`, which failed before. `aTableWhoseLogIsGoneIsKept…` shows the other side. The finder's script holds, also with a pause for the stop.
+**Tried and dropped:** An independent test of the first fix broke two parts of it.
 
-**Cost:** Such a host refuses reads while it loads, where it used to give stale ones. If it then vetoes the version, it is unready until the next.
-A table that still follows the log is kept, even if the live version fits only in its place: the host shows as outdated, and says why.
+- Taking a snapshot with no more text than the table as sure to fit. A host gave up its rows for many small ones that did not.
+- Giving way at an adoption. A host was left with nothing, as the adopted table had outgrown the cap since its snapshot. Letting it serve as far as its cap allowed broke the simulator's check that an adopted state is recent.
+
+**Still open:** An adoption that fits only in the old table's place. `aTableOfAFormerLogGivesWay…` is expected to fail.
+
+**Test:** `AdmissionStoriesTest.aTableWhoseLogIsGoneGivesWay…`, which failed before. The three `aTable…IsKept…` tests show the other side. The finder's script holds, also with a pause for the stop.
+
+**Cost:** Such a host refuses reads while it loads, where it used to give stale ones, and may then veto the version.
+A serving host keeps its stale table if the snapshot is estimated at over 90% of the cap, until it is restarted.
+A table that still follows the log is kept, even if the live version fits only in its place.

@@ -66,15 +66,8 @@ final class Room {
   Verdict makeFor(boolean due, boolean serving) {
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
-    if (failedBeside && due && hasLostItsLog()) {
-      // The estimate leaves a margin, which a table may have grown into.
-      boolean fits = table.hasRoomInstead(manifest) || snapshot.rowBytes() <= table.rowBytes();
-      if (fits || !serving) {
-        return emptyInTurn(serving ? snapshot.rowBytes() : 0, false);
-      }
-    }
-    if (!table.loaded() || parts.served().foreign()) {
-      return Verdict.GO;
+    if (failedBeside && due && hasLostItsLog() && (!serving || table.hasRoomInstead(manifest))) {
+      return emptyInTurn(serving ? snapshot.rowBytes() : 0, false);
     }
     if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
       empty(); // It answers no read as it is.
@@ -108,8 +101,7 @@ final class Room {
 
   private boolean hasLostItsLog() {
     Catalog catalog = parts.feed().catalog();
-    Served served = parts.served();
-    return table.loaded() && catalog != null && (served.foreign() || served.logIsGone(catalog));
+    return catalog != null && parts.served().logIsGone(catalog);
   }
 
   /**

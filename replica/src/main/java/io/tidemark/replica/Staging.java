@@ -298,7 +298,8 @@ final class Staging {
   }
 
   private boolean hasRoom() {
-    Room.Verdict verdict = room.makeFor(released, admission.serving());
+    Room.Verdict verdict =
+        sameHistory ? room.makeFor(released, admission.serving()) : Room.Verdict.GO;
     if (verdict == Room.Verdict.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
     }

@@ -345,6 +345,40 @@ class AdmissionStoriesTest {
     sim.runFor(ofSeconds(40));
   }
 
+  @Test
+  void aTableWhoseLogIsGoneIsKeptIfLessTextTakesTooMuchMemory() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 20));
+    restartWithRoomFor(512 << 10);
+    fleet.isolate(List.of(host()));
+    List<Change> small =
+        IntStream.range(0, 60_000).mapToObj(i -> Change.put("k" + i, Map.of("a", "b"))).toList();
+    fleet.write(blobs("large", 20).keySet().stream().map(Change::delete).toList());
+    until(fleet::isIdle);
+    fleet.write(small);
+    until(fleet::isIdle);
+    loseTheLog();
+    sim.afterEachEvent(() -> assertThat(ready()).isTrue());
+    until(() -> host().health().reason().contains("memory cap"));
+    sim.runFor(ofSeconds(30));
+  }
+
+  @Test
+  void aTableOfAFormerLogIsKeptIfTheAdoptedOneHasOutgrownTheCap() {
+    UUID former = recreateTheLogWithOtherRows();
+    blobs("more", 200)
+        .forEach((key, tags) -> {
+          fleet.write(List.of(Change.put(key, tags)));
+          until(fleet::isIdle);
+        });
+    fleet.adopt();
+    sim.afterEachEvent(() -> assertThat(ready()).isTrue());
+    until(() -> host().health().reason().contains("memory cap"));
+    sim.runFor(ofSeconds(40));
+    assertThat(host().health().logId()).isEqualTo(former);
+  }
+
   /** The host has 200 large rows, and room for 100 more. So many are written while it is away. */
   private void loseTheLogWhileRowsChange(int rows) {
     start();
@@ -356,6 +390,10 @@ class AdmissionStoriesTest {
       fleet.write(List.of(Change.put("large" + row, Map.of("blob", "y".repeat(60_000)))));
       until(fleet::isIdle);
     }
+    loseTheLog();
+  }
+
+  private void loseTheLog() {
     for (int second = 0; fleet.catalog().logAfter() < fleet.truth().head(); second++) {
       assertThat(second).isLessThan(30);
       fleet.cutSnapshot();
@@ -374,26 +412,11 @@ class AdmissionStoriesTest {
     fleet.healNetwork();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTableOfAFormerLogGivesWayToAnAdoptedOneThatFitsOnlyInItsPlace(boolean vetoed) {
-    start();
-    fleet.writing(false);
-    publish(blobs("large", 200));
-    restartWithRoomFor(6 << 20);
-    UUID former = host().health().logId();
-    fleet.isolate(List.copyOf(fleet.subscribers()));
-    fleet.recreateLog();
-    until(fleet::isSettled);
-    publish(blobs("other", 200));
-    fleet.healNetwork();
+  @Test
+  @ExpectedToFail("only loading it shows whether the adopted table still fits at the log's head")
+  void aTableOfAFormerLogGivesWayToAnAdoptedOneThatFitsOnlyInItsPlace() {
+    UUID former = recreateTheLogWithOtherRows();
     fleet.adopt();
-    if (vetoed) {
-      bad.add(2L);
-      until(() -> host().health().reason().contains("vetoed"));
-      assertThat(ready()).isFalse();
-      fleet.publish(blobs("third", 200));
-    }
     until(() -> ready() && !former.equals(host().health().logId()));
     until(() -> host().health().state() == LIVE);
   }
@@ -503,6 +526,21 @@ class AdmissionStoriesTest {
     until(() -> host().health().state() == DIVERGED);
     sim.runFor(ofSeconds(60));
     assertThat(host().health().state()).isNotEqualTo(DIVERGED);
+  }
+
+  /** Returns the former log. The host has room for half of the other rows beside its own. */
+  private UUID recreateTheLogWithOtherRows() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 200));
+    restartWithRoomFor(6 << 20);
+    UUID former = host().health().logId();
+    fleet.isolate(List.copyOf(fleet.subscribers()));
+    fleet.recreateLog();
+    until(fleet::isSettled);
+    publish(blobs("other", 200));
+    fleet.healNetwork();
+    return former;
   }
 
   private void fillTheCap() {

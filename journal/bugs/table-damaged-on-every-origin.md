@@ -11,6 +11,7 @@ In the live snapshot: no newcomer loaded and no export ended, though the table w
 
 - The leader cuts a served version's snapshot again from memory, and may replace it at the same position. It drops a lost delta.
 - Work that reads it is refused with `table_lost`. An export goes on from the fresh snapshot if that stands at its position.
+- So is a build that needs such a version in memory, where it never loaded. A rollback goes on without a delta from it.
 - Readiness does not wait for it, and `check` names it. The live table must still load.
 
 Only deltas are dropped, so a file that is put back counts again.

@@ -27,6 +27,7 @@ import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,12 +89,16 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             "version_gone",
             "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
       }
+      // A version that cannot be loaded gives no delta, and must not prevent leaving it.
+      List<Long> bases =
+          history.bases(true).stream()
+              .filter(base -> !site.versions().hasLostSnapshot(base))
+              .toList();
       try (var rows = new StoredSnapshot(site, snapshot.manifest(), job);
           Draft draft =
               Draft.build(
                   site,
-                  new Draft.Plan(
-                      number, rows, Seam.at(snapshot.position()), history.bases(true), true, null),
+                  new Draft.Plan(number, rows, Seam.at(snapshot.position()), bases, true, null),
                   job)) {
         return draft.commit(terms, null);
       }

@@ -3,6 +3,7 @@ package io.tidemark.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
@@ -74,6 +75,19 @@ class LostSnapshotTest {
     var terms = new Terms("", 1, false, false);
     assertThatThrownBy(() -> new Publisher(origin.site).rebuild(2, terms, Consent.ASSUMED))
         .hasMessageContaining("damaged on every origin");
+  }
+
+  @Test
+  void aRollbackFromALostVersionDoesNotAskForItsTable() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    Model bad = Model.empty();
+    bad.row("u1").put("v", "bad");
+    origin.publish(bad, TestOrigin.request(Stamp.at(0), true, false));
+    origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
+    origin.meanwhile = () -> fail("it scanned the lost version");
+
+    new Publisher(origin.site).rebuild(3, new Terms("", 1, false, false), Consent.ASSUMED);
+    assertThat(export()).isEqualTo(rows);
   }
 
   @Test

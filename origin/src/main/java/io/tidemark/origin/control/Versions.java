@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * exception, in a bounded time, if no majority answers. Their effects show in the getters.
  */
 public interface Versions {
+  /** The code of the refusal to wait for what no origin has whole. */
+  String TABLE_LOST = "table_lost";
+
   /** Waits until this origin has applied all that was saved before the call; gives the head. */
   CompletableFuture<Long> sync();
 
@@ -42,6 +45,15 @@ public interface Versions {
 
   /** Whether no origin has this manifest whole, so that a read of it would never end. */
   boolean isLost(ChunkId manifest);
+
+  /** Whether the version's own snapshot {@link #isLost}. */
+  default boolean hasLostSnapshot(long version) {
+    return history()
+        .get(version)
+        .map(Published::snapshot)
+        .filter(snapshot -> isLost(snapshot.manifest()))
+        .isPresent();
+  }
 
   /** What a majority of the origins has free on disk above its reserve. */
   long spareBytes();

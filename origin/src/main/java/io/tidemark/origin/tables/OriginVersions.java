@@ -140,6 +140,12 @@ public record OriginVersions(
         .scan(version)
         .thenCompose(exact -> {
           if (exact.isEmpty()) {
+            if (hasLostSnapshot(version)) {
+              throw new RefusedException(
+                  TABLE_LOST,
+                  "version %d cannot be loaded, as its snapshot is damaged on every origin: see 'tidemark check', or roll back"
+                      .formatted(version));
+            }
             return completedFuture(exact);
           }
           Scan scan = exact.get().scan();

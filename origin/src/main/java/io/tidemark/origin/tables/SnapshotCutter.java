@@ -131,15 +131,8 @@ public final class SnapshotCutter {
   }
 
   private CompletableFuture<?> add(long version, Shipment shipment, Transfer snapshot) {
-    boolean mends =
-        versions
-            .history()
-            .get(version)
-            .map(Published::snapshot)
-            .filter(old -> versions.isLost(old.manifest()))
-            .isPresent();
     Command add =
-        mends
+        versions.hasLostSnapshot(version)
             ? new Command.ReplaceSnapshot(version, snapshot)
             : new Command.AddSnapshot(version, snapshot);
     return versions

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * as that would close the file channels that they share with the log.
  */
 public final class Job {
-  /** The code of the refusal to read what no origin has whole. */
-  public static final String TABLE_LOST = "table_lost";
-
   /** The longest that any one step may take, such as copying the largest table to a peer. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -122,7 +119,7 @@ public final class Job {
         () -> {
           if (versions.isLost(manifest)) {
             throw new RefusedException(
-                TABLE_LOST,
+                Versions.TABLE_LOST,
                 "a stored table that this needs is damaged on every origin: see 'tidemark check'");
           }
         });

@@ -89,7 +89,7 @@ public record Export(long version, Transfer snapshot, long position) {
     try {
       writeRest(sent, out, site, job);
     } catch (RefusedException e) {
-      if (!e.code().equals(Job.TABLE_LOST)) {
+      if (!e.code().equals(Versions.TABLE_LOST)) {
         throw e;
       }
       substitute(site.versions(), job).orElseThrow(() -> e).writeRest(sent, out, site, job);

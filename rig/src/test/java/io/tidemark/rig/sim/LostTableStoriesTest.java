@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Role;
+import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.simkit.SimDisk;
@@ -83,6 +85,25 @@ class LostTableStoriesTest {
 
     sim.runUntil(this::allServe, ofSeconds(40));
     assertThat(origin(fleet.anyOrigin()).member().problem()).contains("version 1", "no rollback");
+  }
+
+  @Test
+  void aBuildDoesNotWaitForAVersionThatNoOriginCanLoad() {
+    start();
+    sim.runUntil(() -> !fleet.control().roster().nodes(Role.SUBSCRIBER).isEmpty(), ofSeconds(20));
+    fleet.subscribers().getFirst().host.kill(); // The rollout lasts until it is paused.
+    fleet.refresh(0.05, true);
+    sim.runUntil(() -> fleet.control().history().get(2).isPresent(), ofSeconds(20));
+    fleet.command(new Command.Steer(2, true));
+    sim.runFor(ofSeconds(2));
+    assertThat(version(2).status()).isEqualTo(Published.Status.ROLLING);
+    damage(snapshot(2), ".chunks", fleet.origins());
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+    sim.runUntil(this::allServe, ofSeconds(40));
+
+    var scan = origin(fleet.anyOrigin()).versions().scan(2);
+    sim.runUntil(scan::isDone, ofSeconds(10));
+    assertThat(scan.exceptionNow()).hasMessageContaining("version 2 cannot be loaded");
   }
 
   @Test

@@ -924,7 +924,7 @@ class ReloadTest {
   @ExpectedToFail(
       value = "release 0.1 cannot say how far its connector is behind, and that counts as no lag",
       withExceptions = AssertionError.class)
-  void aDeadConnectorBehindTheFirstReleaseLeavesStalenessUnknown() throws Exception {
+  void aLateConnectorBehindTheFirstReleaseLeavesStalenessUnknown() throws Exception {
     count(primary, 0);
     declareFeed(primary, "t", "t-0");
     link.hideFeeds();
@@ -933,6 +933,26 @@ class ReloadTest {
     try {
       assertThatThrownBy(() -> await().atMost(Duration.ofMinutes(1)).until(() -> lagMs() < 1000))
           .isInstanceOf(ConditionTimeoutException.class);
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void oneThatHasFallenSilentThereMakesStalenessGrow() throws Exception {
+    String touch =
+        "{\"source\": \"t-0\", \"identity\": \"YmFycy1rYWZrYS1jaGVjaw\", \"after\": -1, \"through\": -1, \"changes\": []}";
+    link.hideFeeds();
+    List<String> words = List.of("follow", "--from", link.url(), "--origin", standby.url());
+    Process follower = Launcher.launch(words, dir.resolve("said"));
+    try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            primary.write(touch);
+            return lagMs() < 1000;
+          });
+      await().atMost(Duration.ofSeconds(30)).until(() -> lagMs() > 4000);
     } finally {
       follower.destroyForcibly().waitFor();
     }

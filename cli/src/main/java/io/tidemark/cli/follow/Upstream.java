@@ -12,6 +12,7 @@ import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Standing;
+import io.tidemark.formats.Json;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -37,6 +39,11 @@ final class Upstream {
 
   /** Heads closer together than this are not worth remembering. */
   private static final long HEAD_SPACING = 1_000;
+
+  /** The connector of release 0.1 touches an idle partition every 2 s, under its topic's id. */
+  private static final Duration TOUCHED_WITHIN = Duration.ofSeconds(2);
+
+  private static final Pattern TOPIC_ID = Pattern.compile("[A-Za-z0-9_-]{22}");
 
   /**
    * One of its sources, as of that source's latest write.
@@ -333,10 +340,22 @@ final class Upstream {
     }
   }
 
-  /** Its continuous feeds. Release 0.1 has none. */
+  /** Its continuous feeds. Release 0.1 has none, so its connectors' partitions stand for them. */
   List<JsonNode> feeds() {
     JsonNode answer = getIfKnown("/v1/feeds");
-    return answer == null ? List.of() : answer.path("feeds").valueStream().toList();
+    return answer != null
+        ? answer.path("feeds").valueStream().toList()
+        : look().sources().stream()
+            .filter(source -> !source.retired() && TOPIC_ID.matcher(source.identity()).matches())
+            .map(Upstream::asFeed)
+            .toList();
+  }
+
+  /** This shows a connector that is dead or cut off, and not one that is only behind. */
+  private static JsonNode asFeed(Source source) {
+    long lagMs = Math.max(0, source.silentMs() - TOUCHED_WITHIN.toMillis());
+    return Json.mapper()
+        .valueToTree(Json.object("sources", List.of(source.name()), "lag_ms", lagMs));
   }
 
   /** Null if its release lacks the path. */

@@ -19,6 +19,8 @@ A source that had moved there with no change was moved here only if it was alive
 A followed table passes replays only once the primary says that none is left. Release 0.2.0 says neither. Behind it no table passes a replay, and a rewind that the copy did not show makes all offsets so far count as reused.
 
 The finder also saw a standby's offset stay ahead after a rewind over offsets with no change, which no later change is marked for. A source whose generation has risen and whose offset has fallen now goes back here at once.
+An independent test of that fix showed that it missed a rewind whose lost tail was in the same backlog: the tail's offsets counted as later than the source's own. `ReloadTest.soDoesOneWhoseLostTail…` covers it.
+By reading, a follower that is restarted between two pieces of such a backlog can still miss the rewind.
 
 **Tried and dropped**, on paper. Reading `/v1/cursors` in every round: it has a thousand fingerprints for each named writer. Applying them only at the takeover: the standby would not know which of its versions had passed a replay.
 

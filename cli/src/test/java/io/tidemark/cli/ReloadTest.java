@@ -845,6 +845,22 @@ class ReloadTest {
   }
 
   @Test
+  void soDoesOneWhoseLostTailIsInTheBacklog() {
+    for (long offset = 0; offset < 3; offset++) {
+      count(primary, offset);
+    }
+    primary.write(
+        """
+        {"source": "t-0", "after": 2, "through": 0, "rewind": true, "generation": 0, "changes": []}\
+        """);
+    ok(reload(link.url()));
+    assertThat(standby.call(Call.get("/v1/sources")).at("/sources/0/offset").asLong()).isZero();
+    count(primary, 1);
+    ok(reload(link.url()));
+    awaitRow("good", 4);
+  }
+
+  @Test
   void anEmptyClusterWaitsForAPrimaryThatIsAway() throws IOException {
     try (var late = new OneOrigin(dir.resolve("late"))) {
       for (int i = 0; i < 3; i++) {

@@ -41,6 +41,9 @@ final class Copier {
   /** Each source as this cluster has it, or as the last copy that was level with it gave it. */
   private final Map<String, Upstream.Source> told = new HashMap<>();
 
+  /** The offset that the last copy gave each source, level or not. */
+  private final Map<String, Long> reached = new HashMap<>();
+
   private List<Standing> standings = List.of();
   private @Nullable List<Standing> sent;
   private long startsBy;
@@ -148,10 +151,10 @@ final class Copier {
   }
 
   /** The log shows a rewind only with a later change, and only if the lost tail held one. */
-  private static boolean hasGoneBack(Upstream.Source source, Upstream.@Nullable Source last) {
-    return last != null
-        && source.past().generation() > last.past().generation()
-        && source.offset() < last.offset();
+  private boolean hasGoneBack(Upstream.Source source, Upstream.@Nullable Source last) {
+    long generation = last == null ? 0 : last.past().generation();
+    long offset = reached.getOrDefault(source.name(), last == null ? -1 : last.offset());
+    return source.past().generation() > generation && source.offset() < offset;
   }
 
   private boolean isContactDue() {
@@ -192,6 +195,7 @@ final class Copier {
     Map<String, Long> offsets = new TreeMap<>();
     Map<String, String> identities = new HashMap<>();
     Set<String> rewound = new HashSet<>();
+    Map<String, Long> levelAt = new HashMap<>();
     boolean contactDue = isContactDue();
     Set<Upstream.Source> news = news(look, through);
     for (Upstream.Source source : look.sources()) {
@@ -200,6 +204,7 @@ final class Copier {
       boolean contact = contactDue && alive && known.contains(source.name());
       if (contact ? isLevel(source, through) : news.contains(source)) {
         offsets.put(source.name(), source.offset());
+        levelAt.put(source.name(), source.position());
         if (hasGoneBack(source, told.put(source.name(), source))) {
           rewound.add(source.name());
         }
@@ -209,11 +214,17 @@ final class Copier {
     for (LoggedChange change : piece) {
       if (change.rewound()) {
         rewound.add(change.source());
+      }
+      if (change.position() <= levelAt.getOrDefault(change.source(), 0L)) {
+        continue; // The source's own offset is the later word, and may be lower.
+      }
+      if (change.rewound()) {
         offsets.put(change.source(), change.offset());
       } else if (!change.source().isEmpty()) {
         offsets.merge(change.source(), change.offset(), Math::max);
       }
     }
+    reached.putAll(offsets);
     if (contactDue) {
       contactNanos = System.nanoTime() + CONTACT.toNanos();
     }

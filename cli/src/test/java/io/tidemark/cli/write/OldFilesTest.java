@@ -217,6 +217,20 @@ class OldFilesTest extends FeedStory {
   }
 
   @Test
+  @ExpectedToFail("it is just like a kept copy of the file that was left behind")
+  void norOneWithItsVeryLinesAndTheTimeOfItsPacking() throws IOException {
+    append(feed, "same", "same");
+    follow();
+    rename(rotated(1));
+    followFor(10);
+    stop();
+    append(feed, "same", "same");
+    Files.move(packWithNewTime(rename(dir.resolve("new"))), rotated("1.gz"));
+    append(feed, "d");
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @Test
   void norDoTheyShowThatNoLaterFileWasRemoved() throws IOException {
     rotateAndStop(true);
     for (String key : List.of("removed", "c", "d")) {

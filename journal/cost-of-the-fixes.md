@@ -1,6 +1,9 @@
 # What the fixes of 0.3.0 cost
 
-81529f17 against 9d193e5a, in turn on one idle 32-core machine, three runs each. docs/benchmarks.md has the command and the figures.
+Each commit was timed against 9d193e5a, in turn on one idle 32-core machine, three runs each. docs/benchmarks.md has the command, and the latest figures.
+
+693d1cad checks each row that it reads. Freshness is within the spread of 0.2.0's or a few milliseconds over it. The refresh takes 5.9-6.7 s against 3.5-3.8, and a subscriber 9.5-10.2% of a core against 6.9-7.5.
+Both have grown since 81529f17, on which the first three points below were taken.
 
 - Freshness did not move, with relay faults or with the leader killed. The one run of 68 ms waited 58 s in all for its host's processors, against 3 to 39 s in the others.
 - A 10% refresh of 300 MB went from 3.5-4.4 s to 5.1-5.9 s. The likely cause is the hashing of kept rows, which alone was measured at 0.45 s for 400 MB unpaced; a subscriber does it on half a core.

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -167,8 +168,12 @@ public final class Origin {
     return Optional.ofNullable(peers.standing(origin)).filter(OriginStanding::ready);
   }
 
-  private long spareBytes(String origin) {
-    return ifReady(origin).map(OriginStanding::spareBytes).orElse(Long.MIN_VALUE);
+  private Map<String, Long> spareBytes() {
+    var spare = new TreeMap<String, Long>();
+    for (String origin : settings.consensus.peers().keySet()) {
+      ifReady(origin).ifPresent(standing -> spare.put(origin, standing.spareBytes()));
+    }
+    return spare;
   }
 
   private void listenToFeed() {

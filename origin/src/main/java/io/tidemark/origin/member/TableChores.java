@@ -6,16 +6,16 @@ import io.tidemark.origin.control.RefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the chores in which a leader writes a table. Nobody else does them, so one whose disk
- * cannot take it makes way for an origin with more room. Safe on any thread.
+ * cannot take it makes way for the origin with most room. Safe on any thread.
  */
 final class TableChores {
   private static final long REST_NANOS = Duration.ofMinutes(1).toNanos();
@@ -25,16 +25,16 @@ final class TableChores {
 
   private final Clock clock;
   private final String self;
-  private final ToLongFunction<String> spareBytes;
+  private final Supplier<Map<String, Long>> spareBytes;
   private final Consumer<Predicate<String>> handOver;
   private long restUntilNanos;
   private volatile @Nullable String problem;
 
-  /** {@code spareBytes} is {@link Long#MIN_VALUE} for an origin that is silent or not ready. */
+  /** {@code spareBytes} has the origins that are ready. */
   TableChores(
       Clock clock,
       String self,
-      ToLongFunction<String> spareBytes,
+      Supplier<Map<String, Long>> spareBytes,
       Consumer<Predicate<String>> handOver) {
     this.clock = clock;
     this.self = self;
@@ -44,21 +44,24 @@ final class TableChores {
   }
 
   Supplier<CompletableFuture<?>> snapshot(Supplier<CompletableFuture<?>> chore) {
-    return () -> chore.get().whenComplete((_, failure) -> makeWayAfter(failure));
+    return () -> run(chore);
   }
 
   /** Hosts serve a bad build until this one succeeds, so its failure is also a problem. */
   Supplier<CompletableFuture<?>> rollback(Supplier<CompletableFuture<?>> chore) {
     return () ->
-        chore
-            .get()
-            .whenComplete((_, failure) -> {
-              problem =
-                  failure == null || isOvertaken(Failures.cause(failure))
-                      ? null
-                      : "it cannot roll back the halted version: " + Failures.describe(failure);
-              makeWayAfter(failure);
-            });
+        run(chore)
+            .whenComplete((_, failure) ->
+                problem =
+                    failure == null || isOvertaken(Failures.cause(failure))
+                        ? null
+                        : "it cannot roll back the halted version: " + Failures.describe(failure));
+  }
+
+  /** The disks are compared as they were before, since the attempt itself takes room. */
+  private CompletableFuture<?> run(Supplier<CompletableFuture<?>> chore) {
+    Map<String, Long> before = spareBytes.get();
+    return chore.get().whenComplete((_, failure) -> makeWayAfter(failure, before));
   }
 
   @Nullable String problem() {
@@ -70,16 +73,15 @@ final class TableChores {
         && (refused.code().equals("version_moved") || refused.code().equals("not_needed"));
   }
 
-  private synchronized void makeWayAfter(@Nullable Throwable failure) {
+  private synchronized void makeWayAfter(@Nullable Throwable failure, Map<String, Long> spare) {
     Throwable cause = failure == null ? null : Failures.cause(failure);
     if ((cause instanceof IOException || cause instanceof UncheckedIOException)
         && clock.nanos() >= restUntilNanos) {
       restUntilNanos = clock.nanos() + REST_NANOS;
-      long own = spareBytes.applyAsLong(self);
-      handOver.accept(name -> {
-        long other = spareBytes.applyAsLong(name);
-        return other > own && other - MARGIN_BYTES > own;
-      });
+      spare.entrySet().stream()
+          .max(Map.Entry.comparingByValue())
+          .filter(most -> most.getValue() - MARGIN_BYTES > spare.getOrDefault(self, 0L))
+          .ifPresent(most -> handOver.accept(most.getKey()::equals));
     }
   }
 }

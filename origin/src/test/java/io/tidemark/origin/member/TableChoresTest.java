@@ -19,13 +19,13 @@ class TableChoresTest {
   private final Simulation sim = new Simulation(1);
   private final Map<String, Long> spare =
       new TreeMap<>(
-          Map.of("self", 50L << 20, "like", 51L << 20, "big", 1L << 30, "mute", Long.MIN_VALUE));
+          Map.of("self", 50L << 20, "like", 51L << 20, "big", 1L << 30, "tight", 80L << 20));
   private final List<List<String>> offers = new ArrayList<>();
   private final TableChores chores =
       new TableChores(
           sim.host("self").env().clock(),
           "self",
-          spare::get,
+          () -> Map.copyOf(spare),
           heirs -> offers.add(spare.keySet().stream().filter(heirs).toList()));
 
   private void rollbackFails(Exception failure) {
@@ -34,7 +34,7 @@ class TableChoresTest {
   }
 
   @Test
-  void aLeaderWithoutRoomOffersTheLeadToThoseWithMoreOnceAMinute() {
+  void aLeaderWithoutRoomOffersTheLeadToTheOneWithMostOnceAMinute() {
     rollbackFails(full);
     rollbackFails(full);
     assertThat(offers).containsExactly(List.of("big"));
@@ -42,6 +42,17 @@ class TableChoresTest {
     assertThat(chores.snapshot(() -> CompletableFuture.failedFuture(full)).get())
         .isCompletedExceptionally();
     assertThat(offers).containsExactly(List.of("big"), List.of("big"));
+  }
+
+  @Test
+  void theRoomThatAnAttemptTookMakesNoEqualSeemBetter() {
+    spare.keySet().retainAll(List.of("self", "like"));
+    var attempt = new CompletableFuture<Void>();
+    CompletableFuture<?> watched = chores.snapshot(() -> attempt).get();
+    spare.put("self", 0L);
+    attempt.completeExceptionally(full);
+    assertThat(watched).isCompletedExceptionally();
+    assertThat(offers).isEmpty();
   }
 
   @Test

@@ -11,6 +11,6 @@
 **Tried and dropped:** The first fix took any origin with more room at the moment of the failure. An independent attempt to break it showed two tight origins of five passing the lead between them, as the failed build still took room.
 On paper: letting followers build an overdue rollback too. A healthy one takes minutes at 10 GB, so they could not tell when, and each would write a table.
 
-**Test:** `DiskRoomStoriesTest.aLeaderWithoutRoom…`, which fails without the hand-over, and `TableChoresTest`. The script holds, after 11 s, and so does its control. The tight origin then fills its disk with the new version, and says so.
+**Test:** `DiskRoomStoriesTest.aLeaderWithoutRoom…`, which fails without the hand-over, and `TableChoresTest`. The script holds, after 11 s, and so does its control. The one with two tight origins held in two runs of two. The tight origin then fills its disk with the new version, and says so.
 
 **Cost:** One change of leader.

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing looked for a gap between two series.
 
-**Fix.** At its start the follower asks if the plain numbers end above 1, no earlier than its last finished file, and a packed 1 comes after them.
+**Fix.** At its start the follower asks if the plain numbers end no earlier than its last finished file, and a packed file with a lower number comes after them. The first fix looked only for a packed 1. With real logrotate and `start 0`, 5 of 12 stories then still lost a day in silence.
 
-**Test.** `OldFilesTest.anUnreadFileThatMadeWay…` failed before. It also follows the advice.
+**Test.** `OldFilesTest.anUnreadFileThatMadeWay…` failed before. It also follows the advice, and has series from 0, 1 and 3.
 
-**Cost.** The same question if someone has unpacked an unread file in place. A series that starts at 0 is noticed only from 2 up.
+**Cost.** The same question if someone has unpacked an unread file in place. Only numbers of one digit are looked at.

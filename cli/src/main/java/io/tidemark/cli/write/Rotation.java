@@ -64,10 +64,11 @@ final class Rotation {
 
   Plan plan() throws IOException, Doubt {
     var chain = new ArrayList<>(survey.newer());
-    if (!running && !noneMissing && survey.lacksLastPlain(chain)) {
+    String lacking = running || noneMissing ? null : survey.lastPlainLacking(chain).orElse(null);
+    if (lacking != null) {
       throw new Doubt(
-          "compression was turned on for %s, and the last plain file from before is gone, so lines may be missing. If it was set aside, as with the ending .backup, name it %s.1 again. If it was saved or cannot be found, follow once with --resume"
-              .formatted(folder.path, folder.path));
+          "compression was turned on for %s, and the last plain file from before is gone, so lines may be missing. If it was set aside, as with the ending .backup, name it %s.%s again. If it was saved or cannot be found, follow once with --resume"
+              .formatted(folder.path, folder.path, lacking));
     }
     if (live != null) {
       chain.add(live);

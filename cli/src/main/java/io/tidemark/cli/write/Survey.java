@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -277,18 +278,24 @@ final class Survey {
   }
 
   /**
-   * Whether the plain numbers end above 1, no earlier than the last finished file, and packed files
-   * go on from there. Once it is told to compress, logrotate replaces the plain 1 or sets it aside.
+   * The series' first number, if the plain files end above it, no earlier than the last finished
+   * file, and packed files go on from there. Once it is told to compress, logrotate replaces the
+   * plain file with that number or sets it aside.
    */
-  boolean lacksLastPlain(List<FeedFile> newer) {
+  Optional<String> lastPlainLacking(List<FeedFile> newer) {
     FeedFile last =
         listing.rotated().stream().filter(file -> !file.isPacked()).max(Order.TIMES).orElse(null);
-    return last != null
-        && last.rank().matches("[2-9]")
-        && (newer.contains(last) || (!finished.isEmpty() && last.equals(finished.getLast().file())))
-        && newer.stream()
-            .anyMatch(file ->
-                file.isPacked() && file.rank().equals("1") && Order.TIMES.compare(file, last) > 0);
+    if (last == null
+        || !last.rank().matches("\\d")
+        || !(newer.contains(last)
+            || (!finished.isEmpty() && last.equals(finished.getLast().file())))) {
+      return Optional.empty();
+    }
+    return newer.stream()
+        .filter(file -> file.isPacked() && Order.TIMES.compare(file, last) > 0)
+        .map(FeedFile::rank)
+        .filter(rank -> rank.matches("\\d") && rank.compareTo(last.rank()) < 0)
+        .min(Comparator.naturalOrder());
   }
 
   /** How sure it is that this is the current file. */

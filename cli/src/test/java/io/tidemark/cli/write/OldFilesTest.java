@@ -137,13 +137,17 @@ class OldFilesTest extends FeedStory {
 
   /** As logrotate, which moves only the files that have the ending which it gives. */
   private void rotate(String ending) throws IOException {
-    for (int number = 20; number > 0; number--) {
+    rotate(ending, 1);
+  }
+
+  private void rotate(String ending, int start) throws IOException {
+    for (int number = 20; number >= start; number--) {
       if (Files.exists(rotated(number + ending))) {
         Files.move(rotated(number + ending), rotated((number + 1) + ending));
       }
     }
-    Files.deleteIfExists(rotated(1));
-    Path plain = rename(rotated(1));
+    Files.deleteIfExists(rotated(start));
+    Path plain = rename(rotated(start));
     if (!ending.isEmpty()) {
       pack(plain);
     }
@@ -199,20 +203,40 @@ class OldFilesTest extends FeedStory {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void anUnreadFileThatMadeWayAsCompressionWasTurnedOnIsAQuestion(int plain) throws IOException {
-    rotateAndStop(false);
+  @CsvSource({"1, 1", "1, 2", "0, 1", "0, 2", "3, 1"})
+  void anUnreadFileThatMadeWayAsCompressionWasTurnedOnIsAQuestion(int start, int plain)
+      throws IOException {
+    append(feed, "a", "b");
+    follow();
+    rotate("", start);
+    followFor(10);
+    stop();
     for (int day = 0; day < plain; day++) {
       append(feed, "c" + day);
-      rotate("");
+      rotate("", start);
     }
-    Path backup = Files.move(rotated(1), rotated("1-2027010717.backup"));
+    Path backup = Files.move(rotated(start), rotated(start + "-2027010717.backup"));
     append(feed, "d");
-    rotate(".gz");
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    rotate(".gz", start);
+    assertThatThrownBy(() -> followFor(10))
+        .hasMessageContainingAll("may be missing", "name it " + rotated(start));
     stop();
 
-    Files.move(backup, rotated(1));
+    Files.move(backup, rotated(start));
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".gz"})
+  void aSeriesFromZeroThatLacksNothingIsNoQuestion(String ending) throws IOException {
+    for (int day = 0; day < 9; day++) {
+      append(feed, "a" + day, "b" + day);
+      if (day % 3 == 0) {
+        followFor(10);
+        stop();
+      }
+      rotate(ending, 0);
+    }
     assertAllSavedOnce();
   }
 

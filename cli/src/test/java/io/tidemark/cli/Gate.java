@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /** A way to a server that hangs up on every caller until it is opened. */
 final class Gate implements AutoCloseable {
@@ -16,6 +17,7 @@ final class Gate implements AutoCloseable {
   private volatile boolean open;
   private volatile URI server;
   private final Map<String, Runnable> interludes = new ConcurrentHashMap<>();
+  private volatile IntConsumer pace = _ -> {};
 
   Gate() throws IOException {}
 
@@ -48,6 +50,11 @@ final class Gate implements AutoCloseable {
     interludes.put(start, action);
   }
 
+  /** Callers' bytes are passed on only once this has returned, which is told how many they are. */
+  void pace(IntConsumer wait) {
+    pace = wait;
+  }
+
   private void admit(Socket caller) throws IOException {
     if (!open) {
       caller.close();
@@ -61,11 +68,11 @@ final class Gate implements AutoCloseable {
       caller.close();
       throw e;
     }
-    Thread.startVirtualThread(() -> copy(caller, onward));
-    Thread.startVirtualThread(() -> copy(onward, caller));
+    Thread.startVirtualThread(() -> copy(caller, onward, count -> pace.accept(count)));
+    Thread.startVirtualThread(() -> copy(onward, caller, _ -> {}));
   }
 
-  private void copy(Socket from, Socket to) {
+  private void copy(Socket from, Socket to, IntConsumer wait) {
     try (from;
         to) {
       var buffer = new byte[1 << 14];
@@ -76,6 +83,7 @@ final class Gate implements AutoCloseable {
             interlude.getValue().run();
           }
         }
+        wait.accept(count);
         to.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException e) {

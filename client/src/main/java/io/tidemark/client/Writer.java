@@ -169,7 +169,8 @@ public final class Writer implements AutoCloseable {
 
     /**
      * How long a write is retried in all. The default is 30 seconds, besides up to 10 minutes in
-     * which the origins say that they are loading their tables.
+     * which the origins say that they are loading their tables, or a large write crosses a slow
+     * link.
      */
     public Builder timeout(Duration limit) {
       if (!limit.isPositive() || limit.toDays() > 365) {

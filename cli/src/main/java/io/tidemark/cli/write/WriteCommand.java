@@ -66,7 +66,7 @@ public final class WriteCommand extends Action {
       names = "--timeout",
       paramLabel = "DURATION",
       description =
-          "How long to retry a write. Default: 30s, besides up to 10m in which the origins load their tables.")
+          "How long to retry a write. Default: 30s, besides up to 10m in which the origins load their tables or a large write crosses a slow link.")
   @Nullable Duration timeout;
 
   @Option(

@@ -32,7 +32,7 @@ public final class Courier implements Carrier {
   /** How long a write is retried if nobody has set a timeout. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** How long it may then wait for a table besides. */
+  /** How long it may then wait for a table, or cross a slow link, besides. */
   public static final Duration DEFAULT_LOADING = Duration.ofMinutes(10);
 
   /** A frozen origin or a broken path gives no sign, so an answer is late after this and more. */
@@ -61,7 +61,7 @@ public final class Courier implements Carrier {
 
   /**
    * One that never leaves its log for one that was not restored from it. Up to {@code loading} of
-   * waiting for a table counts against no deadline.
+   * waiting for a table, or of crossing a slow link, counts against no deadline.
    */
   public static Courier loyal(Origins origins, Duration loading) {
     return new Courier(origins, true, loading);
@@ -207,6 +207,14 @@ public final class Courier implements Carrier {
       } else if (current) {
         // It is sent again as soon as its turn has come, so other attempts are not waited for.
         errand.fail(error);
+      }
+    }
+
+    /** Retries count in full, or a call that keeps failing would hold the clock. */
+    @Override
+    public void crossed(PendingCall errand, long tookNanos) {
+      if (errand.tries == 1) {
+        clock.onCrossed(tookNanos);
       }
     }
 

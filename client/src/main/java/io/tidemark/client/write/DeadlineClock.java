@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The time by which writes are due. It stands still while the origins say that their tables are
- * loading, which at full size takes longer than anyone should wait for a dead cluster. It never
- * goes back. Safe on any thread.
+ * loading, which at full size takes longer than anyone should wait for a dead cluster, and for as
+ * long as a large write is seen to be on its way. It never goes back. Safe on any thread.
  */
 final class DeadlineClock {
   /** An origin holds a write for up to 3 s before it says so again. */
@@ -42,7 +42,17 @@ final class DeadlineClock {
 
   synchronized void onTableBehind() {
     nanos();
-    pauseLeftNanos = Math.min(PAUSE_NANOS, mostNanos - (stoodNanos - stoodAtSaveNanos));
+    standFor(PAUSE_NANOS);
+  }
+
+  /** Gives back the time that a piece of a write took to reach an origin. */
+  synchronized void onCrossed(long tookNanos) {
+    nanos();
+    standFor(pauseLeftNanos + tookNanos);
+  }
+
+  private void standFor(long nanos) {
+    pauseLeftNanos = Math.min(nanos, mostNanos - (stoodNanos - stoodAtSaveNanos));
   }
 
   synchronized void onSaved() {

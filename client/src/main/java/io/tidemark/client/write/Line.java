@@ -1,6 +1,7 @@
 package io.tidemark.client.write;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -42,16 +43,40 @@ final class Line {
   /** Allows for the size of the bodies, at 10 MB/s. */
   private static final long NANOS_PER_BYTE = 100;
 
+  /**
+   * How long a piece of a large call may take to cross. At this rate the largest write arrives
+   * within the two minutes that an origin gives it, so a slower path is worth leaving.
+   */
+  private static final long PIECE_NANOS = Duration.ofMillis(400).toNanos();
+
   /** What a line tells its owner. */
   interface Events {
     void answered(Line line, PendingCall errand, LineMessage.Answer answer, long tookNanos);
+
+    /** A piece of this call has reached the origin, and took that long. */
+    void crossed(PendingCall errand, long tookNanos);
 
     void couldNotOpen();
 
     void changed();
   }
 
-  private record Attempt(PendingCall errand, long sentNanos) {}
+  private static final class Attempt {
+    final PendingCall errand;
+    final long sentNanos;
+
+    /** It has reached the origin only once this piece has. */
+    long lastPiece;
+
+    /** When it was sent, plus the time that the pieces up to its last have taken to cross. */
+    long waitsSinceNanos;
+
+    Attempt(PendingCall errand, long sentNanos) {
+      this.errand = errand;
+      this.sentNanos = sentNanos;
+      this.waitsSinceNanos = sentNanos;
+    }
+  }
 
   final URI url;
   private final Origins origins;
@@ -68,6 +93,8 @@ final class Line {
   private long pingedNanos;
   private long attemptBytes;
   private long lastId;
+  private long piecesSent;
+  private long piecesArrived;
   private boolean overdue;
 
   Line(URI url, Origins origins, Events events) {
@@ -112,10 +139,14 @@ final class Line {
         ping(channel);
       }
       overdue |=
-          !attempts.isEmpty()
-              && nowNanos - attempts.firstEntry().getValue().sentNanos
-                  > patienceNanos + NANOS_PER_BYTE * attemptBytes;
+          !attempts.isEmpty() && isLate(attempts.firstEntry().getValue(), nowNanos, patienceNanos);
     }
+  }
+
+  private boolean isLate(Attempt attempt, long nowNanos, long patienceNanos) {
+    long crossingNanos = attempt.lastPiece > piecesArrived ? PIECE_NANOS : 0;
+    return nowNanos - attempt.waitsSinceNanos
+        > patienceNanos + crossingNanos + NANOS_PER_BYTE * attemptBytes;
   }
 
   private void dial(long nowNanos) {
@@ -188,10 +219,34 @@ final class Line {
   void send(PendingCall errand, long nowNanos) {
     Call call = errand.call;
     var head = new LineMessage.Head(++lastId, call.target(), call.contentType());
-    attempts.put(head.id(), new Attempt(errand, nowNanos));
+    var attempt = new Attempt(errand, nowNanos);
+    attempts.put(head.id(), attempt);
     attemptBytes += call.bytes().length;
     errand.asked.add(this);
-    WebSockets.send(Objects.requireNonNull(channel), head.toBytes(), call.bytes());
+    errand.tries++;
+    Channel open = Objects.requireNonNull(channel);
+    WebSockets.send(
+        open,
+        () -> open.writeAndFlush(new PingWebSocketFrame(Unpooled.copyLong(++piecesSent))),
+        head.toBytes(),
+        call.bytes());
+    attempt.lastPiece = piecesSent;
+  }
+
+  /** The origin has echoed the ping that follows this piece. */
+  private void arrived(long piece) {
+    boolean told = false;
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.lastPiece >= piece) {
+        long tookNanos = Math.min(heardNanos - attempt.waitsSinceNanos, PIECE_NANOS);
+        attempt.waitsSinceNanos += tookNanos;
+        if (!told) {
+          told = true;
+          events.crossed(attempt.errand, tookNanos);
+        }
+      }
+    }
+    piecesArrived = piece;
   }
 
   private void receive(LineMessage message) {
@@ -236,6 +291,7 @@ final class Line {
     }
     attempts.clear();
     attemptBytes = 0;
+    piecesArrived = piecesSent;
   }
 
   private final class Receiver extends SimpleChannelInboundHandler<WebSocketFrame> {
@@ -250,7 +306,11 @@ final class Line {
             receive(LineMessage.fromBytes(ByteBufUtil.getBytes(frame.content())));
         case PingWebSocketFrame _ ->
             context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
-        case PongWebSocketFrame _ -> {}
+        case PongWebSocketFrame _ -> {
+          if (frame.content().readableBytes() == Long.BYTES) {
+            arrived(frame.content().readLong());
+          }
+        }
         default -> context.close();
       }
     }

@@ -23,6 +23,9 @@ final class PendingCall {
   /** The lines on which an attempt awaits its answer, one on each at most. */
   final List<Line> asked = new ArrayList<>(1);
 
+  /** How many attempts have been started. */
+  int tries;
+
   private final Runnable onDoubt;
   private @Nullable RefusedException refusal;
   private long waitUntilNanos = System.nanoTime();

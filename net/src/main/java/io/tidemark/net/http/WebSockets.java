@@ -56,6 +56,13 @@ public final class WebSockets {
 
   /** Sends these bytes as one message. The future ends when its last piece has left. */
   public static ChannelFuture send(Channel channel, byte[]... parts) {
+    return send(channel, () -> {}, parts);
+  }
+
+  /**
+   * @param afterPiece run after each piece of a message that has several; it may send a ping
+   */
+  public static ChannelFuture send(Channel channel, Runnable afterPiece, byte[]... parts) {
     ByteBuf rest = Unpooled.wrappedBuffer(parts);
     for (boolean first = true; ; first = false) {
       ByteBuf piece = rest.readRetainedSlice(Math.min(PIECE_BYTES, rest.readableBytes()));
@@ -64,11 +71,14 @@ public final class WebSockets {
           first
               ? new BinaryWebSocketFrame(last, 0, piece)
               : new ContinuationWebSocketFrame(last, 0, piece);
+      ChannelFuture left = last ? channel.writeAndFlush(frame) : channel.write(frame);
+      if (!first || !last) {
+        afterPiece.run();
+      }
       if (last) {
         rest.release();
-        return channel.writeAndFlush(frame);
+        return left;
       }
-      channel.write(frame);
     }
   }
 }

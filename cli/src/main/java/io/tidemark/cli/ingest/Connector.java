@@ -84,10 +84,15 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   /**
    * Returns true once stopped, or once the goal is saved. Returns false if the consumer clings to a
    * deposed leader, which answers it as if there were no news; only a new consumer mends that.
+   *
+   * @param outdated whether a new consumer is wanted for another reason
    */
-  boolean run(@Nullable Goal goal, BooleanSupplier stopped) {
+  boolean run(@Nullable Goal goal, BooleanSupplier stopped, BooleanSupplier outdated) {
     consumer.subscribe(List.of(feed.topic().name()), this);
     while (!stopped.getAsBoolean()) {
+      if (outdated.getAsBoolean()) {
+        return false;
+      }
       try {
         step();
         if (goal != null && goalDue.now() && isSettled() && goal.isSaved()) {

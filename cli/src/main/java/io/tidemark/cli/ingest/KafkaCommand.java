@@ -21,8 +21,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +40,6 @@ import picocli.CommandLine.Option;
       "  tidemark ingest kafka --bootstrap-server kafka-1:9093 --topic tags --config sasl.properties"
     })
 public final class KafkaCommand extends Action {
-  private static final Logger LOG = LoggerFactory.getLogger(KafkaCommand.class);
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(5);
 
   @Mixin ClusterOptions cluster;
@@ -156,12 +153,9 @@ public final class KafkaCommand extends Action {
             });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
-      while (!consume(properties, feed, locator, goal)) {
-        String leaders = feed.topic().leaders().addresses();
-        LOG.warn("Reading from a former leader -> starting again from the brokers {}", leaders);
-        if (!leaders.isEmpty()) {
-          properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, leaders);
-        }
+      var bootstrap = new Bootstrap(properties, feed.topic().leaders());
+      while (!consume(properties, feed, locator, goal, bootstrap)) {
+        bootstrap.renew();
       }
     }
     Tally tally = feed.tally();
@@ -171,9 +165,13 @@ public final class KafkaCommand extends Action {
   }
 
   private boolean consume(
-      Properties properties, TopicFeed feed, Locator locator, @Nullable Goal goal) {
+      Properties properties,
+      TopicFeed feed,
+      Locator locator,
+      @Nullable Goal goal,
+      Bootstrap bootstrap) {
     try (var connector = patiently(() -> new Connector(properties, feed, locator))) {
-      return connector.run(goal, () -> stopped);
+      return connector.run(goal, () -> stopped, bootstrap::isOutdated);
     }
   }
 

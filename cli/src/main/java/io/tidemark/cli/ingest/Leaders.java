@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
@@ -42,14 +43,14 @@ final class Leaders {
   }
 
   /** Where the brokers listen that were last named as leaders, as a client's bootstrap servers. */
-  synchronized String addresses() {
+  synchronized Set<String> addresses() {
     return newest.values().stream()
         .map(MetadataResponsePartition::leaderId)
         .distinct()
         .filter(addresses::containsKey)
         .map(addresses::get)
         .map(broker -> "[%s]:%s".formatted(broker.host(), broker.port()))
-        .collect(Collectors.joining(","));
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -25,5 +25,5 @@ The second had to stop demanding that the standby saves the records while its fo
 leaders killed, none of 594 erased rows was left. `ReloadTest` and `FollowTest` write directly between single copies, and now do so beside a `FollowerStandIn`.
 
 **Cost:** A cluster that follows takes no direct write while its follower or the followed cluster is down, until `tidemark.followed` is retired.
-Otherwise such a write waits one or two rounds: a median of 86 ms, with six origins and a broker on three cores. It can never be saved if each round takes over 2 s.
+Otherwise such a write waits one or two rounds: a median of 86 ms, with six origins and a broker on three cores. With rounds of over 2 s it was never saved, [until a later fix](healthy-standby-refused-every-direct-write.md).
 A round costs two more calls and one more Raft entry here. Rows that came back before this fix stay until they are erased again.

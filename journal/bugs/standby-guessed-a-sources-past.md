@@ -20,7 +20,7 @@ A followed table passes replays only once the primary says that none is left. Re
 
 The finder also saw a standby's offset stay ahead after a rewind over offsets with no change, which no later change is marked for. A source whose generation has risen and whose offset has fallen now goes back here at once.
 An independent test of that fix showed that it missed a rewind whose lost tail was in the same backlog: the tail's offsets counted as later than the source's own. `ReloadTest.soDoesOneWhoseLostTail…` covers it.
-By reading, a follower that is restarted between two pieces of such a backlog can still miss the rewind.
+A stop between two pieces of such a backlog is [another entry](standby-stopped-in-a-backlog-missed-a-rewind.md).
 
 **Tried and dropped**, on paper. Reading `/v1/cursors` in every round: it has a thousand fingerprints for each named writer. Applying them only at the takeover: the standby would not know which of its versions had passed a replay.
 

@@ -91,7 +91,8 @@ final class HttpProxy implements AutoCloseable {
       String asked = exchange.getRequestURI().toString();
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
       if (old) {
-        asked = asked.replace("count=true", "x=y").replace("/v1/chain", "/v1/unknown");
+        asked =
+            asked.replace("count=true", "x=y").replaceAll("/v1/(chain|following)", "/v1/unknown");
       }
       if (feedless) {
         asked = asked.replace("/v1/feeds", "/v1/unknown");

@@ -99,8 +99,7 @@ class OvertakeTest {
 
   @Test
   void aRunningFollowerIsNotOvertakenThoughThePrimarysConnectorIsDead() {
-    String feed = "{\"feed\": \"t\", \"ends\": {\"t-0\": -1}}";
-    primary.call(Call.post("/v1/feeds/proof").json(feed.getBytes(UTF_8)));
+    declareDeadFeed();
     follow(primary, standby);
     for (int i = 0; i < 10; i++) {
       primary.call(written(i + 1, TAG));
@@ -133,6 +132,55 @@ class OvertakeTest {
       copy(standby, third);
       assertThat(third.log()).hasSize(2);
       assertThat(third.rows()).containsExactly(TABLE);
+    }
+  }
+
+  /** As with a far primary, the follower's word comes only after the first try has been refused. */
+  @Test
+  void aRetryKeepsItsTurnThoughAnotherWriteInItsPlaceDoesNot() {
+    assertHeldBack(standby, written(1, TAG));
+    String token = standby.call(Call.post("/v1/feeds/token")).path("token").asString();
+    standby.call(
+        Call.post("/v1/copies/level").query("token", token).query("through", 0).query("lag_ms", 0));
+    assertHeldBack(standby, written(1, ERASE));
+    standby.call(written(1, TAG).retryFor(Duration.ZERO));
+    assertThat(standby.rows()).hasSize(2);
+  }
+
+  private void declareDeadFeed() {
+    String feed = "{\"feed\": \"t\", \"ends\": {\"t-0\": -1}}";
+    primary.call(Call.post("/v1/feeds/proof").json(feed.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aStandbyOfAStandbyDoesNotWaitForTheFirstPrimarysFeeds() throws Exception {
+    declareDeadFeed();
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      copy(standby, third);
+      follow(primary, standby);
+      follow(standby, third);
+      primary.call(written(1, TAG));
+      third.call(fed(0, ERASE));
+      stopFollowers();
+      assertThat(third.log()).hasSize(2);
+      assertThat(third.rows()).containsExactly(TABLE);
+    }
+  }
+
+  @Test
+  void butTakesThemOverWithWhatThatOneHadSetAside() throws IOException {
+    declareDeadFeed();
+    primary.write(
+        """
+        {"source": "t-0", "after": -1, "through": 0, "changes": [],
+         "unusable": [{"offset": 0, "error": "bad"}]}\
+        """);
+    copy(primary, standby);
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      copy(standby, third);
+      assertThat(third.run("sources", "retire", "tidemark.followed").code()).isZero();
+      assertThat(third.call(Call.get("/v1/feeds")).findValuesAsString("name")).containsExactly("t");
+      assertThat(third.run("set-aside").out()).contains("set_aside_there");
     }
   }
 }

@@ -37,6 +37,10 @@ public record SourcePast(
     return holders.since();
   }
 
+  public SourcePast inGeneration(long other) {
+    return new SourcePast(other, reused, floor, holders, built, replayed);
+  }
+
   SourcePast heldBy(Holders next) {
     return new SourcePast(generation, reused, floor, next, built, replayed);
   }

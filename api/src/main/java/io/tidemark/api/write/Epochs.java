@@ -15,6 +15,13 @@ import java.util.stream.Collectors;
 public record Epochs(List<Start> starts) {
   public static final Epochs UNKNOWN = new Epochs(List.of());
 
+  /**
+   * The mark of a source whose offset no longer names a place in its partition, and that an
+   * operator must place. It outlasts the connector, since the partition may have grown past that
+   * offset again by the next start.
+   */
+  public static final String ADRIFT = "adrift";
+
   /** Seven of the longest entries fit in a mark. */
   private static final int KEPT = 7;
 
@@ -22,6 +29,11 @@ public record Epochs(List<Start> starts) {
 
   /** The first offset that was read from an epoch. */
   public record Start(int epoch, long offset) {}
+
+  /** Whether a mark is {@link #ADRIFT}, this cluster's own or a copied one. */
+  public static boolean isAdrift(String mark) {
+    return Copy.copied(mark).equals(Copy.copied(ADRIFT));
+  }
 
   /** A mark that another kind of feed has left says nothing of epochs. */
   public static Epochs parse(String kept) {

@@ -202,7 +202,7 @@ final class ClusterFollower {
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException, InterruptedException {
     if (copier == null) {
-      copier = new Copier(upstream, origins, savedPlace(), offsets().keySet(), options);
+      copier = new Copier(upstream, origins, savedPlace(), options);
     }
     word.begin();
     OptionalLong end = copier.bookmarks().ask(log);

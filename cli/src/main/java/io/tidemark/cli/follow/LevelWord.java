@@ -6,6 +6,8 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Tells this cluster as of when the followed log is copied. A write that is sent directly here
@@ -35,10 +37,17 @@ final class LevelWord {
     lagMillis = chained ? upstreamsLag() : OptionalLong.of(0);
   }
 
+  /**
+   * Release 0.2.0 gives only the lag of its follower's feed, which covers the third's feeds too.
+   */
   private OptionalLong upstreamsLag() {
-    return upstream.feeds().stream()
-        .filter(feed -> feed.path("name").asString().equals(Copy.SOURCE))
-        .map(feed -> feed.path("lag_ms"))
+    JsonNode copy = upstream.getIfKnown("/v1/following");
+    Stream<JsonNode> said =
+        copy != null
+            ? Stream.of(copy)
+            : upstream.feeds().stream()
+                .filter(feed -> feed.path("name").asString().equals(Copy.SOURCE));
+    return said.map(feed -> feed.path("lag_ms"))
         .map(lag -> lag.isNumber() ? OptionalLong.of(lag.asLong()) : OptionalLong.empty())
         .findAny()
         .orElse(OptionalLong.of(0));
@@ -47,9 +56,7 @@ final class LevelWord {
   /** Comes once the log is copied through that end. */
   void give(Upstream.Look look, long through) {
     boolean asked = chained;
-    chained =
-        look.sources().stream()
-            .anyMatch(each -> each.name().equals(Copy.SOURCE) && !each.retired());
+    chained = look.follows();
     if (lagMillis.isPresent() && (asked || !chained)) {
       post(
           Call.post("/v1/copies/level")

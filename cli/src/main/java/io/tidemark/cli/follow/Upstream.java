@@ -65,7 +65,12 @@ final class Upstream {
       SourcePast past) {}
 
   /** One origin's view, which holds all that was saved before it was asked for. */
-  record Look(URI origin, UUID log, long version, long head, List<Source> sources) {}
+  record Look(URI origin, UUID log, long version, long head, List<Source> sources) {
+    /** Whether that cluster itself follows a third. */
+    boolean follows() {
+      return sources.stream().anyMatch(each -> each.name().equals(Copy.SOURCE) && !each.retired());
+    }
+  }
 
   private final Origins origins;
   private final NavigableSet<Long> heads = new ConcurrentSkipListSet<>();
@@ -151,6 +156,8 @@ final class Upstream {
   List<Standing> standings(Look look) {
     var all = new TreeMap<String, Standing>();
     var feeds = new HashMap<String, String>();
+    // First, or a takeover there could move a feed from one answer to the other unseen.
+    JsonNode third = look.follows() ? getIfKnown(look, "/v1/following") : null;
     JsonNode answer = getIfKnown(look, "/v1/feeds");
     for (JsonNode feed : answer == null ? List.<JsonNode>of() : answer.path("feeds")) {
       feed.path("sources")
@@ -166,8 +173,23 @@ final class Upstream {
             new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
+    for (JsonNode each : third == null ? List.<JsonNode>of() : third.path("standings")) {
+      Standing there = Replies.as(Standing.class, each);
+      all.merge(there.source(), there, Upstream::joined);
+    }
     all.remove(Copy.SOURCE); // It may itself follow a cluster.
     return List.copyOf(all.values());
+  }
+
+  /** A cluster's own standing of a source, with that which it would take over from a third. */
+  private static Standing joined(Standing own, Standing third) {
+    Standing start = third.startsInBuild() ? third : own;
+    return new Standing(
+        own.source(),
+        own.feed().isEmpty() ? third.feed() : own.feed(),
+        own.unresolved() + third.unresolved(),
+        start.startedBy(),
+        start.floor());
   }
 
   /** Whether the live table holds the records that a build may have started a source past. */

@@ -265,7 +265,7 @@ final class Partition {
   }
 
   void markAdrift() {
-    write(new Advance(), offset, SourceStanding.ADRIFT);
+    write(new Advance(), offset, Epochs.ADRIFT);
   }
 
   /** Sends the write again without each record that the live table cannot take. */

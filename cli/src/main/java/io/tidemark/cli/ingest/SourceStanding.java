@@ -12,15 +12,9 @@ import java.util.TreeMap;
  *
  * @param offset the last that is saved
  * @param generation how often it was rewound
- * @param mark its {@link Epochs}, or {@link #ADRIFT}
+ * @param mark its {@link Epochs}, or {@link Epochs#ADRIFT}
  */
 record SourceStanding(long offset, long generation, String mark, String identity, boolean retired) {
-  /**
-   * The mark of a source whose offset no longer names a place in its partition. It outlasts the
-   * connector, since the partition may have grown past that offset again by the next start.
-   */
-  static final String ADRIFT = "adrift";
-
   /** Every source, by name. */
   static Map<String, SourceStanding> ofAll(Origins origins) {
     var all = new TreeMap<String, SourceStanding>();
@@ -38,6 +32,6 @@ record SourceStanding(long offset, long generation, String mark, String identity
   }
 
   boolean adrift() {
-    return mark.equals(ADRIFT);
+    return Epochs.isAdrift(mark);
   }
 }

@@ -6,8 +6,10 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
+import io.tidemark.core.PeerClock;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Standing;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -204,8 +206,26 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   @Override
   public boolean isCopyBehind(long nanos) {
-    return copiedNanos < nanos
-        && feeds().stream().map(Feeds.Feed::name).anyMatch(Copy.SOURCE::equals);
+    return copiedNanos < nanos && follows();
+  }
+
+  private boolean follows() {
+    return feeds().stream().map(Feeds.Feed::name).anyMatch(Copy.SOURCE::equals);
+  }
+
+  /** See {@link Proofs#copyLagNanos}. */
+  long copyLagNanos(long atNanos) {
+    long copied = copiedNanos;
+    if (!follows()) {
+      return 0;
+    }
+    return copied == Long.MIN_VALUE
+        ? Tick.UNPROVED
+        : PeerClock.longest(Math.max(0, atNanos - copied));
+  }
+
+  synchronized List<Standing> standings() {
+    return ledger.standings();
   }
 
   /**

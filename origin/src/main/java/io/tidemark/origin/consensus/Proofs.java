@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.Standing;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.Moment;
@@ -66,6 +67,19 @@ public final class Proofs {
   /** The most that any feed lags now; zero if there is none. */
   public long lagNanos() {
     return feeds().stream().mapToLong(this::lagNanos).max().orElse(0);
+  }
+
+  /**
+   * The most that the copy of a followed cluster's log lags now, whatever that cluster's feeds do.
+   * Zero if none is followed, and otherwise as {@link Feed#lagNanos}.
+   */
+  public long copyLagNanos() {
+    return applier.copyLagNanos(clock.nanos());
+  }
+
+  /** What a takeover would now bring of the followed cluster's sources. */
+  public List<Standing> standings() {
+    return applier.standings();
   }
 
   /** Where these sources stand; -1 for one that has never written. */

@@ -117,6 +117,12 @@ public final class ControlState implements ReplicatedState {
     return history.all().stream().map(version -> stamped(version.number(), history)).toList();
   }
 
+  @Override
+  public long liveBuild() {
+    VersionHistory history = control().history();
+    return history.live().map(live -> history.buildBehind(live.number())).orElse(Long.MAX_VALUE);
+  }
+
   private static Stamped stamped(long version, VersionHistory history) {
     long build = history.buildBehind(version);
     Basis basis = history.get(build).map(known -> known.terms().basis()).orElse(null);

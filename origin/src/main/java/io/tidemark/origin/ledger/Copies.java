@@ -198,7 +198,8 @@ record Copies(Sources sources) {
   private Claim.Offsets moving(Copy.Reach reach) {
     long at = sources.offset(reach.source());
     boolean keeps =
-        reach.mark().isEmpty() || (at == reach.offset() && sources.isMarked(reach.source()));
+        (reach.mark().isEmpty() && !sources.isAdrift(reach.source()))
+            || (at == reach.offset() && sources.isMarked(reach.source()));
     var notes =
         new FeedNotes(null, keeps ? null : reach.mark(), false, FieldCounts.NONE, List.of());
     return new Claim.Offsets(reach.source(), at, reach.offset(), 0, reach.identity(), notes);

@@ -7,6 +7,7 @@ import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +89,7 @@ final class Coverage {
    */
   boolean restore(long build, long version) {
     waivedBy = waivedBy > build ? 0 : waivedBy;
-    if (passed != null && passedBy > build) {
-      replayed = passed.joined(replayed);
-    }
+    replayed = replayedFor(() -> build);
     holders = holders.restored(build, version);
     return lacksStart();
   }
@@ -200,9 +199,19 @@ final class Coverage {
     return holes.stream().anyMatch(hole -> hole.contains(offset));
   }
 
-  SourcePast past(Timeline timeline) {
+  boolean anyPassed() {
+    return passed != null;
+  }
+
+  /** The replays that a build's table has not passed, though a later one may have. */
+  private @Nullable Span replayedFor(LongSupplier build) {
+    return passed != null && passedBy > build.getAsLong() ? passed.joined(replayed) : replayed;
+  }
+
+  /** With the replays that this build has not passed. */
+  SourcePast past(Timeline timeline, LongSupplier build) {
     return new SourcePast(
-        timeline.generation(), timeline.reused(), floor(), holders, built, replayed);
+        timeline.generation(), timeline.reused(), floor(), holders, built, replayedFor(build));
   }
 
   static Coverage of(SourcePast past) {

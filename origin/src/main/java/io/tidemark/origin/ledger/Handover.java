@@ -95,7 +95,7 @@ final class Handover {
     String name = there.source();
     if (there.unresolved() > 0) {
       String message =
-          "the followed cluster had set aside records in this range, and the table lacks them. Read them there, or from their feed";
+          "this is only a count of what the followed cluster had set aside, and its `set-aside` names the offsets. Send no other record again, or it counts twice. The count includes truncated records, which the table holds, and which may be listed here too";
       long last = sources.offset(name);
       mark(
           name,

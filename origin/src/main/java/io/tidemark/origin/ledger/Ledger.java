@@ -166,12 +166,7 @@ public final class Ledger {
             case Proposal.OpenWriter open ->
                 new Outcome.Answered(
                     index, writers.open(id, open.drawn(), wallMillis).getBytes(UTF_8));
-            case Proposal.Command command ->
-                new Outcome.Answered(
-                    index,
-                    control.apply(
-                        command.bytes(),
-                        new ReplicatedState.Context(id, index, head, wallMillis, gate())));
+            case Proposal.Command command -> command(command, id);
           };
     }
     if (sources.version() != version) {
@@ -267,6 +262,16 @@ public final class Ledger {
     return new Outcome.Saved(receipt);
   }
 
+  private Outcome command(Proposal.Command command, UUID id) {
+    long live = control.liveBuild();
+    var context = new ReplicatedState.Context(id, index, head, wallMillis, gate());
+    byte[] answer = control.apply(command.bytes(), context);
+    if (!sources.earlier() && control.liveBuild() != live) {
+      sources.withPassedReplays().forEach(herald::described);
+    }
+    return new Outcome.Answered(index, answer);
+  }
+
   private Outcome prove(Proposal.Proof proof) {
     boolean news = !feeds.has(proof.feed()) || !proof.newSources().isEmpty();
     List<DeclaredFeed> before = news ? feeds.cursors() : List.of();
@@ -359,7 +364,7 @@ public final class Ledger {
   }
 
   private Senders senders() {
-    return new Senders(sources, feeds, writers, bookmarks, handover);
+    return new Senders(sources, feeds, writers, bookmarks, handover, control::liveBuild);
   }
 
   private void mark() {
@@ -418,6 +423,11 @@ public final class Ledger {
   /** Where a source stands; -1 if it has never written. */
   public long offset(String source) {
     return sources.offset(source);
+  }
+
+  /** What a takeover would now bring of the followed cluster's sources. */
+  public List<Standing> standings() {
+    return handover.cursors(sources);
   }
 
   public List<Feeds.Feed> feeds() {

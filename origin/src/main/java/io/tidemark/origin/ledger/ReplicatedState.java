@@ -62,6 +62,11 @@ public interface ReplicatedState {
     return List.of();
   }
 
+  /** The build whose table is live; {@link Long#MAX_VALUE} if none is. */
+  default long liveBuild() {
+    return Long.MAX_VALUE;
+  }
+
   byte[] snapshot();
 
   /** Replaces the whole state with a {@link #snapshot()}, perhaps another member's. */

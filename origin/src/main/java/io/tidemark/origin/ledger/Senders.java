@@ -2,17 +2,27 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Cursors;
 import java.util.List;
+import java.util.function.LongSupplier;
 
-/** The parts of the ledger that keep a cursor for someone, seen together. */
+/**
+ * The parts of the ledger that keep a cursor for someone, seen together.
+ *
+ * @param liveBuild cursors go with its table, which has what a later one was forced to go without
+ */
 record Senders(
-    Sources sources, Feeds feeds, Writers writers, Bookmarks bookmarks, Handover handover) {
+    Sources sources,
+    Feeds feeds,
+    Writers writers,
+    Bookmarks bookmarks,
+    Handover handover,
+    LongSupplier liveBuild) {
   /** With one fingerprint they are brief, as subscribers get them: what is set aside is counted. */
   Cursors cursors(long head, int fingerprints) {
     List<Cursors.Source> all =
         sources.list().stream().map(source -> source(source.name(), fingerprints > 1)).toList();
     Cursors cursors =
         new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
-            .withSourceless(sources.anySourceless());
+            .withSourceless(sources.anySourceless(liveBuild.getAsLong()));
     return sources.earlier()
         ? cursors
         : cursors.withFeeds(feeds.cursors(), handover.cursors(sources));
@@ -23,7 +33,7 @@ record Senders(
   }
 
   private Cursors.Source source(String name, boolean whole) {
-    return sources.cursor(name, feeds.feedOf(name), whole);
+    return sources.cursor(name, feeds.feedOf(name), whole, liveBuild);
   }
 
   void seed(Cursors cursors, long version, long nowMillis) {

@@ -1,6 +1,7 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -14,16 +15,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Every source's offset. A source is never forgotten. */
 final class Sources {
   static final int CAP = 10_000;
-
-  /**
-   * The connector's mark on a source that it has lost track of, and that an operator must place.
-   */
-  private static final String ADRIFT = "adrift";
 
   private final Map<String, Source> byName = new TreeMap<>();
 
@@ -100,9 +97,11 @@ final class Sources {
     formerDroppedBy = formerDroppedBy > version ? 0 : formerDroppedBy;
   }
 
-  /** Whether the table holds any change that has no source. */
-  boolean anySourceless() {
-    return hadSourceless() || lastChanges.containsKey("");
+  /** Whether a build's table holds any change that has no source. */
+  boolean anySourceless(long build) {
+    return hadSourceless()
+        || (seeded && !formerHadNone && formerDroppedBy > build)
+        || lastChanges.containsKey("");
   }
 
   /** The highest that has been published here. */
@@ -242,7 +241,7 @@ final class Sources {
         && marked
         && claim.through() < Math.min(claim.after(), coverage(claim.source()).built())) {
       // The job may have read the lost records or those in their place, and only a person knows.
-      byName.computeIfPresent(claim.source(), (_, source) -> source.marked(ADRIFT));
+      byName.computeIfPresent(claim.source(), (_, source) -> source.marked(Epochs.ADRIFT));
     }
   }
 
@@ -371,9 +370,9 @@ final class Sources {
         && !source.timeline().mark().startsWith(Copy.COPIED);
   }
 
-  private boolean isAdrift(String name) {
+  boolean isAdrift(String name) {
     Source source = byName.get(name);
-    return source != null && source.timeline().mark().equals(ADRIFT);
+    return source != null && Epochs.isAdrift(source.timeline().mark());
   }
 
   boolean isRetired(String name) {
@@ -384,9 +383,17 @@ final class Sources {
   /** Every source's past, which says whether a build has started it. */
   Map<String, SourcePast> starts() {
     var starts = new TreeMap<String, SourcePast>();
-    byName.forEach((name, source) ->
-        starts.put(name, coverages.getOrDefault(name, new Coverage()).past(source.timeline())));
+    byName.forEach((name, source) -> starts.put(name, past(source, () -> Long.MAX_VALUE)));
     return starts;
+  }
+
+  private SourcePast past(Source source, LongSupplier build) {
+    return coverages.getOrDefault(source.name(), new Coverage()).past(source.timeline(), build);
+  }
+
+  /** The sources whose cursors depend on which build is live. */
+  List<String> withPassedReplays() {
+    return coverages.keySet().stream().filter(name -> coverage(name).anyPassed()).toList();
   }
 
   boolean has(String name) {
@@ -404,8 +411,8 @@ final class Sources {
     return byName.computeIfPresent(name, (_, source) -> source.retire()) != null;
   }
 
-  /** The cursor of a source that exists. */
-  Cursors.Source cursor(String name, String feed, boolean whole) {
+  /** The cursor of a source that exists, to go with this build's table. */
+  Cursors.Source cursor(String name, String feed, boolean whole, LongSupplier build) {
     Source source = Objects.requireNonNull(byName.get(name));
     return new Cursors.Source(
         name,
@@ -417,9 +424,7 @@ final class Sources {
         source.timeline().mark(),
         feed,
         SetAside.waiting(source.kept(), whole),
-        earlier || !upgraded
-            ? null
-            : coverages.getOrDefault(name, new Coverage()).past(source.timeline()));
+        earlier || !upgraded ? null : past(source, build));
   }
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */

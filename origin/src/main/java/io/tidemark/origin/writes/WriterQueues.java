@@ -132,6 +132,9 @@ public final class WriterQueues {
     @Nullable WriteSurvey survey;
     boolean inTurn;
 
+    /** When its first try came; null until it has had to wait for a followed cluster's copy. */
+    @Nullable Long firstNanos;
+
     Waiting(Proposal.Save save, long atNanos) {
       this.atNanos = atNanos;
       this.save = save;
@@ -160,6 +163,7 @@ public final class WriterQueues {
   private final Applied applied;
   private final Function<Proposal, CompletableFuture<Outcome>> proposer;
   private final RecentWrites recent = new RecentWrites();
+  private final FirstArrivals arrivals = new FirstArrivals();
   private final Vetting vetting;
   private final Map<String, Queue> queues = new HashMap<>();
   private final Set<Queue> awaitingLook = new LinkedHashSet<>();
@@ -414,9 +418,16 @@ public final class WriterQueues {
    */
   private boolean wouldOvertakeCopy(Waiting write) {
     Claim claim = write.save.claim();
-    return !(claim instanceof Claim.Copied || claim instanceof Claim.Resolve)
-        && applied.isCopyBehind(write.atNanos)
-        && Write.count(write.save.parts()) > 0;
+    if (claim instanceof Claim.Copied
+        || claim instanceof Claim.Resolve
+        || !applied.isCopyBehind(write.atNanos)
+        || Write.count(write.save.parts()) == 0) {
+      return false;
+    }
+    if (write.firstNanos == null) {
+      write.firstNanos = arrivals.note(write.save, write.atNanos);
+    }
+    return applied.isCopyBehind(write.firstNanos);
   }
 
   private boolean isAhead(Queue queue) {

@@ -43,6 +43,7 @@ public record FeedRoutes(Consensus member) {
     server.post("/v1/feeds/proof", Permission.WRITE, this::proof);
     server.post("/v1/copies/level", Permission.WRITE, this::level);
     server.get("/v1/feeds", Permission.OBSERVE, _ -> list());
+    server.get("/v1/following", Permission.OBSERVE, _ -> following());
   }
 
   /** The feeds, as this origin knows them now. */
@@ -64,6 +65,14 @@ public record FeedRoutes(Consensus member) {
     WriteRoutes.requireCaughtUp(member);
     ControlAnswers.await(member.current());
     return Response.json(Json.object("feeds", feeds()));
+  }
+
+  /** For the follower of a cluster that itself follows one. */
+  private Response following() {
+    Proofs proofs = proofs();
+    ControlAnswers.await(member.current());
+    return Response.json(
+        Json.object("lag_ms", millis(proofs.copyLagNanos()), "standings", proofs.standings()));
   }
 
   private Response proof(Request request) throws Exception {

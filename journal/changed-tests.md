@@ -1,10 +1,10 @@
 # Tests that were changed for 0.3.0
 
-A model that had written none of these changes checked each. [Replaced scripts](replaced-scripts.md) has an earlier check. This one covers 5a89f1a1 to 2dbcaecd.
+A model that had written none of these changes checked each. [Replaced scripts](replaced-scripts.md) has an earlier check. The first table covers 5a89f1a1 to 2dbcaecd.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| `WriteResumeTest`: edited files of 2 and 3 lines, and a copy of 6 | No | **No.** Run unchanged, all three fail: db3ead94 saves such a file again where `write` had asked. One expected failure stood for them. That [traded a refusal for doubled lines](bugs/next-file-refused-as-a-repeat.md), so the cases must return |
+| `WriteResumeTest`: edited files of 2 and 3 lines, and a copy of 6 | No | **No.** Run unchanged, all three fail: db3ead94 saves such a file again where `write` had asked. One expected failure stood for them. That [traded a refusal for doubled lines](bugs/next-file-refused-as-a-repeat.md), so the cases returned in 41a09623 |
 | `TailTest.aFinishedFileInACopiedFolder…` | Yes. Its folder ends like one whose file [was archived unread](bugs/follower-skipped-an-archived-file.md), and it required no question | Yes: the question, nothing saved before the answer, and each line once after it. The question is a cost |
 | `TailTest.ordinaryRotations…` | It had been eased | Stricter: it answers only the question that cannot be avoided |
 | `ReloadTest.aTableThatHolds…` | Yes. It required taking a later build, which may lack the direct writes | Yes, for lost writes. It had lost the case of a later build that holds them. That is back, and is taken on request |
@@ -17,6 +17,25 @@ A model that had written none of these changes checked each. [Replaced scripts](
 | `BackupTest.aSubscribersBackupKnows…`, `KafkaFirstStartTest.aFirstStartAsksIfAnOlder…`, `ReloadTest.aFileThatAWriterOfReleaseTwo…` and `AdmissionTest.aFollowerOfTheFormerRelease…`, which lost that mark later | No | Stricter, by reading. The last now gives the ledger the version that the follower supplies |
 | `DeployBeforeRolloutTest`, and a case of `WriteIntakeTest` | No | Stricter, by reading. The case of killed hosts must now pass, and a harder one is expected to fail |
 | `ErasedRowsTest`, `PublicationTest`, `SeamPropertyTest`, `RolloutTest`, `LocalClusterTest`, `PrivateFilesTest`, and the helpers of `ErasedRestoreTest` | No | Yes: signatures and held ports |
+
+## From 2dbcaecd to 4da74134
+
+Another such model judged these by reading, and ran none.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `AdmissionStoriesTest.aTableOfAFormerLogGivesWay…` | No | **No.** Its fix [was undone](bugs/table-without-a-log-never-gave-way.md), so it is an expected failure and a known issue. Its case of a veto after giving way was dropped, and is not back |
+| `OldFilesTest.aFileThatWasLeftBehind…` and `.norOneThatStartsAlike` | Yes. They allowed no question in a folder that looks the same after a file was removed unread | Yes: the question, nothing saved before the answer, and each line once after it. The question is a cost |
+| `ErasedRestoreTest.aWriterThatSendsAgain…` and `.aNamedWritersChangeThatMayBe…` | Yes. They wanted success for a write that may be new or sent again | Stricter: the same rows, the refusal, and a new change saved on request |
+| `ExpiredIdsTest.aLossShows…` | Yes. It wanted `next_seq` from a list that has an end | Alone it shows only that the ledger can tell. `WriterTest.aLossShowsWithoutTheOldId` shows that a `Writer` is told, and has the case with no loss. An HTTP caller is still not told |
+| `ReloadTest.aSourcesMarkIsCarried…` | Yes. It required the standby to stay at an offset that the primary had given up | Yes: both offsets with their marks, and the same final row |
+| `ReloadTest` and `FollowTest` beside `FollowerStandIn` | Yes. They wrote at a standby with no follower, which let a write overtake the copy | Yes: no assertion changed, and the stand-in's word changes no state. `OvertakeTest` covers the wait with real followers |
+| The finder's script of a connector that overtakes the copy | In one step: it demanded that the standby saves records while its follower is down | Yes: the same faults and verdict. It waits up to 10 s at that step, and demands the offsets once the follower is back. The wait is a cost |
+| `WriteResumeTest`'s files of 2, 3 and 6 lines, and `WriteAndFollowTest.aCopyOfAFollowedFile…` | No | Stricter: the cases are back, and two expected failures must now pass |
+| `OldFilesTest.anUnreadFileThatMadeWay…` | No | Stricter: three more cases, and the name in the advice |
+| `TableChoresTest.aLeaderWithoutRoom…` | No | Stricter on the choice of the heir. It no longer has a silent origin |
+| `CursorsTest` | No | Yes: it only gained a case. The random test is unchanged |
+| `DeposedBrokerNightsTest`, `KafkaNightsTest`, `OvertakeTest`, `ControlLinksTest`, `PeersTest`, `LossesTest`, `PipelineFailureTest`, `ReloadTest.aLateConnector…`, and shared helpers | No | Yes: signatures, names and setup |
 
 ## Tests that had not been seen to fail
 
@@ -31,3 +50,5 @@ Each passes, and failed with its fix taken out. The fixes were taken out togethe
 | `RotTest.aZeroedSlot…` | The slots' mask |
 | `RotTest.aSlotThatRots…` | Mixing a slot's address into its hash |
 | `AdmissionStoriesTest.anAdoptionIsReviewed…` | The reason that a host gives once `adopt` has reached it |
+
+The tests that ff133492, 1f48f7b5 and 788e50e9 added were not part of that run.

@@ -51,4 +51,4 @@ Each passes, and failed with its fix taken out. The fixes were taken out togethe
 | `RotTest.aSlotThatRots…` | Mixing a slot's address into its hash |
 | `AdmissionStoriesTest.anAdoptionIsReviewed…` | The reason that a host gives once `adopt` has reached it |
 
-The tests that ff133492, 1f48f7b5 and 788e50e9 added were not part of that run.
+A second run took out ff133492, 1f48f7b5 and 788e50e9 together. Their ten new tests, and `ReloadTest.aSourcesMarkIsCarried…`, all failed.

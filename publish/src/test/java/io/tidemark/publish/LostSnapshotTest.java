@@ -14,6 +14,7 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.build.StoredErasures;
 import io.tidemark.publish.export.Export;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work finds that no origin has the last chunk of the snapshot that it reads. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -70,6 +72,12 @@ class LostSnapshotTest {
     return out.toString(UTF_8);
   }
 
+  private void publishOneRow() throws IOException {
+    Model bad = Model.empty();
+    bad.row("u1").put("v", "bad");
+    origin.publish(bad, TestOrigin.request(Stamp.at(0), true, false));
+  }
+
   @Test
   void aRollbackIsRefused() {
     var terms = new Terms("", 1, false, false);
@@ -80,9 +88,7 @@ class LostSnapshotTest {
   @Test
   void aRollbackFromALostVersionDoesNotAskForItsTable() throws IOException {
     origin.chunks.neverComes = (_, _) -> false;
-    Model bad = Model.empty();
-    bad.row("u1").put("v", "bad");
-    origin.publish(bad, TestOrigin.request(Stamp.at(0), true, false));
+    publishOneRow();
     origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
     origin.meanwhile = () -> fail("it scanned the lost version");
 
@@ -97,6 +103,39 @@ class LostSnapshotTest {
     origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, other, List.of(), 0, 1));
     assertThat(export()).isEqualTo(rows);
     assertThat(origin.isLost(snapshot.manifest())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("an export passes over a snapshot that is lost")
+  void anOlderVersionsCutAtTheSamePositionIsNoSubstitute() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, snapshot, List.of(), 0, 1));
+    publishOneRow();
+    origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
+
+    assertThatThrownBy(this::export).hasMessageContaining("take a new cut");
+  }
+
+  private void loseTheListOfErasedKeys() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    origin.write(Change.erase("u1"));
+    var stored = new StoredErasures(origin.site, new Job());
+    stored.replace(stored.at(origin.state().last()));
+    origin.lost = origin.state().list().manifest()::equals;
+    origin.chunks.neverComes = (id, _) -> origin.isLost(id);
+  }
+
+  @Test
+  void noBuildGoesOutWithoutTheListOfErasedKeys() throws IOException {
+    loseTheListOfErasedKeys();
+    assertThatThrownBy(this::publishOneRow).hasMessageContaining("damaged on every origin");
+  }
+
+  @Test
+  @ExpectedToFail("nothing rebuilds the list")
+  void aLostListOfErasedKeysIsRebuilt() throws IOException {
+    loseTheListOfErasedKeys();
+    publishOneRow();
   }
 
   @Test

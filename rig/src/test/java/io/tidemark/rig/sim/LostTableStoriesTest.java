@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A committed snapshot or delta is damaged on the origins' disks. */
 class LostTableStoriesTest {
@@ -139,6 +140,48 @@ class LostTableStoriesTest {
     sim.runUntil(
         () -> fleet.origins().stream().allMatch(host -> origin(host).member().problem().isEmpty()),
         ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail("a rollout asks only about subscribers")
+  void aVersionThatNoOriginCanLoadDoesNotGoLive() {
+    start();
+    sim.runUntil(() -> !fleet.control().roster().nodes(Role.SUBSCRIBER).isEmpty(), ofSeconds(20));
+    fleet.subscribers().getFirst().host.kill(); // The rollout waits for it, for a while.
+    fleet.refresh(0.05, true);
+    sim.runUntil(() -> fleet.control().history().get(2).isPresent(), ofSeconds(20));
+    sim.runFor(ofSeconds(2));
+    damage(snapshot(2), ".chunks", fleet.origins());
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+    sim.runFor(ofSeconds(100));
+
+    assertThat(version(1).status()).isEqualTo(Published.Status.LIVE);
+  }
+
+  @Test
+  @ExpectedToFail("nothing counts as lost while an origin is silent")
+  void aDeadOriginDoesNotKeepTheLiveSnapshotFromBeingCutAgain() {
+    start();
+    SimSubscriber newcomer = fleet.subscribers().getFirst();
+    newcomer.host.kill();
+    newcomer.wipe();
+    fleet.origins().getLast().host.kill();
+    sim.runFor(ofSeconds(70));
+    damage(snapshot(1), ".chunks", fleet.origins().subList(0, 2));
+    newcomer.start();
+
+    sim.runUntil(() -> newcomer.health().version() == 1, ofSeconds(60));
+  }
+
+  @Test
+  @ExpectedToFail("nothing reads the stored chunks while the table is still in memory")
+  void damageToTheLiveSnapshotIsMendedBeforeAllOriginsRestart() {
+    start();
+    damage(snapshot(1), ".chunks", fleet.origins());
+    sim.runFor(ofSeconds(130));
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(40));
   }
 
   @Test

@@ -338,6 +338,60 @@ class AdmissionStoriesTest {
   }
 
   @Test
+  void aHostThatVetoesAVersionThatFitsOnlyInPlaceEndsOnItsOwn() {
+    missAVersionThatFitsOnlyInPlace();
+    loseTheLog();
+    bad.add(3L);
+    until(() -> host().health().reason().contains("vetoed"));
+    until(this::ready);
+    assertThat(host().health().version()).isEqualTo(2);
+  }
+
+  /** The host is cut off on version 2, a little past its checkpoint. */
+  private void missAVersionThatFitsOnlyInPlace() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 200));
+    restartWithRoomFor(6 << 20);
+    write(Change.increment("seen", "n", 1));
+    until(() -> host().health().position() == fleet.truth().head());
+    fleet.isolate(List.of(host()));
+    write(Change.increment("missed", "n", 1));
+    publish(blobs("other", 200));
+  }
+
+  private void write(Change change) {
+    fleet.write(List.of(change));
+    until(fleet::isIdle);
+  }
+
+  @Test
+  @ExpectedToFail("only loading it shows whether a snapshot so near the cap fits")
+  void aTableWhoseLogIsGoneGivesWayToASnapshotThatNearlyFillsTheCap() {
+    loseTheLogNearTheCap();
+    until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  @Test
+  void aRestartTakesASnapshotThatNearlyFillsTheCap() {
+    loseTheLogNearTheCap();
+    host().start();
+    until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  private void loseTheLogNearTheCap() {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 600));
+    restartWithRoomFor(1 << 20);
+    fleet.isolate(List.of(host()));
+    for (int row = 0; row < 200; row++) {
+      write(Change.put("large" + row, Map.of("blob", "y".repeat(60_000))));
+    }
+    loseTheLog();
+  }
+
+  @Test
   void aTableWhoseLogIsGoneIsKeptIfNoSnapshotFitsInItsPlace() {
     loseTheLogWhileRowsChange(400);
     sim.afterEachEvent(() -> assertThat(ready()).isTrue());

@@ -168,6 +168,33 @@ class RolloutTest {
   }
 
   @Test
+  @ExpectedToFail("only the former leader knew which hosts had answered reads")
+  void aNewLeaderWaitsForAWaveWhoseHostsWereLoadingWhenItTookOver() {
+    Story story = serving(200);
+    story.publish();
+    List<String> canaries = canaries(story);
+    Consumer<Story.Actor> harm =
+        host -> {
+          if (!host.stuck) {
+            host.incarnation++;
+            host.version = 0;
+          }
+          host.stuck = true;
+          host.state = Health.State.LOADING;
+        };
+    shareReached(story, canaries, Story.INTERVAL.multipliedBy(3), harm);
+    assertThat(story.catalog().rollout().share()).isEqualTo(Wave.share(1));
+    story.failOver();
+    assertThat(shareReached(story, canaries, LONG, harm)).isEqualTo(Wave.share(1));
+
+    for (Story.Actor host : story.actors.values()) {
+      host.stuck = false;
+      host.state = Health.State.LIVE;
+    }
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @Test
   void aZoneThatIsLostInMidRolloutHoldsNothingUp() {
     Story story = serving(900);
     story.publish();

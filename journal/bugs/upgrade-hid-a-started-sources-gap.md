@@ -29,4 +29,4 @@ The script broke before the fix and holds with it, in both cases. `aFollowerOfTh
 
 **Cost:** A source that a connector had read from its beginning looks the same. A rollback to before its first stamp under 0.2.0 sets aside records that are not missing, until a build or an operator clears them.
 A build that 0.2.0 itself took from a cut before the start is not found afterwards.
-A source that was placed while the cluster was followed, or whose offsets start above 0, looks like one that a build started. An independent test met that false entry with an idle source that counts from 1. It stays, as 0.2.0 starts a source of one record with the same empty write. A first `follow` waits out a rollout of 0.2.0. A copy and the ledger's snapshot have one more number.
+A source that was placed while the cluster was followed, or whose offsets start above 0, looks like one that a build started. An independent test met that false entry with an idle source that counts from 1. It stays, as 0.2.0 starts a source of one record with the same empty write; `norOneThatCountsFromOne` is expected to fail. A first `follow` waits out a rollout of 0.2.0. A copy and the ledger's snapshot have one more number.

@@ -448,6 +448,16 @@ class AdmissionTest {
   }
 
   @Test
+  @ExpectedToFail("the former release shows it just as a source that a build started")
+  void norOneThatCountsFromOne() {
+    followTheFormerRelease(1, 2);
+    follow("b", 2);
+    apply(new Proposal.Retire(Copy.SOURCE));
+    rollBackTo(1);
+    assertThat(kept()).isEmpty();
+  }
+
+  @Test
   void aLossBelowAStampOfTheFormerReleaseSetsTheSourceAdrift() {
     for (long stamp : List.of(9L, 14L)) {
       empty();

@@ -443,7 +443,7 @@ public final class Ledger {
     return sources.list();
   }
 
-  /** Of the sources that a build has started. */
+  /** Every source's past, which says whether a build has started it. */
   public Map<String, SourcePast> starts() {
     return sources.starts();
   }

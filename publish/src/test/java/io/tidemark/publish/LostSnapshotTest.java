@@ -106,7 +106,6 @@ class LostSnapshotTest {
   }
 
   @Test
-  @ExpectedToFail("an export passes over a snapshot that is lost")
   void anOlderVersionsCutAtTheSamePositionIsNoSubstitute() throws IOException {
     origin.chunks.neverComes = (_, _) -> false;
     origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, snapshot, List.of(), 0, 1));
@@ -114,6 +113,17 @@ class LostSnapshotTest {
     origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
 
     assertThatThrownBy(this::export).hasMessageContaining("take a new cut");
+  }
+
+  @Test
+  void anOlderVersionsCutIsStillExportedIfTheLostOneStartsAfterIt() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, snapshot, List.of(), 0, 1));
+    origin.write(Change.put("u1", Map.of("v", "later")));
+    publishOneRow();
+    origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
+
+    assertThat(export()).isEqualTo(rows);
   }
 
   private void loseTheListOfErasedKeys() throws IOException {

@@ -75,12 +75,13 @@ public record Export(long version, Transfer snapshot, long position) {
         found.add(new Export(hold.version(), hold.snapshot(), position));
       }
     }
+    found.removeIf(export -> export.snapshot.position() > position);
+    // Damage has no say in the choice of the version, since an older one has other rows.
+    long newest = found.stream().mapToLong(Export::version).max().orElse(0);
     return found.stream()
-        .filter(export -> export.snapshot.position() <= position)
+        .filter(export -> export.version == newest)
         .filter(export -> !versions.isLost(export.snapshot.manifest()))
-        .max(
-            Comparator.comparingLong(Export::version)
-                .thenComparingLong(export -> export.snapshot.position()));
+        .max(Comparator.comparingLong(export -> export.snapshot.position()));
   }
 
   /** Writes the rows as JSON Lines. If the snapshot turns out to be lost, another takes over. */

@@ -1,11 +1,13 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.origin.fleet.Survey;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * One of the leader's jobs, without I/O. It keeps only timers, which a new leader starts afresh.
@@ -16,10 +18,13 @@ interface Decider {
 
   /** The roster comes first, so that a rollout never takes a fleet that is joining for none. */
   static List<Decider> all(
-      ControlSettings settings, LongSupplier wallMillis, LongUnaryOperator positionAt) {
+      ControlSettings settings,
+      LongSupplier wallMillis,
+      LongUnaryOperator positionAt,
+      Predicate<ChunkId> isWhole) {
     return List.of(
         new RosterKeeper(settings),
-        new RolloutPilot(settings),
+        new RolloutPilot(settings, isWhole),
         new EarlyStaging(settings),
         new AdoptionPilot(settings),
         new Housekeeper(settings, wallMillis, positionAt));

@@ -1,12 +1,14 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
 import io.tidemark.origin.fleet.FleetWatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Runs the leader's deciders, and proposes what they decide. One round at a time. */
@@ -21,18 +23,22 @@ public final class DeciderRunner {
   private List<Decider> deciders = List.of();
   private long nextRoundNanos;
 
-  /** {@code positionAt} gives the end of the last batch saved before a wall time. */
+  /**
+   * {@code positionAt} gives the end of the last batch saved before a wall time, and {@code
+   * isWhole} whether some origin has all of a manifest on disk.
+   */
   public DeciderRunner(
       ControlState state,
       CommandSender proposer,
       FleetWatch watch,
       ControlSettings settings,
       LongSupplier wallMillis,
-      LongUnaryOperator positionAt) {
+      LongUnaryOperator positionAt,
+      Predicate<ChunkId> isWhole) {
     this.state = state;
     this.proposer = proposer;
     this.watch = watch;
-    this.fresh = () -> Decider.all(settings, wallMillis, positionAt);
+    this.fresh = () -> Decider.all(settings, wallMillis, positionAt, isWhole);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

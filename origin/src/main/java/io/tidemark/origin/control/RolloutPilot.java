@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Rendezvous;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,7 @@ final class RolloutPilot implements Decider {
   private static final int NAMED = 5;
 
   private final ControlSettings settings;
+  private final Predicate<ChunkId> isWhole;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
 
@@ -36,8 +39,10 @@ final class RolloutPilot implements Decider {
 
   private long version;
 
-  RolloutPilot(ControlSettings settings) {
+  /** {@code isWhole} tells whether some origin has all of a manifest on disk. */
+  RolloutPilot(ControlSettings settings, Predicate<ChunkId> isWhole) {
     this.settings = settings;
+    this.isWhole = isWhole;
   }
 
   @Override
@@ -90,9 +95,19 @@ final class RolloutPilot implements Decider {
     } else {
       done = false;
     }
-    return done && !wave.held()
+    return done && !wave.held() && canBeLoaded(control)
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
+  }
+
+  /** Subscribers can switch by a delta, but origins and newcomers need the snapshot. */
+  private boolean canBeLoaded(Control control) {
+    return control
+        .releases()
+        .rolling()
+        .map(Published::snapshot)
+        .filter(snapshot -> isWhole.test(snapshot.manifest()))
+        .isPresent();
   }
 
   private static Optional<Command> note(Wave wave, Absences absences) {

@@ -115,6 +115,11 @@ public final class Peers {
         >= majority;
   }
 
+  /** Whether some origin says that it has all this manifest's chunks on disk. */
+  public boolean anyHasWhole(ChunkId manifest) {
+    return standings().anyMatch(standing -> standing.stored().contains(manifest));
+  }
+
   /** What a majority has free above its reserve; unbounded while no majority is heard. */
   public long spareBytes() {
     return ofMajority(OriginStanding::spareBytes);

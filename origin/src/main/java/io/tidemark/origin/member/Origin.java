@@ -145,7 +145,13 @@ public final class Origin {
     consensus.start(name -> ifReady(name).isPresent());
     var steward =
         new DeciderRunner(
-            state, proposer, watch, settings.control, consensus::wallMillis, feed::positionAt);
+            state,
+            proposer,
+            watch,
+            settings.control,
+            consensus::wallMillis,
+            feed::positionAt,
+            peers::anyHasWhole);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);

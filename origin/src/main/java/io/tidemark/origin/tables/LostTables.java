@@ -83,8 +83,13 @@ public final class LostTables {
         .filter(version -> version.status().inService())
         .findFirst()
         .map(version ->
-            "the snapshot of version %d%s, so only an origin that holds it in memory can serve or replace it: restart none"
-                .formatted(version.number(), damaged))
+            "the snapshot of version %d%s, so only an origin that holds it in memory can serve or replace it: restart none%s"
+                .formatted(
+                    version.number(),
+                    damaged,
+                    version.status() == Published.Status.ROLLING
+                        ? ". Its rollout waits, so roll back if this lasts"
+                        : ""))
         .or(() ->
             versions.stream()
                 .findFirst()

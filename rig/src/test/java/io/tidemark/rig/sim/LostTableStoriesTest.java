@@ -142,20 +142,47 @@ class LostTableStoriesTest {
         ofSeconds(10));
   }
 
-  @Test
-  @ExpectedToFail("a rollout asks only about subscribers")
-  void aVersionThatNoOriginCanLoadDoesNotGoLive() {
+  private void startARolloutThatWaits() {
     start();
     sim.runUntil(() -> !fleet.control().roster().nodes(Role.SUBSCRIBER).isEmpty(), ofSeconds(20));
     fleet.subscribers().getFirst().host.kill(); // The rollout waits for it, for a while.
     fleet.refresh(0.05, true);
     sim.runUntil(() -> fleet.control().history().get(2).isPresent(), ofSeconds(20));
     sim.runFor(ofSeconds(2));
+  }
+
+  @Test
+  void aRolloutGoesOnWithOneOriginDead() {
+    startARolloutThatWaits();
+    fleet.origins().getLast().host.kill();
+    fleet.subscribers().getFirst().start();
+
+    sim.runUntil(() -> version(2).status() == Published.Status.LIVE, ofSeconds(20));
+  }
+
+  @Test
+  void aRolloutGoesOnOnceItsSnapshotIsCutAgain() {
+    startARolloutThatWaits();
+    Transfer damaged = snapshot(2);
+    damage(damaged, ".chunks", fleet.origins());
+    SimSubscriber newcomer = fleet.subscribers().getFirst();
+    newcomer.wipe();
+    newcomer.start();
+
+    sim.runUntil(() -> version(2).status() == Published.Status.LIVE, ofSeconds(60));
+    assertThat(snapshot(2)).isNotEqualTo(damaged);
+  }
+
+  @Test
+  void aVersionThatNoOriginCanLoadDoesNotGoLive() {
+    startARolloutThatWaits();
     damage(snapshot(2), ".chunks", fleet.origins());
     fleet.origins().forEach(LostTableStoriesTest::restart);
     sim.runFor(ofSeconds(100));
 
     assertThat(version(1).status()).isEqualTo(Published.Status.LIVE);
+    assertThat(allServe()).isTrue();
+    assertThat(origin(fleet.anyOrigin()).member().problem()).contains("version 2", "roll back");
   }
 
   @Test

@@ -128,7 +128,9 @@ public final class Story implements Clock {
 
   /** A leader that was a follower, and so has heard the same reports. */
   void failOver() {
-    deciders = Decider.all(settings, () -> millis, at -> headByMillis.floorEntry(at).getValue());
+    deciders =
+        Decider.all(
+            settings, () -> millis, at -> headByMillis.floorEntry(at).getValue(), _ -> true);
   }
 
   public void apply(Command command) {

@@ -1,6 +1,7 @@
 package io.tidemark.cli.pipeline;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.cli.Failure;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,8 +10,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
@@ -32,8 +31,6 @@ final class NumberedParts {
           Pattern.compile("(?<series>part[-_.]?([mr]-)?)(?<number>\\d{1,9})(\\D.*)?"),
           Pattern.compile("(?<series>)(?<number>\\d{6})_0(\\D.*)?"));
 
-  private static final Pattern CHECKSUM = Pattern.compile("\\.(part.+)\\.crc");
-
   /** With fewer rows to a part, chance may leave one empty. */
   private static final int LEAST_MEAN_ROWS = 20;
 
@@ -47,6 +44,11 @@ final class NumberedParts {
 
   private NumberedParts() {}
 
+  /** The right number of rows says more than the parts' names can. */
+  static boolean areChecked(PublishRequest request) {
+    return request.expectRows() == null && !request.forces(Guess.PARTS);
+  }
+
   /** Refuses the first gap that emptiness does not explain. {@code rows} go by index of file. */
   static void check(List<Path> files, IntToLongFunction rows) {
     var all = new HashMap<Series, TreeMap<Long, Long>>();
@@ -58,31 +60,6 @@ final class NumberedParts {
               all.computeIfAbsent(series, _ -> new TreeMap<>()).merge(number, count, Long::sum));
     }
     all.forEach(NumberedParts::check);
-    files.stream()
-        .map(file -> file.toAbsolutePath().resolveSibling(""))
-        .distinct()
-        .forEach(folder -> checkSums(folder, files));
-  }
-
-  /**
-   * Hadoop writes a checksum beside each part, which outlasts a part that is lost, even the last.
-   */
-  private static void checkSums(Path folder, List<Path> files) {
-    List<String> names = List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
-    var present = Set.copyOf(names);
-    for (String name : names) {
-      Matcher sum = CHECKSUM.matcher(name);
-      if (sum.matches() && !present.contains(sum.group(1)) && hasSibling(sum.group(1), files)) {
-        throw missing(folder, "has the checksum %s without its part".formatted(name));
-      }
-    }
-  }
-
-  /** Whether a file's name differs only in its first number, as those of one run of a job do. */
-  private static boolean hasSibling(String name, List<Path> files) {
-    String shape = name.replaceFirst("\\d+", "#");
-    return files.stream()
-        .anyMatch(file -> file.getFileName().toString().replaceFirst("\\d+", "#").equals(shape));
   }
 
   /** The file's number in each series that it may belong to. */
@@ -151,7 +128,7 @@ final class NumberedParts {
         && parts.getMin() >= parts.getAverage() / 2;
   }
 
-  private static Failure missing(Path folder, String sign) {
+  static Failure missing(Path folder, String sign) {
     return new Failure(
         "a part is missing: %s %s. If the table is whole, add %s"
             .formatted(folder, sign, Guess.PARTS.flag()));

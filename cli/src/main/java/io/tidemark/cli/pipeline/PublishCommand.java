@@ -148,11 +148,14 @@ public final class PublishCommand extends Action {
     StampFile stamp = stamp();
     try (Origins origins = cluster.connect()) {
       List<TableFile> files = TableFile.find(paths, format);
+      PublishRequest request = request(stamp, files);
+      if (NumberedParts.areChecked(request)) {
+        LostParts.check(paths, files.stream().map(TableFile::path).toList());
+      }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress);
       JsonNode outcome =
-          upload.publish(
-              request(stamp, files), files, new TableOptions(keyColumn, tagsColumn, nameField));
+          upload.publish(request, files, new TableOptions(keyColumn, tagsColumn, nameField));
       long version;
       Object forPrograms;
       String forPeople;

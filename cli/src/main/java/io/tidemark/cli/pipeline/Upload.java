@@ -1,6 +1,5 @@
 package io.tidemark.cli.pipeline;
 
-import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.cli.Failure;
 import io.tidemark.client.UnavailableException;
@@ -40,9 +39,10 @@ public final class Upload {
   /** Returns the last event, which has a "result" or an "earlier" version. */
   public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
       throws IOException {
-    // The right number of rows says more than the parts' names can.
-    boolean whole = request.expectRows() != null || request.forces(Guess.PARTS);
-    List<Path> parts = whole ? List.of() : files.stream().map(TableFile::path).toList();
+    List<Path> parts =
+        NumberedParts.areChecked(request)
+            ? files.stream().map(TableFile::path).toList()
+            : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
     for (int number = 1; ; number++) {

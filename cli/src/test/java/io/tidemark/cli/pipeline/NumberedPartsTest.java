@@ -89,21 +89,6 @@ class NumberedPartsTest {
         .hasMessageContaining("2 of the 3 parts");
   }
 
-  @Test
-  void aChecksumOfTheSameRunShowsAMissingLastPart() throws IOException {
-    String[] parts = {"part-00000-9f3a.csv", "part-00001-9f3a.csv"};
-    for (String part : parts) {
-      Files.createFile(folder.resolve(part));
-      Files.createFile(folder.resolve("." + part + ".crc"));
-    }
-    Files.createFile(folder.resolve(".part-00002-77c1.csv.crc"));
-    Files.createFile(folder.resolve("._SUCCESS.crc"));
-    assertThatCode(() -> check(parts)).doesNotThrowAnyException();
-
-    Files.createFile(folder.resolve(".part-00002-9f3a.csv.crc"));
-    assertThatThrownBy(() -> check(parts)).hasMessageContaining(".part-00002-9f3a.csv.crc");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,21 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
     return files;
   }
 
+  /** A folder and those in it that {@link #find} reads, with parts or without. */
+  public static List<Path> folders(Path folder) throws IOException {
+    var folders = new ArrayList<Path>();
+    walk(folder, folders::add, _ -> {});
+    return folders;
+  }
+
   private static List<Path> parts(Path folder) throws IOException {
     var parts = new TreeSet<Path>();
+    walk(folder, _ -> {}, parts::add);
+    return List.copyOf(parts);
+  }
+
+  private static void walk(Path folder, Consumer<Path> onFolder, Consumer<Path> onPart)
+      throws IOException {
     Files.walkFileTree(
         folder,
         Set.of(FileVisitOption.FOLLOW_LINKS),
@@ -100,20 +114,21 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
               throw new FormatException(
                   inner + " shows that the job has not finished writing its parts");
             }
-            return inner.equals(folder) || isPart(inner)
-                ? FileVisitResult.CONTINUE
-                : FileVisitResult.SKIP_SUBTREE;
+            if (!inner.equals(folder) && !isPart(inner)) {
+              return FileVisitResult.SKIP_SUBTREE;
+            }
+            onFolder.accept(inner);
+            return FileVisitResult.CONTINUE;
           }
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             if (isPart(file)) {
-              parts.add(file);
+              onPart.accept(file);
             }
             return FileVisitResult.CONTINUE;
           }
         });
-    return List.copyOf(parts);
   }
 
   private static boolean isPart(Path path) {

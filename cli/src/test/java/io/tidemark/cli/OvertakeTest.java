@@ -3,8 +3,13 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that is sent to a standby comes after all that its primary had saved before. */
 class OvertakeTest {
@@ -74,6 +80,62 @@ class OvertakeTest {
   private static void assertHeldBack(OneOrigin origin, Call write) {
     assertThatThrownBy(() -> origin.call(write.retryFor(Duration.ZERO)))
         .hasMessageContaining("whose earlier writes must come first");
+  }
+
+  @Test
+  void aNamedWriterIsNotToldToSendAgainWhatWasCopied() throws IOException {
+    primary.call(written(1, TAG));
+    copy(primary, standby);
+    Path backup = dir.resolve("backup");
+    assertThat(standby.run("backup", "--to", backup).code()).isZero();
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      assertThat(restored.run("restore", "--from", backup).code()).isZero();
+      for (OneOrigin heir : List.of(standby, restored)) {
+        assertThat(heir.run("sources", "retire", "tidemark.followed").code()).isZero();
+        assertThat(refusal(heir, 2)).isEqualTo("writer_not_copied ");
+        heir.call(written(1, TAG));
+        assertThat(refusal(heir, 3)).isEqualTo("skipped_number 2");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a copy does not have its writer's number, and the writer must be free to start at 1")
+  void andLearnsWhichOfItsWritesWereCopied() {
+    primary.call(written(1, TAG));
+    copy(primary, standby);
+    primary.call(written(2, TAG));
+    assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
+    assertThat(refusal(standby, 3)).isEqualTo("skipped_number 2");
+  }
+
+  private static String refusal(OneOrigin origin, int seq) {
+    var refused =
+        catchThrowableOfType(RefusedException.class, () -> origin.call(written(seq, TAG)));
+    return refused.code() + " " + refused.field("next_seq", "");
+  }
+
+  @Test
+  void aRunningWriterDoesNotTakeTheStandbyForARestore() throws IOException {
+    try (var gate = new Gate()) {
+      String address = gate.before(primary.url());
+      gate.open();
+      try (Writer writer =
+          Writer.builder().origins(List.of(address)).timeout(Duration.ofSeconds(10)).connect()) {
+        writer.write(Change.delete("a")).join();
+        copy(primary, standby);
+        assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
+        long head = standby.head();
+
+        gate.leadTo(standby.url());
+        primary.close();
+
+        assertThatThrownBy(() -> writer.write(Change.delete("b")).join())
+            .hasCauseInstanceOf(UnavailableException.class);
+        assertThat(standby.head()).isEqualTo(head);
+      }
+    }
   }
 
   @Test

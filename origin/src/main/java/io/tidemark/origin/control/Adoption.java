@@ -6,7 +6,6 @@ import static java.util.Comparator.comparingLong;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.api.seed.AdoptionCost.Furthest;
 import io.tidemark.api.seed.AdoptionCost.Group;
-import io.tidemark.api.write.Copy;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
@@ -36,8 +35,7 @@ public final class Adoption {
   private Adoption() {}
 
   public static AdoptionCost cost(Survey survey, UUID logId, @Nullable Seed sown) {
-    // A standby has long gone past its seed.
-    Seed seed = sown != null && sown.id().equals(Copy.SEED) ? null : sown;
+    Seed seed = Seed.ofRestore(sown);
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))

@@ -204,7 +204,8 @@ public final class Ledger {
 
   private @Nullable Outcome settleTurn(Claim claim, Entry entry) {
     return switch (claim) {
-      case Claim.Numbered numbered -> writers.settle(numbered, entry.namedWriters(), logId);
+      case Claim.Numbered numbered ->
+          writers.settle(numbered, entry.namedWriters(), logId, sources.has(Copy.SOURCE));
       case Claim.Offsets offsets -> sources.settle(offsets);
       case Claim.Marked marked -> bookmarks.settle(marked, index);
       case Claim.Copied copied -> {

@@ -38,7 +38,8 @@ public sealed interface Outcome {
     TICKET_ENDED(409),
     KEY_ERASED(409),
     FOLLOWED_TWICE(409),
-    COPY_BEHIND(429);
+    COPY_BEHIND(429),
+    WRITER_NOT_COPIED(409);
 
     private final int status;
 

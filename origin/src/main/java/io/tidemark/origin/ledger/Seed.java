@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Write;
@@ -53,6 +54,11 @@ public record Seed(
   static Seed of(Proposal.Sow sow) {
     return new Seed(
         sow.id(), sow.formerLog(), sow.cursors().position(), sow.version(), false, 0, 0);
+  }
+
+  /** A standby goes on past its seed, so only a restore's says what came from the former log. */
+  public static @Nullable Seed ofRestore(@Nullable Seed seed) {
+    return seed == null || seed.id.equals(Copy.SEED) ? null : seed;
   }
 
   Seed finish() {

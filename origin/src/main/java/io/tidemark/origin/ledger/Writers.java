@@ -88,8 +88,13 @@ final class Writers {
     return history == null ? 0 : history.lastSeq();
   }
 
-  /** The outcome that the claim alone settles, or null if this is the writer's next write. */
-  @Nullable Outcome settle(Claim.Numbered claim, int namedCap, @Nullable UUID logId) {
+  /**
+   * The outcome that the claim alone settles, or null if this is the writer's next write.
+   *
+   * @param copied whether the table may hold another cluster's writes, whose numbers are not known
+   */
+  @Nullable Outcome settle(
+      Claim.Numbered claim, int namedCap, @Nullable UUID logId, boolean copied) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
@@ -109,6 +114,11 @@ final class Writers {
           "the cap of "
               + namedCap
               + " named writers is reached; reuse a name or raise --max-writers");
+    }
+    if (copied && claim.seq() > 1) {
+      return new Outcome.Refused(
+          Reason.WRITER_NOT_COPIED,
+          "this cluster has no write of that name, but its table was copied by `follow`, and may hold what that writer saved elsewhere. Do not send those again: give the next new write the number 1");
     }
     return new WriterHistory(KEPT, 0).settle(claim);
   }

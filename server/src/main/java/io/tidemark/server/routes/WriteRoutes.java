@@ -144,7 +144,7 @@ public final class WriteRoutes {
 
     @Override
     public LineMessage.Standing standing() {
-      Seed seed = member.seed();
+      Seed seed = Seed.ofRestore(member.seed());
       return new LineMessage.Standing(
           Objects.requireNonNull(member.logId()),
           member.term(),
@@ -386,6 +386,7 @@ public final class WriteRoutes {
           ALREADY_BUILT,
           TICKET_ENDED,
           FOLLOWED_TWICE,
+          WRITER_NOT_COPIED,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           NO_LEADER,

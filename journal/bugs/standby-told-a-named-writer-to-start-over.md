@@ -1,0 +1,17 @@
+# A standby, or its backup, told a named writer to send everything again (partly open)
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** After the restore of a standby's backup, a writer at 111 got `next_seq` 1. It did as the manual says, and a counter ended at 220 for 120.
+
+**Cause.** `follow` copies the writes, but not their writers' numbers. An unknown name was answered as after a restore from before its first write.
+
+**Fix.** Where `tidemark.followed` exists, the cluster cannot know, so it says that: `writer_not_copied`, with no `next_seq`.
+
+**Still open.** The writer is not told which of its writes the table lacks. With the script changed to start at 1 with its new writes, none is doubled, and the ten after the backup are missing. `andLearnsWhich…` is expected to fail.
+
+**Tried and dropped**, on paper. Copying the numbers: a writer that follows the manual and starts at 1 would then be refused, or have its write taken for a retry.
+
+**Test.** `OvertakeTest.aNamedWriterIsNotTold…`, which failed before. It also has the other side: number 1 is saved, and a later skip gets `next_seq`.
+
+**Cost.** In such a cluster a new writer's second write gets this code if it overtakes the first, as does one whose every write a restore has lost.

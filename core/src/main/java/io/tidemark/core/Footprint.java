@@ -5,6 +5,9 @@ public final class Footprint {
   /** A row's header and its share of an index. */
   private static final int ROW_OVERHEAD_BYTES = 48;
 
+  /** The same, with the index full. */
+  private static final int LEAST_ROW_OVERHEAD_BYTES = 40;
+
   /** The dictionary, spare pages, and the last slab of each size. */
   private static final long FIXED_BYTES = 128 << 20;
 
@@ -25,8 +28,20 @@ public final class Footprint {
 
   /** The memory of the version that a snapshot holds. */
   public static long memoryBytes(Manifest snapshot) {
-    long rows = snapshot.table() == null ? 0 : snapshot.table().rows();
-    return memoryBytes(rows, snapshot.chunks().stream().mapToLong(Manifest.Chunk::rawBytes).sum());
+    return memoryBytes(rows(snapshot), compactBytes(snapshot));
+  }
+
+  /** The same if no byte were wasted. */
+  public static long leastMemoryBytes(Manifest snapshot) {
+    return compactBytes(snapshot) + rows(snapshot) * LEAST_ROW_OVERHEAD_BYTES;
+  }
+
+  private static long rows(Manifest snapshot) {
+    return snapshot.table() == null ? 0 : snapshot.table().rows();
+  }
+
+  private static long compactBytes(Manifest snapshot) {
+    return snapshot.chunks().stream().mapToLong(Manifest.Chunk::rawBytes).sum();
   }
 
   /** How far the dictionary may grow beside rows of this size. */

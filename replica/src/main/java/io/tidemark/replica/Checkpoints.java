@@ -151,6 +151,24 @@ final class Checkpoints implements Keeper {
         : new Catalog.Transfer(manifest, 0, position, 0);
   }
 
+  /** One that is being written may fail, and the log since the last is then let go. */
+  @Override
+  public Catalog.@Nullable Transfer checkpointOfTable() {
+    Catalog.Transfer kept = checkpointOf(table.version());
+    return kept != null && !busy && parts.feed().heldThrough(position) >= table.position()
+        ? kept
+        : null;
+  }
+
+  @Override
+  public boolean checkpointSoon() {
+    if (!busy && problem.isEmpty()) {
+      obsolete = true;
+      notBeforeNanos = parts.env().clock().nanos();
+    }
+    return busy || (problem.isEmpty() && !parts.integrity().diverged());
+  }
+
   @Override
   public void fetching(Download download) {
     lastDownload = download.stored();

@@ -28,6 +28,16 @@ interface Keeper {
     return null;
   }
 
+  /** The checkpoint, if it and the log beside it lead to the table's state, and will stay. */
+  default @Nullable Transfer checkpointOfTable() {
+    return null;
+  }
+
+  /** Has a checkpoint written without the usual wait. False if none is to be expected. */
+  default boolean checkpointSoon() {
+    return false;
+  }
+
   default void fetching(Download download) {}
 
   default void switched(Step step, Staging.Switched end) {}

@@ -25,8 +25,11 @@ final class Needs {
   private final Keeper keeper;
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
+  private final WayBack wayBack;
 
-  Needs(ReplicaParts parts, Outcomes outcomes, Admission admission, Keeper keeper) {
+  Needs(
+      ReplicaParts parts, Outcomes outcomes, Admission admission, Keeper keeper, WayBack wayBack) {
+    this.wayBack = wayBack;
     this.admission = admission;
     this.parts = parts;
     this.table = parts.table();
@@ -124,7 +127,8 @@ final class Needs {
           : null;
     }
     if (parts.integrity().diverged()) {
-      return repair(catalog, routes, version);
+      Step back = wayBack.step();
+      return back != null ? back : repair(catalog, routes, version);
     }
     if (served.logIsGone(catalog)) {
       return routes.snapshot(version);

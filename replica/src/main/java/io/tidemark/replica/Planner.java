@@ -6,6 +6,7 @@ import io.tidemark.core.Health;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class Planner {
   private final Outcomes outcomes;
   private final Admission admission;
   private final Needs needs;
+  private final WayBack wayBack;
 
   private volatile @Nullable Staging staging;
   private @Nullable Situation planned;
@@ -55,7 +57,8 @@ final class Planner {
     this.keeper = keeper;
     this.outcomes = new Outcomes(parts);
     this.admission = new Admission(parts);
-    this.needs = new Needs(parts, outcomes, admission, keeper);
+    this.wayBack = new WayBack(parts, keeper);
+    this.needs = new Needs(parts, outcomes, admission, keeper, wayBack);
   }
 
   /** Loads the checkpoint before anything else is planned. */
@@ -214,6 +217,7 @@ final class Planner {
             step,
             admission,
             keeper.lastServed(),
+            wayBack,
             outcomes.failedBeside(step.version()),
             end -> ended(step, end));
     staging = started;
@@ -225,6 +229,7 @@ final class Planner {
   }
 
   private void ended(Step step, Staging.End end) {
+    wayBack.ended(Objects.requireNonNull(staging), end);
     staging = null;
     reconsider();
     outcomes.note(step, end);

@@ -19,10 +19,16 @@ import org.slf4j.LoggerFactory;
  * has rotted whole.
  *
  * <p>Such a table can never catch up by itself. If the snapshot fits only in its place, the served
- * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table.
+ * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table. If
+ * the host may yet veto it, or it may not fit, they are dropped only once there is a {@link
+ * WayBack}.
  */
 final class Room {
   private static final Logger log = LoggerFactory.getLogger(Room.class);
+
+  static final String NO_WAY_BACK =
+      "under the memory cap it can be tried only in place of the table, which its disk cannot keep"
+          + " meanwhile";
 
   /** What is still full this long after views have let go of their memory stays full. */
   private static final Duration STUCK = Duration.ofSeconds(2);
@@ -39,18 +45,24 @@ final class Room {
   enum Verdict {
     GO,
     WAIT,
-    TOO_LARGE
+    TOO_LARGE,
+    NO_WAY_BACK
   }
 
   private final ReplicaParts parts;
   private final Table table;
+  private final Step step;
   private final Download download;
+  private final WayBack wayBack;
   private final boolean failedBeside;
   private @Nullable CompletableFuture<Void> turn;
   private long stuckAt;
+  private boolean stored;
 
   /** {@code failedBeside} says that a snapshot of this version was staged, and did not fit. */
-  Room(ReplicaParts parts, Download download, boolean failedBeside) {
+  Room(ReplicaParts parts, Step step, Download download, WayBack wayBack, boolean failedBeside) {
+    this.step = step;
+    this.wayBack = wayBack;
     this.parts = parts;
     this.table = parts.table();
     this.download = download;
@@ -66,12 +78,15 @@ final class Room {
   Verdict makeFor(boolean due, boolean serving) {
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
-    if (failedBeside && due && hasLostItsLog() && (!serving || table.hasRoomInstead(manifest))) {
-      return emptyInTurn(serving ? snapshot.rowBytes() : 0, false);
-    }
     if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
       empty(); // It answers no read as it is.
       return Verdict.WAIT;
+    }
+    boolean worthTrying = wayBack.worthTrying(step.transfer().manifest(), manifest);
+    if (due && hasLostItsLog() && (!serving || worthTrying)) {
+      return failedBeside
+          ? emptyInTurn(serving ? snapshot.rowBytes() : 0, false, serving && mayFail(manifest))
+          : Verdict.GO;
     }
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
     // A review can refuse the version, and the host would then have given up a sound table.
@@ -82,7 +97,7 @@ final class Room {
     if (!(full || shrunk) || table.hasRoomBeside(manifest)) {
       return Verdict.GO;
     }
-    if (!table.hasRoomInstead(manifest)) {
+    if (!worthTrying || !table.hasRoomInstead(manifest)) {
       return Verdict.TOO_LARGE;
     }
     // The estimate does not know which rows the two tables share. Only a try shows that.
@@ -96,7 +111,13 @@ final class Room {
       turn = null;
       return Verdict.WAIT;
     }
-    return emptyInTurn(snapshot.rowBytes(), shrunk);
+    return emptyInTurn(snapshot.rowBytes(), shrunk, serving && mayFail(manifest));
+  }
+
+  /** Whether the snapshot may not fit, or a veto of it may cost a sound table. */
+  private boolean mayFail(Manifest manifest) {
+    boolean unseen = parts.observer().reviews() && step.version() != table.version();
+    return !table.hasRoomInstead(manifest) || (unseen && !parts.integrity().diverged());
   }
 
   private boolean hasLostItsLog() {
@@ -108,11 +129,19 @@ final class Room {
    * @param spreadBytes the load over which the fleet's turns are spread
    * @param evenIfMoving false if a table that has applied changes meanwhile gets another wait
    */
-  private Verdict emptyInTurn(long spreadBytes, boolean evenIfMoving) {
+  private Verdict emptyInTurn(long spreadBytes, boolean evenIfMoving, boolean needsWayBack) {
     if (turn == null || (turn.isDone() && !evenIfMoving && table.position() != stuckAt)) {
       turn = awaitTurn(spreadBytes);
     }
-    if (turn.isDone()) {
+    WayBack.State back = needsWayBack ? wayBack.prepare() : WayBack.State.OPEN;
+    if (!turn.isDone()) {
+      return Verdict.WAIT;
+    }
+    // A disk that has failed to take the snapshot may not give the checkpoint back either.
+    if (back == WayBack.State.CLOSED || (needsWayBack && !stored)) {
+      return Verdict.NO_WAY_BACK;
+    }
+    if (back == WayBack.State.OPEN) {
       empty();
     }
     return Verdict.WAIT;
@@ -126,7 +155,12 @@ final class Room {
     var due =
         download
             .stored()
-            .handleAsync((_, _) -> wait, parts.env().loop())
+            .handleAsync(
+                (_, error) -> {
+                  stored = error == null;
+                  return wait;
+                },
+                parts.env().loop())
             .thenCompose(parts.env()::after);
     due.thenRun(parts.wake());
     return due;

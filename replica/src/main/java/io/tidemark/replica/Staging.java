@@ -111,6 +111,7 @@ final class Staging {
       Step step,
       Admission admission,
       LastServed lastServed,
+      WayBack wayBack,
       boolean failedBeside,
       Consumer<End> onEnd) {
     this.parts = parts;
@@ -129,7 +130,7 @@ final class Staging {
     }
     var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
-    room = new Room(parts, download, failedBeside);
+    room = new Room(parts, step, download, wayBack, failedBeside);
     download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
   }
 
@@ -302,6 +303,8 @@ final class Staging {
         sameHistory ? room.makeFor(released, admission.serving()) : Room.Verdict.GO;
     if (verdict == Room.Verdict.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
+    } else if (verdict == Room.Verdict.NO_WAY_BACK) {
+      end(new Cramped(Room.NO_WAY_BACK, false));
     }
     return verdict == Room.Verdict.GO;
   }

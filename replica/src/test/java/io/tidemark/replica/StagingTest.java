@@ -153,7 +153,15 @@ class StagingTest {
     feed.agreed = List.of(new StateDigest(2, agreedAt, digestOf(row("new"))));
     var admission = new Admission(parts);
     admission.update(feed.catalog, new Target.ByRollout("s"), true);
-    var staging = new Staging(parts, step, admission, LastServed.NONE, false, ends::add);
+    var staging =
+        new Staging(
+            parts,
+            step,
+            admission,
+            LastServed.NONE,
+            new WayBack(parts, Keeper.NONE),
+            false,
+            ends::add);
     staging.begin();
     return staging;
   }

@@ -41,6 +41,9 @@ final class Engine {
   /** Whether the stage is of another version, beside which the served rows must go on changing. */
   boolean stageLeavesRoom;
 
+  /** Whether the stage brings back rows that were dropped, and which may have filled the cap. */
+  boolean stageRestores;
+
   private final long capBytes;
   private final long viewLifetimeNanos;
 
@@ -107,6 +110,9 @@ final class Engine {
   }
 
   private long stageLimit() {
+    if (stageRestores) {
+      return capBytes;
+    }
     return capBytes - (stageLeavesRoom ? capBytes / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }
 

@@ -156,6 +156,11 @@ public final class Table implements AutoCloseable {
     return settings.holds(Footprint.memoryBytes(snapshot));
   }
 
+  /** Whether it has any chance to. Short of {@link #hasRoomInstead}, only a try can tell. */
+  public boolean mayHaveRoomInstead(Manifest snapshot) {
+    return Footprint.leastMemoryBytes(snapshot) <= settings.memoryCapBytes();
+  }
+
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */
   public long shrunkAt() {
     return shrinking.lastAt();
@@ -275,6 +280,8 @@ public final class Table implements AutoCloseable {
     require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
+    engine.stageRestores =
+        loaded && rows() == 0 && stagedVersion == version && stagedPosition <= position;
     stage = new Stage(this, engine, shards, stagedVersion, stagedPosition);
     return stage;
   }

@@ -19,6 +19,7 @@ import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Scan;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -347,6 +348,78 @@ class AdmissionStoriesTest {
     assertThat(host().health().version()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHostWhoseDiskCannotKeepItsTableDropsItForNoUnseenVersion(boolean hasCheckpoint) {
+    startWithRoomFor(200, 6 << 20);
+    if (!hasCheckpoint) {
+      host().host.disk().full(true);
+      publish(blobs("large", 201));
+    }
+    long own = host().health().version();
+    host().host.disk().broken(hasCheckpoint);
+    fleet.isolate(List.of(host()));
+    write(Change.increment("missed", "n", 1));
+    bad.add(own + 1);
+    publish(blobs("other", 200));
+    loseTheLog();
+    sim.afterEachEvent(() -> assertThat(ready()).as("%s", host().health()).isTrue());
+    until(() -> host().health().reason().contains("its disk cannot keep"));
+    sim.runFor(ofSeconds(60));
+    assertThat(host().health().version()).isEqualTo(own);
+  }
+
+  @Test
+  void aHostWithNoCheckpointOfItsVersionWritesOneBeforeItGivesWay() {
+    startWithRoomFor(200, 6 << 20);
+    host().host.disk().full(true);
+    publish(blobs("large", 201));
+    fleet.isolate(List.of(host()));
+    write(Change.increment("missed", "n", 1));
+    bad.add(4L);
+    publish(blobs("other", 200));
+    loseTheLog();
+    until(() -> host().health().reason().contains("memory cap"));
+    host().host.disk().full(false);
+    endsOnItsOwnTable(3);
+
+    fleet.publish(blobs("third", 200));
+    until(() -> host().health().version() == 5 && host().health().state() == LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aHostThatHasFilledItsCapEndsOnItsOwnTableAfterAVeto(int secondsAtTheCap) {
+    fillTheCap();
+    sim.runFor(ofSeconds(secondsAtTheCap));
+    bad.add(3L);
+    fleet.isolate(List.of(host()));
+    publish(blobs("other", 300));
+    fleet.healNetwork();
+    endsOnItsOwnTable(2);
+  }
+
+  private void endsOnItsOwnTable(long version) {
+    long position = host().health().position();
+    until(() -> host().health().reason().contains("vetoed"));
+    until(this::ready);
+    staysReadyFor(ofSeconds(60));
+    assertThat(host().health().version()).isEqualTo(version);
+    assertThat(host().health().position()).isGreaterThanOrEqualTo(position);
+  }
+
+  private void staysReadyFor(Duration time) {
+    sim.tryUntil(() -> !ready(), time);
+    assertThat(ready()).as("%s", host().health()).isTrue();
+  }
+
+  private void startWithRoomFor(int largeRows, long bytes) {
+    start();
+    fleet.writing(false);
+    publish(blobs("large", largeRows));
+    restartWithRoomFor(bytes);
+  }
+
   /** The host is cut off on version 2, a little past its checkpoint. */
   private void missAVersionThatFitsOnlyInPlace() {
     start();
@@ -366,7 +439,6 @@ class AdmissionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("only loading it shows whether a snapshot so near the cap fits")
   void aTableWhoseLogIsGoneGivesWayToASnapshotThatNearlyFillsTheCap() {
     loseTheLogNearTheCap();
     until(() -> ready() && host().health().position() == fleet.truth().head());
@@ -377,6 +449,29 @@ class AdmissionStoriesTest {
     loseTheLogNearTheCap();
     host().start();
     until(() -> ready() && host().health().position() == fleet.truth().head());
+  }
+
+  @Test
+  void aSnapshotThatJustFailsToFitCostsOneTryAndNotTheTable() {
+    startWithRoomFor(200, 1 << 20);
+    write(Change.increment("seen", "n", 1));
+    until(() -> host().health().position() == fleet.truth().head());
+    long position = host().health().position();
+    fleet.isolate(List.of(host()));
+    int rows = (int) (host().table.memoryCapBytes() / 60_200);
+    for (int row = 200; row < rows; row++) {
+      write(Change.put("large" + row, Map.of("blob", "y".repeat(60_000))));
+    }
+    loseTheLog();
+    until(() -> !ready());
+    until(this::ready);
+    assertThat(host().health().position()).isEqualTo(position);
+    write(Change.increment("seen", "n", 1));
+    fleet.cutSnapshot();
+    staysReadyFor(ofSeconds(60));
+
+    fleet.publish(blobs("other", 200));
+    until(() -> host().health().version() == 3 && host().health().state() == LIVE);
   }
 
   private void loseTheLogNearTheCap() {
@@ -473,6 +568,29 @@ class AdmissionStoriesTest {
     fleet.adopt();
     until(() -> ready() && !former.equals(host().health().logId()));
     until(() -> host().health().state() == LIVE);
+  }
+
+  @Test
+  @ExpectedToFail("it never gives way to the adopted table, so its review is never asked")
+  void aTableOfAFormerLogGivesWayToTheNextBuildOnceTheAdoptedOneIsVetoed() {
+    UUID former = recreateTheLogWithOtherRows();
+    fleet.adopt();
+    bad.add(2L);
+    until(() -> host().health().reason().contains("vetoed"));
+    until(this::ready);
+    assertThat(host().health().logId()).isEqualTo(former);
+    fleet.publish(blobs("third", 200));
+    until(() -> ready() && !former.equals(host().health().logId()));
+    until(() -> host().health().state() == LIVE);
+  }
+
+  @Test
+  void aTableOfAFormerLogIsNeverLostToAnAdoptedOneThatItWouldVeto() {
+    UUID former = recreateTheLogWithOtherRows();
+    bad.add(2L);
+    fleet.adopt();
+    staysReadyFor(ofSeconds(60));
+    assertThat(host().health().logId()).isEqualTo(former);
   }
 
   @Test

@@ -1,0 +1,78 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Footprint;
+import io.tidemark.core.Manifest;
+import io.tidemark.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings back a table that was dropped for a snapshot which was then vetoed or did not fit, and
+ * keeps the host from dropping it for the same again.
+ */
+final class WayBack {
+  /** Whether the disk could bring the table back. */
+  enum State {
+    OPEN,
+    COMING,
+    CLOSED
+  }
+
+  private final ReplicaParts parts;
+  private final Table table;
+  private final Keeper keeper;
+  private boolean due;
+  private @Nullable Step taken;
+  private @Nullable ChunkId overflowed;
+
+  /** The least forecast of a snapshot near the cap that did not fit in the table's place. */
+  private long tooLargeBytes = Long.MAX_VALUE;
+
+  WayBack(ReplicaParts parts, Keeper keeper) {
+    this.parts = parts;
+    this.table = parts.table();
+    this.keeper = keeper;
+  }
+
+  /** Has a checkpoint written if there is none that would do. */
+  State prepare() {
+    if (keeper.checkpointOfTable() != null) {
+      return State.OPEN;
+    }
+    return keeper.checkpointSoon() ? State.COMING : State.CLOSED;
+  }
+
+  /** Whether this snapshot could fit in the table's place, by its size and by earlier tries. */
+  boolean worthTrying(ChunkId id, Manifest snapshot) {
+    return !id.equals(overflowed)
+        && (table.hasRoomInstead(snapshot)
+            || (table.mayHaveRoomInstead(snapshot)
+                && Footprint.memoryBytes(snapshot) < tooLargeBytes));
+  }
+
+  /** The step that restores the dropped table; null if none is due. */
+  @Nullable Step step() {
+    Transfer kept = due ? keeper.checkpointOfTable() : null;
+    taken = kept == null ? null : Step.snapshot(table.version(), kept);
+    return taken;
+  }
+
+  void ended(Staging staging, Staging.End end) {
+    if (end instanceof Staging.Switched || staging.step().equals(taken)) {
+      due = false;
+    } else if (parts.integrity().emptied() && end instanceof Staging.Vetoed) {
+      due = true;
+    } else if (parts.integrity().emptied()
+        && end instanceof Staging.Cramped
+        && staging.step().whole()
+        && !table.isHeldByViews()) { // Views will let go of the dropped rows, and it may fit then.
+      due = true;
+      overflowed = staging.step().transfer().manifest();
+      Manifest snapshot = staging.download().manifest().resultNow();
+      if (!table.hasRoomInstead(snapshot)) {
+        tooLargeBytes = Math.min(tooLargeBytes, Footprint.memoryBytes(snapshot));
+      }
+    }
+  }
+}

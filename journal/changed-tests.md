@@ -24,7 +24,7 @@ Another such model judged these by reading, and ran none.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| `AdmissionStoriesTest.aTableOfAFormerLogGivesWay…` | No | **No.** Its fix [was undone](bugs/table-without-a-log-never-gave-way.md), so it is an expected failure and a known issue. Its case of a veto after giving way was dropped, and is not back |
+| `AdmissionStoriesTest.aTableOfAFormerLogGivesWay…` | No | **No.** Its fix [was undone](bugs/table-without-a-log-never-gave-way.md), so it is an expected failure and a known issue. Its case of a veto is `…GivesWayToTheNextBuildOnceTheAdoptedOneIsVetoed`, also an expected failure. That asks for the former table after the veto, where the old case asked for none |
 | `OldFilesTest.aFileThatWasLeftBehind…` and `.norOneThatStartsAlike` | Yes. They allowed no question in a folder that looks the same after a file was removed unread | Yes: the question, nothing saved before the answer, and each line once after it. The question is a cost |
 | `ErasedRestoreTest.aWriterThatSendsAgain…` and `.aNamedWritersChangeThatMayBe…` | Yes. They wanted success for a write that may be new or sent again | Stricter: the same rows, the refusal, and a new change saved on request |
 | `ExpiredIdsTest.aLossShows…` | Yes. It wanted `next_seq` from a list that has an end | Alone it shows only that the ledger can tell. `WriterTest.aLossShowsWithoutTheOldId` shows that a `Writer` is told, and has the case with no loss. An HTTP caller is still not told |

@@ -19,5 +19,5 @@ In the simulator, one that was only cut off stayed behind for good, and so did o
 **Test:** `AdmissionStoriesTest.aTableWhoseLogIsGoneGivesWay…`, which failed before. The three `aTable…IsKept…` tests show the other side. The finder's script holds, also with a pause for the stop.
 
 **Cost:** Such a host refuses reads while it loads, where it used to give stale ones, and may then veto the version.
-A serving host keeps its stale table if the snapshot is estimated at over 90% of the cap, until it is restarted.
+A [later fix](no-way-back-near-the-cap.md) brings the table back after that, and lifts the limit of 90% of the cap that this one had.
 A table that still follows the log is kept, even if the live version fits only in its place.

@@ -158,7 +158,14 @@ public final class Table implements AutoCloseable {
 
   /** Whether it has any chance to. Short of {@link #hasRoomInstead}, only a try can tell. */
   public boolean mayHaveRoomInstead(Manifest snapshot) {
-    return Footprint.leastMemoryBytes(snapshot) <= settings.memoryCapBytes();
+    // Each chunk repeats the names that it uses, so a table with many can be smaller in memory.
+    Manifest.Table other = snapshot.table();
+    double growth =
+        other == null
+            ? 0
+            : Math.max((double) other.rows() / rows(), (double) other.rowBytes() / rowBytes());
+    return Footprint.leastMemoryBytes(snapshot) <= settings.memoryCapBytes()
+        || growth * engine.takenBytes() <= settings.memoryCapBytes();
   }
 
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */

@@ -36,6 +36,7 @@ final class SwarmParents {
     long usefulAt;
     boolean idle;
     boolean excused;
+    boolean dialledWhileStuck;
     @Nullable Neighbour link;
     @Nullable Asker asker;
 
@@ -57,6 +58,10 @@ final class SwarmParents {
   private long dialAt;
   private long wantedSince = -1;
   private boolean stuck;
+
+  /** Since this node got stuck, when a stopgap in another region first answered. */
+  private @Nullable Long reopenedAt;
+
   private String lastFailure = "no source is known";
 
   SwarmParents(SwarmHost site, Swarm swarm) {
@@ -114,6 +119,7 @@ final class SwarmParents {
       dialAt =
           next.score() < WORST_SCORE ? now : now + site.env.jitter(RETRY.multipliedBy(3)).toNanos();
       next.triedAt = now;
+      next.dialledWhileStuck = stuck;
       next.link = swarm.dial(next.source.node(), next.source.kind());
       linked.add(next);
     }
@@ -150,10 +156,22 @@ final class SwarmParents {
 
   void onWelcome(Neighbour link) {
     Candidate candidate = find(link);
-    if (candidate != null) {
-      candidate.usefulAt = site.awakeNanos();
-      candidate.asker = new Asker(site, swarm, link);
+    if (candidate == null) {
+      return;
     }
+    if (candidate.dialledWhileStuck && isFarStopgap(candidate)) {
+      if (stuck && reopenedAt == null) {
+        reopenedAt = site.now();
+      }
+      if (!stuck || isTurnOfFirstChoices()) {
+        // It is known to answer, so it is the next to be tried if they do not.
+        candidate.triedAt = Long.MIN_VALUE;
+        link.close("the first choices go first");
+        return;
+      }
+    }
+    candidate.usefulAt = site.awakeNanos();
+    candidate.asker = new Asker(site, swarm, link);
   }
 
   void onRefuse(Neighbour link, Message.Refuse refusal) {
@@ -203,6 +221,7 @@ final class SwarmParents {
     boolean was = stuck;
     stuck = now - Math.max(wantedSince, swarm.puller.movedAt()) > STUCK.toNanos();
     if (stuck && !was) {
+      reopenedAt = null;
       LOG.warn(
           "No chunk of {} for {} s, still trying ({})", swarm.id, STUCK.toSeconds(), lastFailure);
     }
@@ -225,6 +244,7 @@ final class SwarmParents {
     List<Candidate> free =
         candidates.values().stream()
             .filter(candidate -> isFree(candidate) && (mayCross || isNear(candidate.source.node())))
+            .filter(candidate -> !isFarStopgap(candidate) || !isTurnOfFirstChoices())
             .toList();
     int score = free.stream().mapToInt(Candidate::score).min().orElse(0);
     return free.stream()
@@ -248,6 +268,18 @@ final class SwarmParents {
         && isNear(candidate.source.node())
         && (candidate.asker != null
             || (candidate.failures == 0 && (candidate.link != null || isFree(candidate))));
+  }
+
+  /**
+   * When a cut between regions heals, every relay is trying whichever source had its turn. If each
+   * went on with that one, each would draw a copy of its own.
+   */
+  private boolean isTurnOfFirstChoices() {
+    return reopenedAt != null && site.now() - reopenedAt < Crossing.PATIENCE.toNanos();
+  }
+
+  private boolean isFarStopgap(Candidate candidate) {
+    return candidate.source.handicap() > 0 && Lanes.areUsed(site.self, candidate.source.node());
   }
 
   private boolean isNear(Node node) {

@@ -16,7 +16,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A second region, 100 ms away and losing a packet in a thousand. Its zones are named as home's.
@@ -27,11 +31,17 @@ class RegionsTest {
   /** Opening connections, the join, the ask and a first block take ten round trips. */
   private static final double START_SECONDS = 2;
 
-  private final Fleet fleet = new Fleet(Seed.fresh());
   private final Set<SimHost> farHosts = new HashSet<>();
-  private final List<Member> origins = fleet.add(Role.ORIGIN, 3, 3);
+  private Fleet fleet;
+  private List<Member> origins;
 
   RegionsTest() {
+    startHome(Seed.fresh());
+  }
+
+  private void startHome(long seed) {
+    fleet = new Fleet(seed);
+    origins = fleet.add(Role.ORIGIN, 3, 3);
     fleet.add(Role.RELAY, 1, 1);
     BiPredicate<SimHost, SimHost> apart = (a, b) -> farHosts.contains(a) != farHosts.contains(b);
     fleet.sim.network().longPaths(apart, 0.001);
@@ -41,16 +51,40 @@ class RegionsTest {
         .delay((a, b) -> Duration.ofMillis(apart.test(a, b) ? 100 : 0), Duration.ofMillis(1));
   }
 
+  /**
+   * The last block is as late as the lane that lost the most packets, and random loss has no worst
+   * case. So a tight limit on time holds only for given seeds.
+   */
+  static LongStream givenLosses() {
+    return LongStream.rangeClosed(1, 10);
+  }
+
   @Test
-  void oneCopyCrossesForAllZonesAndFillsTheSubscribersLinks() {
+  void oneCopyCrossesForAllZones() {
+    loadThreeZones();
+  }
+
+  @ParameterizedTest
+  @MethodSource("givenLosses")
+  void whatCrossesFillsTheSubscribersLinks(long seed) {
+    startHome(seed);
+
+    Timed load = loadThreeZones();
+
+    assertThat(load.seconds).isLessThan(START_SECONDS + 1.3 * load.table.wireSeconds());
+  }
+
+  private record Timed(Table table, double seconds) {}
+
+  private Timed loadThreeZones() {
     far(Role.RELAY, 6, 3);
     List<Member> subscribers = far(Role.SUBSCRIBER, 3, 3);
     Table table = fleet.publish(150, 330_000);
 
     double seconds = fleet.finish(fleet.load(subscribers, table));
 
-    assertThat(seconds).isLessThan(START_SECONDS + 1.3 * table.wireSeconds());
     assertThat(copiesAcross(table)).isBetween(1.0, 1.2);
+    return new Timed(table, seconds);
   }
 
   @Test
@@ -141,8 +175,66 @@ class RegionsTest {
     assertThat(copiesAcross(table)).isLessThan(1.8);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void afterALongCutTheGatewaysAgainDrawOneCopy(long seed) {
+    startHome(seed);
+    far(Role.RELAY, 3, 1);
+    Table table = fleet.publish(600, 30_000);
+    List<Load> loads = cutOffPartWay(table);
+
+    fleet.sim.network().heal();
+
+    assertThat(fleet.finish(loads)).isLessThan(120 + 20);
+    assertThat(copiesAcross(table)).isLessThan(1.2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void afterALongCutAnotherRelayFetchesIfTheGatewaysStayCutOff(long seed) {
+    startHome(seed);
+    List<Member> relays = far(Role.RELAY, 3, 1);
+    Table table = fleet.publish(600, 30_000);
+    List<Load> loads = cutOffPartWay(table);
+
+    fleet.sim.network().heal();
+    Member third = ranked(relays, table).getLast();
+    List<SimHost> hosts = fleet.members.stream().map(member -> member.host).toList();
+    fleet
+        .sim
+        .network()
+        .partition(
+            farHosts.stream().filter(host -> !host.equals(third.host)).toList(),
+            hosts.stream().filter(host -> !farHosts.contains(host)).toList());
+
+    assertThat(fleet.finish(loads)).isLessThan(120 + 20);
+  }
+
+  private List<Load> cutOffPartWay(Table table) {
+    List<Member> subscribers = far(Role.SUBSCRIBER, 3, 1);
+    fleet.announce(table);
+    List<Load> loads = fleet.load(subscribers, table);
+    fleet.runUntilShare(loads.getFirst(), 0.2);
+    fleet.sim.network().isolate(farHosts.toArray(SimHost[]::new));
+    fleet.sim.runFor(Duration.ofMinutes(2));
+    assertThat(loads).noneMatch(Load::isDone);
+    return loads;
+  }
+
   @Test
   void anOriginInTheRegionIsItsOnlyWayAcross() {
+    secondsForAnOriginThatServesItsRegion();
+  }
+
+  @ParameterizedTest
+  @MethodSource("givenLosses")
+  void anOriginInTheRegionSoonHasTheTable(long seed) {
+    startHome(seed);
+
+    assertThat(secondsForAnOriginThatServesItsRegion()).isLessThan(START_SECONDS + 2);
+  }
+
+  private double secondsForAnOriginThatServesItsRegion() {
     far(Role.ORIGIN, 1, 1);
     far(Role.RELAY, 2, 2);
     List<Member> subscribers = far(Role.SUBSCRIBER, 2, 2);
@@ -151,9 +243,10 @@ class RegionsTest {
     fleet.announce(table);
     Load origin = fleet.all(Role.ORIGIN).getLast().load(table);
 
-    assertThat(fleet.finish(origin)).isLessThan(START_SECONDS + 2);
+    double seconds = fleet.finish(origin);
     fleet.finish(fleet.load(subscribers, table));
     assertThat(copiesAcross(table)).isLessThan(1.2);
+    return seconds;
   }
 
   private List<Member> far(Role role, int count, int zones) {

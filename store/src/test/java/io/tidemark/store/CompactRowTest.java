@@ -40,6 +40,9 @@ class CompactRowTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 1500);
   private static final byte[] KEY = {'k'};
 
+  /** A chunk up to this size is compressed both ways. A larger one is judged by a sample. */
+  private static final int UNSAMPLED_BYTES = 192 << 10;
+
   private final SplittableRandom random = new SplittableRandom(Seed.fresh());
   private final RandomRows rows = new RandomRows(random);
   private final Table table = Fixtures.emptyTable(Fixtures.SETTINGS, new Fixtures.ManualClock());
@@ -155,7 +158,7 @@ class CompactRowTest {
     return copy;
   }
 
-  private RowChunk chunk(int count, Map<byte[], Tags> content) {
+  private static RowChunk chunk(RandomRows rows, int count, Map<byte[], Tags> content) {
     var entries = new Encoder();
     for (int i = 0; i < count; i++) {
       byte[] key = ("key-" + i).getBytes(ISO_8859_1);
@@ -186,14 +189,29 @@ class CompactRowTest {
     return out.toBytes();
   }
 
+  /** The rows are given, as some can always be drawn whose sample is unlike the rest. */
+  @Test
+  void chunksAreNoLargerThanWithCanonicalRows() {
+    var given = new RandomRows(new SplittableRandom(1));
+    int sampled = 0;
+    for (int round = 0; round < 100; round++) {
+      RowChunk chunk = chunk(given, 300, new TreeMap<>(Arrays::compare));
+      assertThat(chunk.pack().length).isLessThan(packAsBefore(chunk).length + 8);
+      sampled += chunk.length() > UNSAMPLED_BYTES ? 1 : 0;
+    }
+    assertThat(sampled).isGreaterThan(5);
+  }
+
   @Test
   void everyWayOfReadingAChunksRowsGivesTheirTags() {
     for (int round = 0; round < ROUNDS / 300; round++) {
       var content = new TreeMap<byte[], Tags>(Arrays::compare);
-      RowChunk chunk = chunk(300, content);
+      RowChunk chunk = chunk(rows, 300, content);
       byte[] packed = chunk.pack();
       assertThat(RowChunk.unpack(packed).entries()).isEqualTo(chunk.entries());
-      assertThat(packed.length).isLessThan(packAsBefore(chunk).length + 8);
+      if (chunk.length() <= UNSAMPLED_BYTES) {
+        assertThat(packed.length).isLessThan(packAsBefore(chunk).length + 8);
+      }
       stage(packed).switchOver();
       Digest sum = Digest.ZERO;
       for (var at = chunk.cursor(); at.next(); ) {

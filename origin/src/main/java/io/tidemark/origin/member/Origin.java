@@ -34,9 +34,11 @@ import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.history.LostLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -212,14 +214,14 @@ public final class Origin {
   }
 
   private CompletableFuture<?> noteLosses() {
-    member
-        .lost()
-        .hear(
-            settings.consensus.raft().members().stream()
-                .map(peers::standing)
-                .map(standing -> standing == null ? Map.<ChunkId, Lack>of() : standing.lacks())
-                .toList(),
-            loops.control.clock().nanos());
+    Collection<String> members = settings.consensus.raft().members();
+    List<Map<ChunkId, Lack>> answers =
+        members.stream()
+            .map(peers::standing)
+            .filter(Objects::nonNull)
+            .map(OriginStanding::lacks)
+            .toList();
+    member.lost().hear(answers, members.size(), loops.control.clock().nanos());
     Optional<Command> drop = member.lost().dropDelta(state.control());
     return leads() && drop.isPresent() ? proposer.propose(drop.get()) : NOTHING;
   }

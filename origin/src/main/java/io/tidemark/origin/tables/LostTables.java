@@ -19,8 +19,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The manifests of which every origin lacks the same part, so that waiting mends nothing. One that
- * is put back on any disk stops counting. Safe on any thread.
+ * The manifests of which every origin that answers lacks the same part, so that waiting mends
+ * nothing. One that is put back on any disk, or returns with a silent origin, stops counting. So
+ * nothing that cannot be made again may be given up on this word. Safe on any thread.
  */
 public final class LostTables {
   /** Longer than an origin's last word is believed, so that none is out of date. */
@@ -28,16 +29,15 @@ public final class LostTables {
 
   private final Map<ChunkId, Long> sinceNanos = new HashMap<>();
   private volatile Set<ChunkId> lost = Set.of();
+  private volatile boolean allAnswer = true;
 
-  /** Takes what each member says that it lacks, which for a silent one is nothing. */
-  public synchronized void hear(List<Map<ChunkId, Lack>> members, long nowNanos) {
-    Set<ChunkId> missing =
-        members.getFirst().keySet().stream()
-            .filter(id -> members.stream().allMatch(lacks -> lacks.containsKey(id)))
-            .filter(id ->
-                Lack.shared(
-                    members.stream().map(lacks -> Objects.requireNonNull(lacks.get(id))).toList()))
-            .collect(toSet());
+  /**
+   * Takes what each member that answers says that it lacks. Only a majority counts, since any
+   * majority has one that stored a committed table.
+   */
+  public synchronized void hear(List<Map<ChunkId, Lack>> answers, int members, long nowNanos) {
+    allAnswer = answers.size() == members;
+    Set<ChunkId> missing = answers.size() > members / 2 ? lackedByAll(answers) : Set.of();
     sinceNanos.keySet().retainAll(missing);
     missing.forEach(id -> sinceNanos.putIfAbsent(id, nowNanos));
     lost =
@@ -45,6 +45,15 @@ public final class LostTables {
             .filter(since -> nowNanos - since.getValue() > STEADY.toNanos())
             .map(Map.Entry::getKey)
             .collect(toSet());
+  }
+
+  private static Set<ChunkId> lackedByAll(List<Map<ChunkId, Lack>> answers) {
+    return answers.getFirst().keySet().stream()
+        .filter(id -> answers.stream().allMatch(lacks -> lacks.containsKey(id)))
+        .filter(id ->
+            Lack.shared(
+                answers.stream().map(lacks -> Objects.requireNonNull(lacks.get(id))).toList()))
+        .collect(toSet());
   }
 
   public boolean contains(ChunkId manifest) {
@@ -71,7 +80,9 @@ public final class LostTables {
     if (lost.isEmpty()) {
       return null;
     }
-    String damaged = " is damaged or missing in chunks/ on every origin";
+    String damaged =
+        " is damaged or missing in chunks/ on every origin"
+            + (allAnswer ? "" : " that answers (a silent one may have it: keep its disk)");
     if (contains(control.erasures().list())) {
       return "the list of erased keys" + damaged + ", so no table can be built";
     }

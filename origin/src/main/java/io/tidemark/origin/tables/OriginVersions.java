@@ -143,7 +143,7 @@ public record OriginVersions(
             if (hasLostSnapshot(version)) {
               throw new RefusedException(
                   TABLE_LOST,
-                  "version %d cannot be loaded, as its snapshot is damaged on every origin: see 'tidemark check', or roll back"
+                  "version %d cannot be loaded, as its snapshot is damaged on every origin that answers: see 'tidemark check', or roll back"
                       .formatted(version));
             }
             return completedFuture(exact);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class LostTablesTest {
   private static final ChunkId TABLE = ChunkId.of(new byte[1]);
-  private static final Map<ChunkId, Lack> WHOLE_OR_SILENT = Map.of();
+  private static final Map<ChunkId, Lack> WHOLE = Map.of();
 
   private final LostTables tables = new LostTables();
   private long now;
@@ -24,19 +24,34 @@ class LostTablesTest {
   }
 
   private boolean lostAfter(int seconds, List<Map<ChunkId, Lack>> members) {
-    tables.hear(members, now);
+    return lostAfter(seconds, members, 0);
+  }
+
+  private boolean lostAfter(int seconds, List<Map<ChunkId, Lack>> answers, int silent) {
+    tables.hear(answers, answers.size() + silent, now);
     now += Duration.ofSeconds(seconds).toNanos();
-    tables.hear(members, now);
+    tables.hear(answers, answers.size() + silent, now);
     return tables.contains(TABLE);
   }
 
   @Test
   void aTableIsLostOnlyWhileEveryOriginHasLongLackedTheSamePart() {
-    assertThat(lostAfter(60, List.of(lacks(1), lacks(1), WHOLE_OR_SILENT))).isFalse();
+    assertThat(lostAfter(60, List.of(lacks(1), lacks(1), WHOLE))).isFalse();
     assertThat(lostAfter(60, List.of(lacks(1, 2), lacks(2, 3), lacks(1, 3)))).isFalse();
     assertThat(lostAfter(5, List.of(lacks(1, 2), lacks(2), lacks()))).isFalse();
     assertThat(lostAfter(2, List.of(lacks(1, 2), lacks(2), lacks()))).isTrue();
     assertThat(lostAfter(0, List.of(lacks(1), lacks(2), lacks()))).isFalse();
     assertThat(lostAfter(7, List.of(lacks()))).isTrue();
+  }
+
+  @Test
+  void aMajorityDecidesWithoutTheSilentUntilOneReturnsWithTheTable() {
+    assertThat(lostAfter(60, List.of(), 3)).isFalse();
+    assertThat(lostAfter(60, List.of(lacks(1)), 2)).isFalse();
+    assertThat(lostAfter(60, List.of(lacks(1), lacks(1)), 2)).isFalse();
+    assertThat(lostAfter(60, List.of(lacks(1), WHOLE), 1)).isFalse();
+    assertThat(lostAfter(5, List.of(lacks(1), lacks(1)), 1)).isFalse();
+    assertThat(lostAfter(2, List.of(lacks(1), lacks(1)), 1)).isTrue();
+    assertThat(lostAfter(0, List.of(lacks(1), lacks(1), WHOLE))).isFalse();
   }
 }

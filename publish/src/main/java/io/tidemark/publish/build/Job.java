@@ -120,7 +120,7 @@ public final class Job {
           if (versions.isLost(manifest)) {
             throw new RefusedException(
                 Versions.TABLE_LOST,
-                "a stored table that this needs is damaged on every origin: see 'tidemark check'");
+                "a stored table that this needs is damaged on every origin that answers: see 'tidemark check'");
           }
         });
   }

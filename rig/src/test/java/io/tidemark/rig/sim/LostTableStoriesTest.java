@@ -3,7 +3,9 @@ package io.tidemark.rig.sim;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bulk.Chunks.Fetch;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Role;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Published;
@@ -186,7 +188,6 @@ class LostTableStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("nothing counts as lost while an origin is silent")
   void aDeadOriginDoesNotKeepTheLiveSnapshotFromBeingCutAgain() {
     start();
     SimSubscriber newcomer = fleet.subscribers().getFirst();
@@ -198,6 +199,33 @@ class LostTableStoriesTest {
     newcomer.start();
 
     sim.runUntil(() -> newcomer.health().version() == 1, ofSeconds(60));
+  }
+
+  @Test
+  void aSilentOriginThatReturnsWithTheOnlySoundCopyMendsTheOthers() {
+    start();
+    refresh();
+    ChunkId retired = snapshot(1).manifest();
+    List<OriginHost> damaged = fleet.origins().subList(0, 2);
+    OriginHost sound = fleet.origins().getLast();
+    sound.host.kill();
+    sim.runFor(ofSeconds(70));
+    damage(snapshot(1), ".chunks", damaged);
+    damaged.forEach(host -> origin(host).bulk().fetch(retired, Fetch.LOCAL, _ -> true).next());
+    sim.runFor(ofSeconds(20));
+    for (OriginHost host : damaged) {
+      assertThat(origin(host).member().problem()).contains("version 1", "keep its disk");
+    }
+
+    sound.start();
+    sim.runUntil(
+        () ->
+            fleet.origins().stream()
+                .map(LostTableStoriesTest::origin)
+                .allMatch(each ->
+                    each.member().standing().stored().contains(retired)
+                        && !each.versions().isLost(retired)),
+        ofSeconds(60));
   }
 
   @Test

@@ -100,6 +100,10 @@ public final class Member implements Peers.Local {
         .allMatch(id -> stored.contains(id) || lost.contains(id));
   }
 
+  Set<ChunkId> intact() {
+    return keeper.intact();
+  }
+
   LostTables lost() {
     return lost;
   }

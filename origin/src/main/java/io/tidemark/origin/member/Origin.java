@@ -23,6 +23,7 @@ import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
+import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.CutRoom;
 import io.tidemark.origin.tables.OriginTables;
@@ -158,6 +159,8 @@ public final class Origin {
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
     chores.repeat(SELDOM, "look for tables that are lost", this::noteLosses);
+    var scrubber = new ChunkScrubber(loops.control, bulk, state::control, member::intact);
+    chores.repeat(ChunkScrubber.REST, "look for damage in the stored tables", scrubber::pass);
     chores.repeat(
         OFTEN,
         "roll back a halted version",

@@ -17,6 +17,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -228,12 +229,37 @@ class LostTableStoriesTest {
         ofSeconds(60));
   }
 
+  /** At the first pass the manifest is still in memory from the subscriber's load. */
+  @ParameterizedTest
+  @CsvSource({".chunks, 130", ".manifest, 220"})
+  void damageToTheLiveSnapshotIsMendedBeforeAllOriginsRestart(String file, int seconds) {
+    start();
+    damage(snapshot(1), file, fleet.origins());
+    sim.runFor(ofSeconds(seconds));
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(40));
+  }
+
   @Test
-  @ExpectedToFail("nothing reads the stored chunks while the table is still in memory")
-  void damageToTheLiveSnapshotIsMendedBeforeAllOriginsRestart() {
+  void damageOnOneOriginAfterAnotherIsMendedFromThePeers() {
+    start();
+    Transfer first = snapshot(1);
+    for (OriginHost host : fleet.origins()) {
+      damage(first, ".chunks", List.of(host));
+      sim.runFor(ofSeconds(100));
+    }
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(40));
+    assertThat(snapshot(1)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("no origin has the table any more, on disk or in memory")
+  void damageToTheLiveSnapshotJustBeforeAllOriginsRestartIsMended() {
     start();
     damage(snapshot(1), ".chunks", fleet.origins());
-    sim.runFor(ofSeconds(130));
     fleet.origins().forEach(LostTableStoriesTest::restart);
 
     sim.runUntil(this::allServe, ofSeconds(40));

@@ -20,4 +20,4 @@ Only deltas are dropped, so a file that is put back counts again.
 The finder's script failed in its three forms before the fix, and holds with it. Three real origins with a damaged live snapshot also mended it, restarted and published.
 
 **Cost.** A field in the gossip, and two control commands. `check` warns of a lost retired version until it ages out. A cut from before the fresh snapshot must be taken again.
-Nothing counts as lost while an origin is silent. Chunks are checked only when they are read and when an origin starts, so a lone origin that first finds its live snapshot damaged at a start stays unready, and says why.
+What this left is in [a silent origin](silent-origin-hid-a-lost-table.md) and [damage that is found late](damage-found-only-at-restart.md).

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 public record ChunkScrubber(
     Env env, Chunks chunks, Supplier<Control> control, Supplier<Set<ChunkId>> intact) {
-  /** Longer than the bulk plane keeps an unused manifest open, so that its files are read anew. */
+  /** Between passes, and before the first, since a start reads everything back. */
   public static final Duration REST = Duration.ofSeconds(90);
 
   private static final long BYTES_PER_SECOND = 4 << 20;

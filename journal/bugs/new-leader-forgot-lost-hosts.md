@@ -12,4 +12,4 @@ Stories showed two more faults. A new leader forgot that the wait for a wave had
 **Test:** `RolloutTest.aResumedRolloutGoesOnUnderANewLeader`, `aNewLeaderKnowsThatTheWait…` and `aDeployDuringAPauseExcusesNoHost`, which failed before. On real processes the rollout now goes live.
 
 **Cost:** The control state of this release holds the names. While a rollout is paused, each change in who is absent saves a command that lists them.
-Which hosts had answered reads is still known only to the leader, so a new one does not wait for a wave whose hosts were loading when it took over.
+Which hosts had answered reads was still known only to the leader, until [a later fix](new-leader-passed-a-loading-wave.md).

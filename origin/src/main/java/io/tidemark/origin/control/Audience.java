@@ -32,12 +32,6 @@ public record Audience(List<Report> members) {
     return health.logId() != null && !logId.equals(health.logId());
   }
 
-  /** Whether it answers reads from any table. */
-  static boolean answers(Report report) {
-    Health.State state = report.health().state();
-    return state != Health.State.LOADING && state != Health.State.DIVERGED;
-  }
-
   /** Whether it answers reads from this version or a later one. */
   private static boolean serves(Report report, long version) {
     Health.State state = report.health().state();

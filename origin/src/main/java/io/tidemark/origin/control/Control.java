@@ -33,6 +33,12 @@ public record Control(
   public static final Control EMPTY =
       new Control(Roster.EMPTY, Releases.EMPTY, Holds.EMPTY, 0, 0, Erasures.NONE);
 
+  /** The version that is going out; 0 if none is. */
+  public long rollingVersion() {
+    Wave wave = releases.wave();
+    return wave == null ? 0 : wave.version();
+  }
+
   public VersionHistory history() {
     return releases.history();
   }

@@ -67,19 +67,24 @@ public final class Losses {
   /**
    * The lost hosts for which the next wave waits; none if they are too few to blame the version.
    *
-   * @param answered those that were seen to answer reads during this rollout, which are lost if
-   *     they report and no longer answer
+   * <p>One that reports but answers no reads is lost if it did answer during this rollout. An
+   * origin that has restarted may not have seen that, so beyond chance any such host counts.
    */
-  public List<String> awaited(Duration interval, Set<String> answered) {
+  public List<String> awaited(Duration interval) {
     Duration restartCounts = interval.multipliedBy(RESTART_INTERVALS);
     Predicate<Sighting> restarted = host -> restartedWithin(host, restartCounts);
+    Predicate<Sighting> refuses = host -> survey.present(host) && !Survey.answers(host.report());
     Predicate<Sighting> lately =
         host ->
             survey.present(host)
                 ? (restarted.test(host) && restartsSince(host, version))
-                    || (answered.contains(name(host)) && !Audience.answers(host.report()))
+                    || (refuses.test(host) && survey.answeredDuring(version, name(host)))
                 : within(host.heardNanos(), interval.multipliedBy(ABSENCE_INTERVALS));
-    return Stream.of(beyondChance(this::silent), inExcess(lately), beyondChance(restarted))
+    return Stream.of(
+            beyondChance(this::silent),
+            inExcess(lately),
+            beyondChance(restarted),
+            beyondChance(refuses))
         .filter(lost -> !lost.isEmpty())
         .findFirst()
         .orElse(List.of());

@@ -10,10 +10,8 @@ import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -34,11 +32,6 @@ final class RolloutPilot implements Decider {
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
 
-  /** Those that have answered reads since the rollout of {@code version} began. */
-  private final Set<String> answered = new HashSet<>();
-
-  private long version;
-
   /** {@code isWhole} tells whether some origin has all of a manifest on disk. */
   RolloutPilot(ControlSettings settings, Predicate<ChunkId> isWhole) {
     this.settings = settings;
@@ -58,10 +51,6 @@ final class RolloutPilot implements Decider {
         return halt;
       }
     }
-    if (version != wave.version()) {
-      version = wave.version();
-      answered.clear();
-    }
     List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
     if (!survey.settled(counted)) {
       return Optional.empty();
@@ -71,7 +60,6 @@ final class RolloutPilot implements Decider {
       return note(wave, losses.excusing());
     }
     Audience audience = Audience.of(survey, logId);
-    audience.where(Audience::answers).members().forEach(each -> answered.add(each.node().name()));
     boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
     if (audience.size() == 0 && (counted.isEmpty() || refusesAdoption(control, logId, survey))) {
@@ -85,9 +73,9 @@ final class RolloutPilot implements Decider {
     } else if (impatient || wavePassed(wave, audience, survey, elapsed)) {
       List<String> gone = losses.lasting();
       if (!gone.isEmpty()) {
-        return Optional.of(pause(gone, losses.excusing()));
+        return Optional.of(pause(wave.version(), gone, losses.excusing()));
       }
-      done = losses.awaited(settings.waveInterval(), answered).isEmpty();
+      done = losses.awaited(settings.waveInterval()).isEmpty();
       Optional<Command> ranOut = done ? note(wave, losses.passing()) : Optional.empty();
       if (ranOut.isPresent()) {
         return ranOut;
@@ -116,7 +104,7 @@ final class RolloutPilot implements Decider {
         : Optional.of(new Command.NoteAbsences(wave.version(), absences, ""));
   }
 
-  private Command pause(List<String> gone, Absences absences) {
+  private static Command pause(long version, List<String> gone, Absences absences) {
     String reason =
         ("%d hosts that it reached are gone, such as %s. Roll back if the build did that, or"
                 + " else run `tidemark rollout resume`")
@@ -165,7 +153,7 @@ final class RolloutPilot implements Decider {
     long unable =
         canaries
             .lacking(wave.version())
-            .where(Audience::answers)
+            .where(Survey::answers)
             .where(report -> report.health().leftBehind() || !report.health().problems().isEmpty())
             .size();
     long missing = wanted - canaries.size();
@@ -213,7 +201,8 @@ final class RolloutPilot implements Decider {
         new Audience(
             survey.sightings().values().stream()
                 .filter(host -> host.report().node().role() == Role.SUBSCRIBER)
-                .filter(host -> !survey.present(host) && Losses.witnessed(host, version, survey))
+                .filter(
+                    host -> !survey.present(host) && Losses.witnessed(host, wave.version(), survey))
                 .map(Sighting::report)
                 .toList());
     boolean empty = addsNone(wave, audience) && addsNone(wave, gone);

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ public final class FleetWatch {
   private final Clock clock;
   private final int capacity;
   private final Supplier<Map<String, Node>> enrolled;
+  private final LongSupplier rolling;
+  private final Map<String, Long> answeredIn = new ConcurrentHashMap<>();
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
   private final Map<String, Namesakes> byName = new HashMap<>();
   private final Map<String, Sighting> outranked = new ConcurrentHashMap<>();
@@ -41,8 +44,11 @@ public final class FleetWatch {
   /**
    * @param capacity reports from more nodes than this are dropped
    * @param enrolled the nodes that count, by name
+   * @param rolling the version that is going out; 0 if none is
    */
-  public FleetWatch(Clock clock, int capacity, Supplier<Map<String, Node>> enrolled) {
+  public FleetWatch(
+      Clock clock, int capacity, Supplier<Map<String, Node>> enrolled, LongSupplier rolling) {
+    this.rolling = rolling;
     this.clock = clock;
     this.capacity = capacity;
     this.enrolled = enrolled;
@@ -82,6 +88,9 @@ public final class FleetWatch {
     Namesakes processes = byName.computeIfAbsent(node.name(), Namesakes::new);
     processes.hear(report, now);
     processes.show(sightings, now);
+    if (Survey.answers(report)) {
+      answeredIn.put(node.name(), rolling.getAsLong());
+    }
     outranked.computeIfPresent(
         node.name(), (_, other) -> other.report().node().role() == node.role() ? null : other);
   }
@@ -136,7 +145,11 @@ public final class FleetWatch {
     long now = clock.nanos();
     Duration listened =
         run != null && current() ? Duration.ofNanos(now - run.firstNanos()) : Duration.ZERO;
-    return new Survey(now, listened, Collections.unmodifiableMap(sightings));
+    return new Survey(
+        now,
+        listened,
+        Collections.unmodifiableMap(sightings),
+        Collections.unmodifiableMap(answeredIn));
   }
 
   /**
@@ -161,6 +174,7 @@ public final class FleetWatch {
   public synchronized void prune(Set<String> counted) {
     long old = clock.nanos() - STRANGER_LIFETIME.toNanos();
     byName.values().removeIf(processes -> processes.prune(sightings, counted, old));
+    answeredIn.keySet().retainAll(byName.keySet());
     outranked.values().removeIf(this::isForgotten);
   }
 }

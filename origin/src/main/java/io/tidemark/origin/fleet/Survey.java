@@ -1,5 +1,6 @@
 package io.tidemark.origin.fleet;
 
+import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.stream.Report;
@@ -14,8 +15,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listened how long this origin has been running and in touch with a majority, without a
  *     break; silence from before then says nothing about a node
+ * @param answeredIn by name, the version that was going out when the node last answered reads
  */
-public record Survey(long nowNanos, Duration listened, Map<String, Sighting> sightings) {
+public record Survey(
+    long nowNanos,
+    Duration listened,
+    Map<String, Sighting> sightings,
+    Map<String, Long> answeredIn) {
+  /** Whether the node answers reads from any table. */
+  public static boolean answers(Report report) {
+    Health.State state = report.health().state();
+    return state != Health.State.LOADING && state != Health.State.DIVERGED;
+  }
+
+  /** Whether this origin saw the node answer reads while this version was going out. */
+  public boolean answeredDuring(long version, String name) {
+    return answeredIn.getOrDefault(name, 0L) == version;
+  }
+
   /** The node's report, unless it is silent or has left. */
   public @Nullable Report heard(String name) {
     Sighting sighting = sightings.get(name);

@@ -122,7 +122,10 @@ public final class Origin {
     member = new Member(loops.control, consensus, state, feed, bulk, tables, tableChores);
     watch =
         new FleetWatch(
-            loops.control.clock(), Roster.MAX_NODES, () -> state.control().roster().nodes());
+            loops.control.clock(),
+            Roster.MAX_NODES,
+            () -> state.control().roster().nodes(),
+            () -> state.control().rollingVersion());
     peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
     versions =

@@ -48,7 +48,7 @@ class AdoptionTest {
   }
 
   private AdoptionCost cost(Seed seed) {
-    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet), NEW, seed);
+    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, seed);
   }
 
   private String named() {

@@ -53,7 +53,7 @@ class PeersTest {
       host = sim.host(name);
       nodes.add(new Node(name, Role.ORIGIN, "z1", host.address(), ""));
       Env env = host.env();
-      watch = new FleetWatch(env.clock(), 10, Map::of);
+      watch = new FleetWatch(env.clock(), 10, Map::of, () -> 0);
       peers = new Peers(env, name, 3, watch, this);
       peers.start();
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out how far a version has reached the fleet. */
@@ -59,7 +60,7 @@ public final class Rollouts {
       if (wave.paused() && !version.note().isEmpty()) {
         lost = wave.absences().excused().stream().filter(rollout::reaches).toList();
       } else if (survey.settled(counted)) {
-        lost = new Losses(control, wave, survey).awaited(waveInterval, Set.of());
+        lost = new Losses(control, wave, survey).awaited(waveInterval);
       }
       Audience canaries = audience.reachedBy(rollout);
       held =
@@ -71,6 +72,9 @@ public final class Rollouts {
       }
     }
     Audience lacking = audience.reachedBy(rollout).lacking(number);
+    // One that is heard from and lacks the version is listed with its own reason.
+    Set<String> heard =
+        lacking.members().stream().map(report -> report.node().name()).collect(Collectors.toSet());
     return new RolloutStatus(
         number,
         state,
@@ -86,7 +90,9 @@ public final class Rollouts {
             : audience.serving(number).size(),
         away,
         Stream.concat(
-                lost.stream().map(name -> new Laggard(name, LOST)),
+                lost.stream()
+                    .filter(name -> !heard.contains(name))
+                    .map(name -> new Laggard(name, LOST)),
                 lacking.members().stream()
                     .map(report -> new Laggard(report.node().name(), report.health().reason()))
                     .sorted(Comparator.comparing(Laggard::name)))

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -167,10 +168,10 @@ class RolloutTest {
     assertThat(story.catalog().rollout().share()).isEqualTo(Wave.share(1));
   }
 
-  @Test
-  @ExpectedToFail("only the former leader knew which hosts had answered reads")
-  void aNewLeaderWaitsForAWaveWhoseHostsWereLoadingWhenItTookOver() {
-    Story story = serving(200);
+  @ParameterizedTest
+  @CsvSource({"200, false", "200, true", "30, false"})
+  void aNewLeaderWaitsForAWaveWhoseHostsWereLoadingWhenItTookOver(int hosts, boolean restarted) {
+    Story story = serving(hosts);
     story.publish();
     List<String> canaries = canaries(story);
     Consumer<Story.Actor> harm =
@@ -184,7 +185,11 @@ class RolloutTest {
         };
     shareReached(story, canaries, Story.INTERVAL.multipliedBy(3), harm);
     assertThat(story.catalog().rollout().share()).isEqualTo(Wave.share(1));
-    story.failOver();
+    if (restarted) {
+      story.newLeader();
+    } else {
+      story.failOver();
+    }
     assertThat(shareReached(story, canaries, LONG, harm)).isEqualTo(Wave.share(1));
 
     for (Story.Actor host : story.actors.values()) {
@@ -192,6 +197,52 @@ class RolloutTest {
       host.state = Health.State.LIVE;
     }
     story.runUntil(() -> story.catalog().live() == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChangeOfLeaderInEachWaveCostsAHealthyRolloutLittle(boolean restarted) {
+    Story story = serving(200);
+    story.publish();
+    long start = story.wallMillis();
+    for (int step = 1; step < Wave.LAST_STEP; step++) {
+      double share = Wave.share(step);
+      story.runUntil(() -> story.catalog().rollout().share() == share);
+      story.run(Duration.ofSeconds(2));
+      if (restarted) {
+        story.newLeader();
+      } else {
+        story.failOver();
+      }
+    }
+    story.runUntil(() -> story.catalog().live() == 2);
+    assertThat(story.wallMillis() - start).isLessThan(Story.INTERVAL.multipliedBy(6).toMillis());
+  }
+
+  /** By bad luck they are all in the first waves. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hostsThatWereLoadingBeforeThePublishDoNotStopANewLeader(boolean restarted) {
+    Story story = serving(12);
+    story.refresh();
+    var order = new Catalog.Rollout(3, List.of(), Wave.share(2));
+    List<Story.Actor> loading =
+        story.actors.keySet().stream()
+            .filter(order::reaches)
+            .limit(2)
+            .map(story.actors::get)
+            .toList();
+    assertThat(loading).hasSize(2);
+    loading.forEach(host -> host.state = Health.State.LOADING);
+    story.run(Story.INTERVAL);
+    story.publish();
+    story.runUntil(() -> story.catalog().rollout().share() > 0);
+    if (restarted) {
+      story.newLeader();
+    } else {
+      story.failOver();
+    }
+    story.runUntil(() -> story.catalog().live() == 3);
   }
 
   @Test

@@ -247,7 +247,8 @@ public final class Story implements Clock {
   }
 
   public FleetWatch newWatch() {
-    return new FleetWatch(this, Roster.MAX_NODES, () -> control().roster().nodes());
+    return new FleetWatch(
+        this, Roster.MAX_NODES, () -> control().roster().nodes(), () -> control().rollingVersion());
   }
 
   private void step() {

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records that a build's stamp lies past, though its job has not read them. */
@@ -159,6 +161,35 @@ class UnreadRecordsTest {
     Path late = dir.resolve("late");
     origin.run("cut", "--stamp", late);
     origin.run("export", "--stamp", late, "--output", late.resolve("rows.jsonl"));
+    assertPublishedAs(origin.run("publish", late, "--wait"), row("yes", "1"));
+  }
+
+  private Path readAtACut(String name) {
+    Path job = dir.resolve(name);
+    assertThat(origin.run("cut", "--stamp", job).code()).isZero();
+    assertThat(origin.run("export", "--stamp", job, "--output", job.resolve("rows.jsonl")).code())
+        .isZero();
+    return job;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoOnceItsCutHasEnded(boolean quiet) throws IOException {
+    Path early = readAtACut("early");
+    assertThat(origin.run("cut", "release", "--stamp", early).code()).isZero();
+    if (!quiet) {
+      origin.write(
+          "{\"writer\": \"w\", \"seq\": 1, \"changes\": [{\"op\": \"delete\", \"key\": \"x\"}]}");
+    }
+    assertPublishedAs(publish(row("yes", "1"), 100, "--wait"), row("yes", "1"));
+    assertThat(origin.run("publish", early.resolve("rows.jsonl"), "--at", 0).err())
+        .contains("--force=gap");
+
+    Path late = readAtACut("late");
+    assertThat(origin.run("publish", early).err()).contains("version 2", "--force=gap");
+    if (!quiet) {
+      assertThat(origin.run("cut", "release", "--stamp", late).code()).isZero();
+    }
     assertPublishedAs(origin.run("publish", late, "--wait"), row("yes", "1"));
   }
 }

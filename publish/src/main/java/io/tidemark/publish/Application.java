@@ -15,9 +15,9 @@ import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Seam;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -48,17 +48,29 @@ final class Application {
                 .formatted(Claim.NAME_BYTES, Seam.quote(source)));
       }
     }
-    OptionalLong atCut =
+    List<Hold> cuts =
         site.versions().holds().stream()
             .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at())
-            .mapToLong(Hold::version)
-            .min();
-    boolean isCut = atCut.isPresent();
-    read = atCut.orElse(site.versions().history().live().map(Published::number).orElse(0L));
+            .toList();
+    boolean isCut = !cuts.isEmpty();
+    read = versionRead(cuts);
     // A position of 0 is what a stamp has by default, and anyone may hold a cut there. Only a
     // cut's own stamp has a chain.
     boolean named = request.logId() != null;
     inThisLog = request.at() > 0 ? named || isCut : named && request.chain() != null;
+  }
+
+  /** The oldest that the job can have read. {@code cuts} are those held at its position. */
+  private long versionRead(List<Hold> cuts) {
+    long live = site.versions().history().live().map(Published::number).orElse(Hold.NO_VERSION);
+    long oldest = site.versions().tenures().oldestAt(request.at()).orElse(live);
+    for (Hold cut : cuts) {
+      if (cut.name().equals(request.cut())) {
+        return cut.version();
+      }
+      oldest = Math.min(oldest, cut.version());
+    }
+    return oldest;
   }
 
   /**

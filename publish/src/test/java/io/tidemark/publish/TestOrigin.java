@@ -21,6 +21,7 @@ import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
+import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
@@ -269,6 +270,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   @Override
   public List<Hold> holds() {
     return holds;
+  }
+
+  @Override
+  public Tenures tenures() {
+    return Tenures.NONE;
   }
 
   @Override

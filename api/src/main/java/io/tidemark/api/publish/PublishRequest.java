@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param followed its version in the cluster that this one follows; null for any other table
  * @param epochs for some sources, the leader epoch of the record at the offset
  * @param ageMs how long ago the table was built, if another cluster has served it
+ * @param cut the name of the cut at {@code at}, if a stamp file gives it
  */
 public record PublishRequest(
     String id,
@@ -33,7 +34,8 @@ public record PublishRequest(
     @Nullable String chain,
     @Nullable Long followed,
     @Nullable Map<String, Integer> epochs,
-    @Nullable Long ageMs) {
+    @Nullable Long ageMs,
+    @Nullable String cut) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -79,6 +81,7 @@ public record PublishRequest(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -98,7 +101,8 @@ public record PublishRequest(
         chain,
         version,
         epochs,
-        ageMs);
+        ageMs,
+        cut);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -124,7 +128,8 @@ public record PublishRequest(
         null,
         null,
         null,
-        ageMs);
+        ageMs,
+        null);
   }
 
   public boolean forces(Guess guess) {

@@ -231,7 +231,8 @@ public final class PublishCommand extends Action {
         stamp.chain(),
         null,
         stamp.epochs(),
-        null);
+        null,
+        stamp.cut());
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

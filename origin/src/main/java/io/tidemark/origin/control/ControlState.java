@@ -23,7 +23,11 @@ public final class ControlState implements ReplicatedState {
    * @param catalog null before the first command
    */
   public record Applied(
-      long commands, Control control, Tickets tickets, @Nullable Catalog catalog) {}
+      long commands,
+      Control control,
+      Tickets tickets,
+      Tenures tenures,
+      @Nullable Catalog catalog) {}
 
   /**
    * What became of a command.
@@ -41,7 +45,8 @@ public final class ControlState implements ReplicatedState {
   }
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private volatile Applied applied = new Applied(0, Control.EMPTY, Tickets.NONE, null);
+  private volatile Applied applied =
+      new Applied(0, Control.EMPTY, Tickets.NONE, Tenures.NONE, null);
 
   /** Safe on any thread. */
   public Applied applied() {
@@ -83,7 +88,8 @@ public final class ControlState implements ReplicatedState {
       catalog = control.catalog(context.logId(), commands);
     }
     logChanges(before.control(), control, context.head());
-    publish(new Applied(commands, control, tickets, catalog));
+    Tenures tenures = before.tenures().apply(before.control(), control, context.head());
+    publish(new Applied(commands, control, tickets, tenures, catalog));
     return answer.toBytes();
   }
 
@@ -92,7 +98,9 @@ public final class ControlState implements ReplicatedState {
   public void erased(long after, Context context) {
     Applied now = applied;
     Erasures next = now.control().erasures().logged(after, context.head(), context.wallMillis());
-    applied = new Applied(now.commands(), now.control().with(next), now.tickets(), now.catalog());
+    applied =
+        new Applied(
+            now.commands(), now.control().with(next), now.tickets(), now.tenures(), now.catalog());
   }
 
   @Override
@@ -158,6 +166,7 @@ public final class ControlState implements ReplicatedState {
     var out = new Encoder().u8(FORMAT).varint(now.commands());
     now.control().encode(out);
     now.tickets().encode(out);
+    now.tenures().encode(out);
     return out.optional(now.catalog(), (catalog, to) -> to.bytes(catalog.toBytes())).toBytes();
   }
 
@@ -172,13 +181,14 @@ public final class ControlState implements ReplicatedState {
                   in.varint(),
                   Control.decode(in, format),
                   format < FORMAT ? Tickets.NONE : Tickets.decode(in),
+                  format < FORMAT ? Tenures.NONE : Tenures.decode(in),
                   in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
             });
     Catalog stored = read.catalog();
     Control control = read.control().restored(stored);
     // An earlier release's catalog lacks fields, which a member that replays its commands has.
     Catalog catalog = stored == null ? null : control.catalog(stored.logId(), stored.revision());
-    publish(new Applied(read.commands(), control, read.tickets(), catalog));
+    publish(new Applied(read.commands(), control, read.tickets(), read.tenures(), catalog));
   }
 
   @Override

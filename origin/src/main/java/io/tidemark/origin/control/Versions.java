@@ -43,6 +43,8 @@ public interface Versions {
 
   List<Hold> holds();
 
+  Tenures tenures();
+
   /** Whether no origin has this manifest whole, so that a read of it would never end. */
   boolean isLost(ChunkId manifest);
 

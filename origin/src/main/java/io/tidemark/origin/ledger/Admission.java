@@ -77,7 +77,7 @@ record Admission(
           && start.getValue().floor() >= 0) {
         return new Refusal(
             "stamp_before_start",
-            "version %d brought the records of the source \"%s\" up to offset %d, which the log lacks, and was not live at the cut of position %d. Release that, and build again from a cut that is taken once it is, or to go without them add %s"
+            "version %d brought the records of the source \"%s\" up to offset %d, which the log lacks, and was not live when the table was read at position %d. Build again from a `cut --stamp` that is taken once it is, or to go without them add %s"
                 .formatted(
                     holders.since(),
                     start.getKey(),

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * nothing can change between the check and the commit.
  *
  * @param position to which the build was rolled forward
- * @param read the version that was live at the oldest cut of its position, or failing such a cut,
- *     now
+ * @param read the oldest version that its job can have read
  * @param unheard the sources in its stamp that did not exist when the publish began
  * @param inThisLog whether its stamp's position is known to be a cut of this log
  * @param awaitsSeed whether the proposer was started to wait for a restore

@@ -16,6 +16,7 @@ import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
+import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
@@ -109,6 +110,11 @@ public record OriginVersions(
   @Override
   public List<Hold> holds() {
     return state.control().holds().all();
+  }
+
+  @Override
+  public Tenures tenures() {
+    return state.applied().tenures();
   }
 
   @Override

@@ -42,8 +42,6 @@ final class Rotation {
   /** Whether the user has said that no file was removed unread. */
   private final boolean noneMissing;
 
-  private final boolean running;
-
   Rotation(
       Folder folder,
       OpenFeeds feeds,
@@ -52,7 +50,6 @@ final class Rotation {
       boolean running,
       boolean noneMissing) {
     this.noneMissing = noneMissing;
-    this.running = running;
     this.folder = folder;
     this.feeds = feeds;
     this.place = place;
@@ -64,12 +61,6 @@ final class Rotation {
 
   Plan plan() throws IOException, Doubt {
     var chain = new ArrayList<>(survey.newer());
-    String lacking = running || noneMissing ? null : survey.lastPlainLacking(chain).orElse(null);
-    if (lacking != null) {
-      throw new Doubt(
-          "compression was turned on for %s, and the last plain file from before is gone, so lines may be missing. If it was set aside, as with the ending .backup, name it %s.%s again. If it was saved or cannot be found, follow once with --resume"
-              .formatted(folder.path, folder.path, lacking));
-    }
     if (live != null) {
       chain.add(live);
     }

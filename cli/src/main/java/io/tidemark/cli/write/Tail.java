@@ -42,7 +42,7 @@ final class Tail implements Closeable {
     void reads(OpenFeed feed, long from, long to) throws IOException;
   }
 
-  private record Look(Survey survey, Rotation.Plan plan, List<Spot> spots) {
+  private record Look(Survey survey, Rotation.Plan plan, List<Spot> spots, boolean lacksPlain) {
     /** All that the reading depends on. */
     List<@Nullable Object> outline() {
       var outline = new ArrayList<@Nullable Object>();
@@ -191,11 +191,20 @@ final class Tail implements Closeable {
             ? settled.survey.listing
             : null;
     var survey = new Survey(place, folder.list(), before, feeds);
+    String lacking = survey.lastPlainLacking(survey.newer()).orElse(null);
+    if (lacking != null
+        && !noneMissing
+        && !survey.isWatched()
+        && (settled == null || !settled.lacksPlain)) {
+      throw new Doubt(
+          "compression was turned on for %s, and the last plain file from before is gone, so lines may be missing. If it was set aside, as with the ending .backup, name it %s.%s again. If it was saved or cannot be found, follow once with --resume"
+              .formatted(folder.path, folder.path, lacking));
+    }
     Rotation.Plan plan =
         new Rotation(folder, feeds, place, survey, settled != null, noneMissing).plan();
     var spots = new ArrayList<>(survey.finished);
     spots.add(plan.current());
-    return new Look(survey, plan, spots);
+    return new Look(survey, plan, spots, lacking != null);
   }
 
   private boolean advance() throws IOException, Doubt {

@@ -34,10 +34,19 @@ final class UnpackedCopies {
   /** By the plain and the packed file, so that each pair is compared once. */
   private final Map<List<Seen>, Match> matches = new HashMap<>();
 
+  private List<Seen> strays = List.of();
+
   /** Returns those that are surely copies. */
   List<FeedFile> among(List<FeedFile> rotated) throws IOException {
     Set<Seen> seen = rotated.stream().map(Seen::new).collect(Collectors.toSet());
-    matches.keySet().removeIf(pair -> !seen.containsAll(pair));
+    // A copy stays one after its original is removed.
+    matches
+        .entrySet()
+        .removeIf(pair ->
+            pair.getValue() == Match.NONE
+                ? !seen.containsAll(pair.getKey())
+                : !seen.contains(pair.getKey().getFirst()));
+    strays = rotated.stream().filter(file -> isStray(file, rotated)).map(Seen::new).toList();
     Set<String> packedRanks =
         rotated.stream().filter(FeedFile::isPacked).map(FeedFile::rank).collect(Collectors.toSet());
     for (FeedFile plain : rotated) {
@@ -45,7 +54,7 @@ final class UnpackedCopies {
         for (FeedFile packed : rotated) {
           if (packed.isPacked()
               && packed.isReadable()
-              && packed.modifiedMillis() < plain.modifiedMillis()) {
+              && (packed.modifiedMillis() < plain.modifiedMillis() || hasTimeOf(plain, packed))) {
             compare(plain, packed);
           }
         }
@@ -56,8 +65,40 @@ final class UnpackedCopies {
         : rotated.stream().filter(file -> of(file) == Match.SURE).toList();
   }
 
-  /** As of the last call of {@link #among}. */
+  /** As {@code gunzip -k} leaves it. A packing's original has that time too, but is the elder. */
+  private static boolean hasTimeOf(FeedFile plain, FeedFile packed) {
+    return plain.modifiedMillis() == packed.modifiedMillis()
+        && packed.id().bornMicros() < plain.id().bornMicros();
+  }
+
+  /**
+   * Whether no rotation can have given it its number: a packed file has that too, and only an older
+   * packed one has the number before.
+   */
+  private static boolean isStray(FeedFile plain, List<FeedFile> rotated) {
+    if (plain.isPacked() || !plain.rank().matches("[1-9]\\d{0,2}")) {
+      return false;
+    }
+    String number = String.valueOf(Integer.parseInt(plain.rank()) - 1);
+    List<FeedFile> before = rotated.stream().filter(file -> file.rank().equals(number)).toList();
+    return rotated.stream()
+            .anyMatch(file ->
+                file.isCompressed()
+                    && file.rank().equals(plain.rank())
+                    && file.modifiedMillis() < plain.modifiedMillis())
+        && !before.isEmpty()
+        && before.stream()
+            .allMatch(
+                file -> file.isCompressed() && file.modifiedMillis() < plain.modifiedMillis());
+  }
+
+  /** As of the last call of {@link #among}. A stray may be the copy of a file that is gone. */
   Match of(FeedFile plain) {
+    Match found = best(plain);
+    return found != Match.SURE && strays.contains(new Seen(plain)) ? Match.WHOLE : found;
+  }
+
+  private Match best(FeedFile plain) {
     return matches.entrySet().stream()
         .filter(pair -> pair.getKey().getFirst().equals(new Seen(plain)))
         .map(Map.Entry::getValue)
@@ -77,7 +118,7 @@ final class UnpackedCopies {
         boolean whole = copy.size() == original.size();
         boolean sameDate = Order.isDated(plain) && plain.rank().equals(packed.rank());
         match =
-            copy.isUnmistakable(copy.size()) || (whole && sameDate)
+            copy.isUnmistakable(copy.size()) || (whole && (sameDate || hasTimeOf(plain, packed)))
                 ? Match.SURE
                 : whole ? Match.WHOLE : Match.START;
       }

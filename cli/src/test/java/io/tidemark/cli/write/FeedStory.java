@@ -79,6 +79,10 @@ abstract class FeedStory {
     }
   }
 
+  void pauseFor(int seconds) {
+    nanos += Duration.ofSeconds(seconds).toNanos();
+  }
+
   /** Lets a minute pass, in which it seals the finished files that are compressed. */
   void followForAMinute() throws IOException {
     follow();

@@ -202,6 +202,93 @@ class OldFilesTest extends FeedStory {
     assertAllSavedOnce();
   }
 
+  /** Each file has every line twice, and seven are kept. */
+  private void packDays(int first, int last) throws IOException {
+    for (int day = first; day <= last; day++) {
+      for (int i = 0; i < 40; i++) {
+        append(feed, day + "-" + i % 20);
+      }
+      follow();
+      packAndKeepSeven();
+      followFor(3);
+    }
+  }
+
+  private void packAndKeepSeven() throws IOException {
+    rotate(".gz");
+    Files.deleteIfExists(rotated("8.gz"));
+  }
+
+  private Path unpack(int rank) throws IOException {
+    try (var in = new GZIPInputStream(Files.newInputStream(rotated(rank + ".gz")))) {
+      return Files.write(rotated(rank), in.readAllBytes());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceItsOriginalIsRemoved(boolean down) throws IOException {
+    packDays(1, 8);
+    append(feed, "a", "b");
+    stamp(unpack(7));
+    followFor(3);
+    if (down) {
+      stop();
+    }
+    packAndKeepSeven();
+    if (down) {
+      assertThatThrownBy(() -> followFor(10)).hasMessageContaining("unpacked");
+      stop();
+      Files.delete(rotated(7));
+    }
+    packDays(9, 10);
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatHasKeptItsTime(boolean idle) throws IOException {
+    assumeThat(new Folder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
+    packDays(1, 4);
+    Files.setLastModifiedTime(unpack(2), Files.getLastModifiedTime(rotated("2.gz")));
+    followFor(3);
+    if (idle) {
+      packAndKeepSeven();
+      followFor(3);
+    }
+    packDays(5, 6);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aPausedFollowerAsksAboutAFileThatMadeWayToo() throws IOException {
+    append(feed, "a", "b");
+    followFor(3);
+    pauseFor(10);
+    rotate("");
+    append(feed, "c");
+    rotate("");
+    append(feed, "d");
+    Path backup = Files.move(rotated(1), rotated("1-2027010717.backup"));
+    rotate(".gz");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
+    stop();
+
+    Files.move(backup, rotated(1));
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void butNotIfThatFileWasSaved() throws IOException {
+    for (int day = 0; day < 8; day++) {
+      append(feed, "a" + day, "b" + day);
+      followFor(3);
+      pauseFor(10);
+      rotate(day < 4 ? "" : ".gz");
+    }
+    assertAllSavedOnce();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 2", "0, 1", "0, 2", "3, 1"})
   void anUnreadFileThatMadeWayAsCompressionWasTurnedOnIsAQuestion(int start, int plain)

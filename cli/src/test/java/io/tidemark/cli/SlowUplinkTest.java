@@ -65,6 +65,34 @@ class SlowUplinkTest {
     }
   }
 
+  @Test
+  void aFollowerSendsItOnceAlthoughThatTakesLongerThanItWaitsForAnAnswer(@TempDir Path dir)
+      throws Exception {
+    var carried = new AtomicLong();
+    try (var primary = new OneOrigin(dir, TABLE);
+        var standby = new OneOrigin(dir.resolve("standby"));
+        var link = new Gate()) {
+      assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isZero();
+      primary.write(
+          """
+          {"writer": "w", "seq": 1, "changes": [{"op": "put", "key": "k", "tags": {"t": "%s"}}]}\
+          """
+              .formatted("v".repeat(BYTES)));
+      link.pace(count -> {
+        carried.addAndGet(count);
+        LockSupport.parkNanos(3500L * count); // The copy takes 14 s.
+      });
+      link.open();
+
+      Outcome follow =
+          Outcome.at(link.before(standby.url()), "follow", "--from", primary.url(), "--until-end");
+      assertThat(follow.code()).as(follow.err()).isZero();
+      assertThat(standby.head()).isOne();
+      assertThat(carried).hasValueLessThan(BYTES * 3L / 2);
+      assertThat(follow.err()).doesNotContain("retrying");
+    }
+  }
+
   private static Saved write(OneOrigin origin, Gate one, Gate other, Duration timeout)
       throws Exception {
     one.open();

@@ -77,6 +77,24 @@ class WriteResumeTest extends WriteStory {
   }
 
   @Test
+  @ExpectedToFail("a standby is not told of runs, so it saves their copied lines again")
+  void aRunThatWasCutOffIsNotSavedAgainAfterATakeover() throws Exception {
+    append(feed, 3);
+    try (var primary = new OneOrigin(dir, "{\"key\": \"k\", \"tags\": {}}\n");
+        var standby = new OneOrigin(dir.resolve("standby"))) {
+      standby.run("follow", "--from", primary.url(), "--until-end");
+      try (var mute = new MuteOnceSaved(primary, 0)) {
+        Outcome.at(mute.url(), "write", feed.toString(), "--timeout", "2s");
+      }
+      standby.run("follow", "--from", primary.url(), "--until-end");
+      standby.run("sources", "retire", "tidemark.followed");
+
+      standby.run("write", feed);
+      assertThat(standby.head()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void equalSmallWritesAtOnceAllCount() throws Exception {
     append(feed, 1);
     var runs =
@@ -521,8 +539,16 @@ class WriteResumeTest extends WriteStory {
   private final class MuteOnceSaved implements LineService, AutoCloseable {
     private final HttpServer server = new HttpServer();
     private final UUID log = UUID.randomUUID();
+    private final OneOrigin behind;
+    private final long start;
 
     MuteOnceSaved() throws IOException {
+      this(origin, origin.head() - saved());
+    }
+
+    MuteOnceSaved(OneOrigin behind, long start) throws IOException {
+      this.behind = behind;
+      this.start = start;
       server.lines(Permission.WRITE, this);
       server.start();
     }
@@ -538,8 +564,8 @@ class WriteResumeTest extends WriteStory {
       return CompletableFuture.supplyAsync(
           () -> {
             byte[] answer =
-                origin.http().call(Call.post(head.path()).body(head.contentType(), body));
-            if (saved() > 0) {
+                behind.http().call(Call.post(head.path()).body(head.contentType(), body));
+            if (behind.head() > start) {
               throw ApiException.unavailable("the answer was lost");
             }
             return Response.of(Response.BINARY, answer);

@@ -9,6 +9,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Courier;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import java.io.IOException;
@@ -19,10 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -50,6 +53,10 @@ final class ClusterFollower {
 
   private final Upstream upstream;
   private final Origins origins;
+
+  /** Outlasts each copier, as its lines stay open for as long as the origins do. */
+  private final Courier courier;
+
   private final Options options;
   private final Consumer<String> progress;
   private final Tables tables;
@@ -71,6 +78,7 @@ final class ClusterFollower {
       throws InterruptedException {
     this.upstream = upstream;
     this.origins = origins;
+    courier = new Courier(origins, Courier.DEFAULT_LOADING);
     this.options = options;
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
@@ -202,7 +210,7 @@ final class ClusterFollower {
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException, InterruptedException {
     if (copier == null) {
-      copier = new Copier(upstream, origins, savedPlace(), options);
+      copier = new Copier(upstream, origins, courier, savedPlace(), options);
     }
     word.begin();
     OptionalLong end = copier.bookmarks().ask(log);
@@ -280,7 +288,10 @@ final class ClusterFollower {
           source.name(),
           (name, _) -> Math.min(source.offset(), here.getOrDefault(name, PublishRequest.NOTHING)));
     }
-    if (reflected.equals(here)) {
+    Set<String> behind = behindARewind();
+    if (here.keySet().stream()
+        .allMatch(
+            name -> behind.contains(name) || Objects.equals(here.get(name), reflected.get(name)))) {
       return null;
     }
     if (state.sources().stream().anyMatch(source -> source.lastChange() > source.offset())) {
@@ -288,6 +299,18 @@ final class ClusterFollower {
           "a source has gone back in the followed cluster while a connector here is ahead of it, so the new table could hold records twice: finish the move without the follower");
     }
     return reflected;
+  }
+
+  /** The sources that only copies have moved, and that have yet to go back as they did there. */
+  private Set<String> behindARewind() {
+    var there = new HashMap<String, Long>();
+    upstream.look().sources().forEach(each -> there.put(each.name(), each.past().generation()));
+    return new Upstream(origins)
+        .look().sources().stream()
+            .filter(own -> own.mark().equals(Copy.copied(own.mark())))
+            .filter(own -> own.past().generation() < there.getOrDefault(own.name(), 0L))
+            .map(Upstream.Source::name)
+            .collect(Collectors.toSet());
   }
 
   private Place savedPlace() {

@@ -34,10 +34,15 @@ final class Copier {
   /**
    * @param place the end of what is saved here of the followed log
    */
-  Copier(Upstream upstream, Origins origins, Place place, ClusterFollower.Options options) {
+  Copier(
+      Upstream upstream,
+      Origins origins,
+      Courier courier,
+      Place place,
+      ClusterFollower.Options options) {
     reaches = new Reaches(upstream, new Upstream(origins).look().sources());
     this.upstream = upstream;
-    this.courier = new Courier(origins);
+    this.courier = courier;
     this.place = place;
     this.options = options;
     bookmarks = new FileBookmarks(upstream);
@@ -121,7 +126,7 @@ final class Copier {
             startsBy);
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
-        System.nanoTime() + RETRY_LIMIT.toNanos(),
+        courier.nanos() + RETRY_LIMIT.toNanos(),
         () -> {});
     place = end;
     sent = standings;

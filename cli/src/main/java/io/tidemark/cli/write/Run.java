@@ -236,7 +236,7 @@ final class Run {
     return new Sender(
         (changes, _) -> survival.saved(marker.move(tally.progress().toNote(), changes)),
         input.fitsOneWrite(),
-        "; the same input, written again, goes on from what was saved");
+        "; the same input, written again to this cluster, goes on from what was saved. A standby would save its copied lines twice");
   }
 
   private void send(Sender sender, long done) throws IOException {

@@ -69,7 +69,12 @@ public final class Courier implements Carrier {
 
   /** For a sender whose own cursor keeps it from writing into a log that does not know it. */
   public Courier(Origins origins) {
-    this(origins, false, Duration.ZERO);
+    this(origins, Duration.ZERO);
+  }
+
+  /** For such a sender, with the allowance of {@link #loyal}. */
+  public Courier(Origins origins, Duration loading) {
+    this(origins, false, loading);
   }
 
   private Courier(Origins origins, boolean loyal, Duration loading) {

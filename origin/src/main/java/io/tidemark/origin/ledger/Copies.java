@@ -1,12 +1,14 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,16 +51,43 @@ record Copies(Sources sources) {
    */
   @Nullable Outcome settle(Claim.Copied claim, List<Write> writes) {
     return writes.stream()
-        .filter(write ->
-            !sources.earlier()
-                && isRepeated(write)
-                && !isReplay(write, claim)
-                && !isRewound(write, claim))
-        .filter(
-            write -> sources.coverage(write.source()).mayHaveReadFrom(write.offsets().getFirst()))
+        .filter(write -> !sources.earlier())
+        .filter(write -> mayHaveBeenRead(write, claim) || willBeRead(write, claim))
         .findFirst()
         .map(write -> wentBack(write.source()))
         .orElse(null);
+  }
+
+  private boolean mayHaveBeenRead(Write write, Claim.Copied claim) {
+    return isRepeated(write)
+        && !isReplay(write, claim)
+        && !isRewound(write, claim)
+        && sources.coverage(write.source()).mayHaveReadFrom(write.offsets().getFirst());
+  }
+
+  /** Whether a connector here stays in a lost tail with no change, and has yet to go back. */
+  private boolean willBeRead(Write write, Claim.Copied claim) {
+    String name = write.source();
+    return sources.isMarked(name)
+        && !isRepeated(write)
+        && !lacking(write).offsets().isEmpty()
+        && reaches(claim, name)
+            .filter(reach -> reach.offset() <= sources.offset(name))
+            .anyMatch(reach ->
+                Epochs.isAdrift(reach.mark())
+                    || reach.past().generation() > sources.generation(name));
+  }
+
+  private static Stream<Copy.Reach> reaches(Claim.Copied claim, String source) {
+    return claim.sources().stream().filter(reach -> reach.source().equals(source));
+  }
+
+  /** An earlier release does not say which offsets it has reused, or which it has replayed. */
+  private static boolean isReusedThere(Claim.Copied claim, String source, long offset) {
+    return claim.startsBy() == 0
+        && reaches(claim, source)
+            .flatMap(reach -> reach.past().reused().stream())
+            .anyMatch(span -> span.contains(offset));
   }
 
   /** The changes of a copy that are to be saved, which the caller then must do. */
@@ -78,7 +107,8 @@ record Copies(Sources sources) {
         while (from < write.offsets().size() && coverage.isHole(write.offsets().get(from))) {
           int to = write.offsets().lastIndexOf(write.offsets().get(from)) + 1;
           taken.add(slice(write, from, to));
-          takes(taken.getLast(), true, head + 1);
+          boolean reused = isReusedThere(claim, write.source(), write.offsets().get(from));
+          takes(taken.getLast(), !reused, head + 1);
           from = to;
         }
         Write rest = lacking(slice(write, from, write.offsets().size()));
@@ -118,12 +148,12 @@ record Copies(Sources sources) {
   private boolean isReplay(Write write, Claim.Copied claim) {
     return write.offsets().getFirst().equals(write.offsets().getLast())
         && !sources.isReused(write.source(), write.offsets().getFirst())
+        && !isReusedThere(claim, write.source(), write.offsets().getFirst())
         && !isRewound(write, claim);
   }
 
   private static boolean isRewound(Write write, Claim.Copied claim) {
-    return claim.sources().stream()
-        .anyMatch(reach -> reach.rewound() && reach.source().equals(write.source()));
+    return reaches(claim, write.source()).anyMatch(Copy.Reach::rewound);
   }
 
   /** Ends the wait of whatever a connector here has set aside at the offsets of a write. */
@@ -141,7 +171,8 @@ record Copies(Sources sources) {
       coverage.replay(new Span(first, first), head);
     }
     for (Unusable record : kept) {
-      if (Collections.binarySearch(write.offsets(), record.offset()) >= 0) {
+      if (!record.error().equals(Unusable.TRUNCATED)
+          && Collections.binarySearch(write.offsets(), record.offset()) >= 0) {
         sources.resolveAt(name, record.offset());
         coverage.replay(new Span(record.offset(), record.offset()), head);
       }
@@ -188,6 +219,10 @@ record Copies(Sources sources) {
     for (Copy.Reach reach : claim.sources()) {
       if (reach.rewound() || reach.offset() >= sources.offset(reach.source())) {
         sources.advance(moving(reach), head, nowMillis);
+      } else if (Epochs.isAdrift(reach.mark()) && !sources.isMarked(reach.source())) {
+        // New records lie below a lost tail that held no change. Its mark would have them read
+        // again.
+        sources.markAs(reach.source(), reach.mark());
       }
       if (!sources.earlier() && sources.has(reach.source())) {
         sources.follow(reach.source(), reach.past());

@@ -241,8 +241,12 @@ final class Sources {
         && marked
         && claim.through() < Math.min(claim.after(), coverage(claim.source()).built())) {
       // The job may have read the lost records or those in their place, and only a person knows.
-      byName.computeIfPresent(claim.source(), (_, source) -> source.marked(Epochs.ADRIFT));
+      markAs(claim.source(), Epochs.ADRIFT);
     }
+  }
+
+  void markAs(String name, String mark) {
+    byName.computeIfPresent(name, (_, source) -> source.marked(mark));
   }
 
   void advance(Claim.Offsets claim, long head, long nowMillis) {
@@ -404,6 +408,11 @@ final class Sources {
   long offset(String name) {
     Source source = byName.get(name);
     return source == null ? -1 : source.offset();
+  }
+
+  long generation(String name) {
+    Source source = byName.get(name);
+    return source == null ? 0 : source.timeline().generation();
   }
 
   /** Returns false if there is no such source. */

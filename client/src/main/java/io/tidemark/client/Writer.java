@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A writer stays with the log that it first wrote to, and leaves it only for one that was
  * restored from it. If the origins have lost writes that they had confirmed, it logs that, and
- * refuses one later write with the code {@code writes_lost}, or else {@link #close} throws.
+ * refuses one later write with the code {@code writes_lost}, or else {@link #close} throws. If they
+ * can no longer tell, the code is {@code writes_unverified}.
  *
  * <p>A write that nobody waits for is not lost in silence. If it fails, that is logged, and {@link
  * #close} throws. If the JVM ends with the writer open, it first waits for the writes made so far,

@@ -35,6 +35,11 @@ public record Restart(long after, long process) {
     return 0;
   }
 
+  /** Whether the last one before this position may have made way for later ones. */
+  public static boolean isForgotten(List<Restart> all, long position) {
+    return all.size() >= MOST && all.getFirst().after >= position;
+  }
+
   public void encode(Encoder out) {
     out.varint(after).i64(process);
   }

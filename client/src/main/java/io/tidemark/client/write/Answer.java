@@ -13,7 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A write's future, or a stage that depends on it. It knows whether the caller has done anything
@@ -133,6 +135,125 @@ final class Answer<T> extends CompletableFuture<T> {
   private CompletableFuture<T> standsFor(CompletableFuture<T> stage) {
     passTo((Answer<?>) stage);
     return stage;
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombine(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return alsoOf(other, () -> super.thenCombine(other, action));
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return alsoOf(other, () -> super.thenCombineAsync(other, action));
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other,
+      BiFunction<? super T, ? super U, ? extends V> action,
+      Executor executor) {
+    return alsoOf(other, () -> super.thenCombineAsync(other, action, executor));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBoth(
+      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return alsoOf(other, () -> super.thenAcceptBoth(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(
+      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return alsoOf(other, () -> super.thenAcceptBothAsync(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(
+      CompletionStage<? extends U> other,
+      BiConsumer<? super T, ? super U> action,
+      Executor executor) {
+    return alsoOf(other, () -> super.thenAcceptBothAsync(other, action, executor));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+    return alsoOf(other, () -> super.runAfterBoth(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+    return alsoOf(other, () -> super.runAfterBothAsync(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterBothAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return alsoOf(other, () -> super.runAfterBothAsync(other, action, executor));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEither(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return alsoOf(other, () -> super.applyToEither(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return alsoOf(other, () -> super.applyToEitherAsync(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+    return alsoOf(other, () -> super.applyToEitherAsync(other, action, executor));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEither(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return alsoOf(other, () -> super.acceptEither(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return alsoOf(other, () -> super.acceptEitherAsync(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return alsoOf(other, () -> super.acceptEitherAsync(other, action, executor));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return alsoOf(other, () -> super.runAfterEither(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return alsoOf(other, () -> super.runAfterEitherAsync(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return alsoOf(other, () -> super.runAfterEitherAsync(other, action, executor));
+  }
+
+  /** Makes a stage of two futures one of the second too, which the JDK tells nothing. */
+  private <U> CompletableFuture<U> alsoOf(
+      CompletionStage<?> other, Supplier<CompletableFuture<U>> stage) {
+    if (!(other instanceof Answer<?> write)) {
+      return stage.get();
+    }
+    var link = new Answer<U>(unheard);
+    write.passTo(link);
+    return link.standsFor(stage.get());
   }
 
   @Override

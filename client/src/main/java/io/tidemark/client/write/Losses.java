@@ -51,6 +51,21 @@ final class Losses {
     }
   }
 
+  /** The origins remember too little to say whether they have what they had confirmed. */
+  synchronized void cannotTell(Confirmed before) {
+    if (before.history == confirmed.history) {
+      String message =
+          "the origins can no longer tell whether they have this writer's saved changes up to position %d. They do, unless they went back to older copies of their disks: send those again only then"
+              .formatted(before.through);
+      LOG.warn("Writes cannot be verified: {}", message);
+      if (untold == null) {
+        untold = RefusedException.ofChange(409, "writes_unverified", message, 0);
+      }
+      // The position stays, as a receipt below it would still show a loss.
+      confirmed = new Confirmed(confirmed.history, confirmed.through, 0);
+    }
+  }
+
   synchronized void moved(UUID from, LineMessage.Former former) {
     earlier.put(from, confirmed.through);
     // The new log has the named one up to that position, and all of those before it.

@@ -36,6 +36,7 @@ public final class Pipeline {
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-writer").daemon().unstarted(this::run);
   private @Nullable Session session;
+  private @Nullable Session lastToSave;
   private volatile Losses.Confirmed atSessionStart = losses.confirmed();
   private boolean sessionSpent;
 
@@ -147,8 +148,17 @@ public final class Pipeline {
       boolean asks = last.restart() != 0 && session != null && !session.expiredAtKnownNumber();
       var kept = asks ? new Confirmation.Place(last.through(), last.restart()) : null;
       var next = new Session(carrier, deadlineNanos, kept, () -> losses.wentBack(atSessionStart));
-      if (next.foundLoss()) {
-        losses.wentBack(last);
+      if (session != null && session.hasSaved()) {
+        lastToSave = session;
+      }
+      Session.Fate fate = next.fateOfPlace();
+      if (fate == Session.Fate.UNKNOWN && lastToSave != null) {
+        fate = lastToSave.askFate(deadlineNanos);
+      }
+      switch (fate) {
+        case KEPT -> {}
+        case LOST -> losses.wentBack(last);
+        case UNKNOWN -> losses.cannotTell(last);
       }
       if (session != null && session.expiredWithLosses()) {
         losses.wentBack(atSessionStart);

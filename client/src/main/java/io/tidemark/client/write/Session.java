@@ -32,10 +32,17 @@ final class Session {
     private static final long serialVersionUID = 1L;
   }
 
+  /** What became of changes that were confirmed. */
+  enum Fate {
+    KEPT,
+    LOST,
+    UNKNOWN
+  }
+
   private final Carrier carrier;
   private final Runnable onWentBack;
   private final String writer;
-  private final boolean foundLoss;
+  private final Fate fateOfPlace;
   private final ArrayDeque<Request> latest = new ArrayDeque<>();
   private long seq;
   private volatile boolean ended;
@@ -65,13 +72,42 @@ final class Session {
       in.nextToken();
       Decoder.require("writer".equals(in.nextName()), "the server gave no writer id");
       this.writer = in.nextStringValue();
-      foundLoss = "lost".equals(in.nextName()) && Boolean.TRUE.equals(in.nextBooleanValue());
+      Boolean lost = "lost".equals(in.nextName()) ? in.nextBooleanValue() : Boolean.FALSE;
+      fateOfPlace = lost == null ? Fate.UNKNOWN : lost ? Fate.LOST : Fate.KEPT;
     }
   }
 
-  /** Whether the log lacked the place that it was opened with. */
-  boolean foundLoss() {
-    return foundLoss;
+  /** Of the place that it was opened with. */
+  Fate fateOfPlace() {
+    return fateOfPlace;
+  }
+
+  boolean hasSaved() {
+    return savedSeq.get() > 0;
+  }
+
+  /**
+   * Of the changes under this id. Blocks while it sends a number that skips one, which saves
+   * nothing, and whose refusal names the number that is due.
+   */
+  Fate askFate(long deadlineNanos) {
+    long saved = savedSeq.get();
+    try {
+      carrier.deliver(call(new Submission(writer, seq + 2, List.of())), deadlineNanos, () -> {});
+      return Fate.UNKNOWN;
+    } catch (RefusedException refusal) {
+      long due = nextSeq(refusal);
+      return due == 0 ? Fate.UNKNOWN : due <= saved ? Fate.LOST : Fate.KEPT;
+    }
+  }
+
+  private static Call call(Submission body) {
+    return Call.post("/v1/changes").body(Submission.CONTENT_TYPE, body.toBytes());
+  }
+
+  /** 0 if the refusal does not say. */
+  private static long nextSeq(RefusedException refusal) {
+    return Long.parseLong(refusal.field("next_seq", "0"));
   }
 
   boolean expiredAtKnownNumber() {
@@ -108,8 +144,7 @@ final class Session {
         new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList(), erased);
     var request = new Request();
     latest.add(request);
-    Call call = Call.post("/v1/changes").body(Submission.CONTENT_TYPE, body.toBytes());
-    request.attempt(call, writes.getLast().deadlineNanos(), before);
+    request.attempt(call(body), writes.getLast().deadlineNanos(), before);
     return request.receipt;
   }
 
@@ -140,7 +175,7 @@ final class Session {
             } else {
               if (Failures.cause(failure) instanceof RefusedException refusal) {
                 if (refusal.code().equals(EXPIRED)) {
-                  expiredAtSeq = Long.parseLong(refusal.field("next_seq", "0"));
+                  expiredAtSeq = nextSeq(refusal);
                 }
                 // Only origins that went back have the number before unused, or give an id twice.
                 if ((due && isSkip(refusal)) || refusal.code().equals("reused_number")) {

@@ -27,8 +27,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The writer's promises, checked against the log of {@link UnreliableOrigins}. A seed fixes the
@@ -179,6 +181,58 @@ class PipelineModelTest {
     } else {
       assertThatThrownBy(pipeline::close).hasMessageStartingWith("4 writes failed");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aStageOfTwoWritesOnlyPassesOnTheFailureOfTheSecond(boolean asks, boolean failsFirst) {
+    var gate = new CompletableFuture<Void>();
+    var origins = new UnreliableOrigins(1, Set.of());
+    Carrier held =
+        (call, deadline, onDoubt) -> gate.thenCompose(_ -> origins.send(call, deadline, onDoubt));
+    var pipeline = new Pipeline(held, 1 << 20, TIMEOUT);
+    Supplier<CompletableFuture<Saved>> bad =
+        () ->
+            failsFirst
+                ? refused(pipeline)
+                : pipeline.submit(List.of(Change.increment("k", "word", 1)), 1);
+    if (failsFirst) {
+      gate.complete(null);
+    }
+    CompletableFuture<Saved> good = pipeline.submit(List.of(Change.delete("k")), 1);
+    var stages =
+        List.of(
+            good.thenCombine(bad.get(), (_, _) -> 0),
+            good.thenAcceptBothAsync(bad.get(), (_, _) -> {}),
+            good.runAfterBothAsync(bad.get(), () -> {}, Runnable::run),
+            good.applyToEither(bad.get(), Saved::last),
+            good.acceptEitherAsync(bad.get(), _ -> {}),
+            good.runAfterEitherAsync(bad.get(), () -> {}, Runnable::run));
+    gate.complete(null);
+
+    if (asks) {
+      stages.forEach(stage -> stage.handle((_, _) -> 0).join());
+      pipeline.close();
+    } else {
+      assertThatThrownBy(pipeline::close).hasMessageStartingWith("6 writes failed");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("allOf reads a finished future's private field, and calls none of its methods")
+  void allOfCountsAsWaitingForAWriteThatHadAlreadyFailed() {
+    var pipeline = new Pipeline(new UnreliableOrigins(1, Set.of()), 1 << 20, TIMEOUT);
+    assertThatThrownBy(CompletableFuture.allOf(refused(pipeline))::join)
+        .hasCauseInstanceOf(RefusedException.class);
+    pipeline.close();
+  }
+
+  private static CompletableFuture<Saved> refused(Pipeline pipeline) {
+    var write = pipeline.submit(List.of(Change.increment("k", "word", 1)), 1);
+    while (!write.isDone()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    return write;
   }
 
   @Test

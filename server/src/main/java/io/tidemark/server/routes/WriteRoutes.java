@@ -223,12 +223,19 @@ public final class WriteRoutes {
               if (failure != null) {
                 throw ApiException.unavailable("this origin is behind its log; try another");
               }
-              Cursors now = member.cursors(0);
-              boolean lost =
-                  now.position() < kept.position()
-                      || Restart.before(now.restarts(), kept.position()) != kept.restart();
-              return Response.json(Json.object("writer", writer, "lost", lost));
+              return Response.json(Json.object("writer", writer, "lost", isLost(kept)));
             }));
+  }
+
+  /** Null if the log no longer tells. */
+  private @Nullable Boolean isLost(Confirmation.Place place) {
+    Cursors now = member.cursors(0);
+    if (now.position() < place.position()) {
+      return true;
+    } else if (Restart.isForgotten(now.restarts(), place.position())) {
+      return null;
+    }
+    return Restart.before(now.restarts(), place.position()) != place.restart();
   }
 
   private static String writerId(Outcome outcome) {

@@ -2,6 +2,7 @@ package io.tidemark.origin.consensus;
 
 import static io.tidemark.origin.consensus.TestCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -406,6 +408,63 @@ class WriterTest {
         pipeline.close();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, ''", "true, true, writes_lost", "false, false, writes_unverified"})
+  @Execution(CONCURRENT)
+  void afterMoreRestartsThanTheLogListsOnlyARealLossIsCalledOne(
+      boolean goesBack, boolean knowsId, String told) throws Exception {
+    try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
+        var origins = new Origins(cluster.urls(), null)) {
+      var courier = new Courier(origins);
+      var mishaps = new ConcurrentLinkedQueue<RuntimeException>();
+      Carrier carrier =
+          (call, deadline, onDoubt) -> {
+            RuntimeException failure = call.target().equals("/v1/changes") ? mishaps.poll() : null;
+            return failure == null
+                ? courier.send(call, deadline, onDoubt)
+                : CompletableFuture.failedFuture(failure);
+          };
+      var pipeline = new Pipeline(carrier, 1 << 20, Duration.ofMinutes(1));
+      Supplier<String> write =
+          () ->
+              pipeline
+                  .submit(List.of(Change.delete("k")), 1)
+                  .handle((_, failure) -> failure instanceof RefusedException e ? e.code() : "")
+                  .join();
+      restartInTheLog(cluster, 1);
+      assertThat(write.get()).isEmpty();
+      cluster.stop("a");
+      TestCluster.copy(cluster.folder("a"), root.resolve("copy"));
+      cluster.startAll();
+      assertThat(write.get()).isEmpty();
+      if (goesBack) {
+        cluster.stop("a");
+        cluster.wipe("a");
+        TestCluster.copy(root.resolve("copy"), cluster.folder("a"));
+        cluster.startAll();
+      }
+      for (int seq = 2; seq < 262; seq++) {
+        restartInTheLog(cluster, seq);
+      }
+
+      mishaps.add(Carrier.noAnswer());
+      if (!knowsId) {
+        mishaps.add(RefusedException.of(409, "{\"error\": \"writer_expired\"}".getBytes(UTF_8)));
+      }
+      assertThat(Stream.generate(write).limit(4).collect(joining())).isEqualTo(told);
+      pipeline.close();
+    }
+  }
+
+  /** Has the log state a restart, as it does for the first beat of a new process. */
+  private static void restartInTheLog(TestCluster cluster, int seq) {
+    var consensus = cluster.member("a").consensus;
+    cluster.write("a", "other", seq, "x").positions();
+    var beat =
+        new Proposal.Beat(Objects.requireNonNull(consensus.leader()), seq, 0, false, List.of());
+    consensus.submit(beat, Duration.ofMinutes(1)).join();
   }
 
   @Test

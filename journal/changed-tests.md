@@ -37,6 +37,19 @@ Another such model judged these by reading, and ran none.
 | `CursorsTest` | No | Yes: it only gained a case. The random test is unchanged |
 | `DeposedBrokerNightsTest`, `KafkaNightsTest`, `OvertakeTest`, `ControlLinksTest`, `PeersTest`, `LossesTest`, `PipelineFailureTest`, `ReloadTest.aLateConnector…`, and shared helpers | No | Yes: signatures, names and setup |
 
+## From c39ee9f1 to 0c1b501a
+
+These were checked by reading.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `RegionsTest.oneCopyCrosses…` and `.anOriginInTheRegion…` in 277888b1 | In part. Random loss has no worst case, but the product does miss the limits on seeds 1161 and 3003, as a slow lane keeps its last block | **No, [they were eased](bugs/three-limits-held-only-for-most-seeds.md).** The limits hold for ten seeds that pass, and a fresh seed has none. As strict would be the two seeds as expected failures, and the old limits on the median of fresh seeds |
+| `CompactRowTest.everyWayOfReading…` in 277888b1 | In part. The packer samples by design, but the docs promised the smaller form, and that sentence was weakened | **No, it was eased.** A sampled chunk is checked only on one seed that passes. As strict would be to compress both ways, or to keep seed 2432 as an expected failure and bound the excess on fresh seeds |
+| `NumberedPartsTest.aChecksumOfTheSameRun…` | No | Stricter: `LostPartsTest` has both cases through the command, in six layouts |
+| `LostTablesTest.aTableIsLostOnly…` | Yes. It took a silent origin for one that has the table | Yes: the same assertions, and new ones for silence |
+| `LostTableStoriesTest`, `LostSnapshotTest`, `AdmissionStoriesTest`, `RolloutTest` | No | Stricter: expected failures must now pass, with the same limits |
+| `OvertakeTest`, `AdmissionTest`, `UnreadRecordsTest`, `OldFilesTest`, `StagingTest`, `AdoptionTest`, `PeersTest`, and shared helpers | No | Yes: new cases and signatures |
+
 ## Tests that had not been seen to fail
 
 Each passes, and failed with its fix taken out. The fixes were taken out together, in one run.

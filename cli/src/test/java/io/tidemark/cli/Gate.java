@@ -45,6 +45,11 @@ final class Gate implements AutoCloseable {
     open = true;
   }
 
+  /** Also hangs up on those that are through, at their next bytes. */
+  void shut() {
+    open = false;
+  }
+
   /** Runs this once, before the next request that starts with these words is passed on. */
   void interpose(String start, Runnable action) {
     interludes.put(start, action);
@@ -76,7 +81,7 @@ final class Gate implements AutoCloseable {
     try (from;
         to) {
       var buffer = new byte[1 << 14];
-      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0 && open; ) {
         for (var interlude : Map.copyOf(interludes).entrySet()) {
           if (new String(buffer, 0, count, ISO_8859_1).startsWith(interlude.getKey())
               && interludes.remove(interlude.getKey(), interlude.getValue())) {

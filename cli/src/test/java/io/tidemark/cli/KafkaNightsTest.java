@@ -38,6 +38,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The connector through the loss of brokers, of records and of the origins. */
@@ -287,6 +290,54 @@ class KafkaNightsTest {
 
     assertThat(increments()).containsExactlyInAnyOrderElementsOf(upTo(160));
     assertThat(origin.run("set-aside").out()).contains("offsets 50 to 99  truncated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void savedRecordsThatAreLostAndComeBackStopTheConnectorUntilAnOperatorAnswers(int between)
+      throws Exception {
+    create("rescued" + between, Map.of(0, List.of(1, 2)));
+    loseFiftyAndBringThemBack(between);
+    int last = 100 + between;
+    produce(0, last + 1, last + 30);
+
+    Outcome asked = ingest("--until-end");
+
+    assertThat(increments()).isEqualTo(upTo(last));
+    assertThat(asked.err()).contains("brought back", "from offset 50", "--start-after");
+    assertThat(ingest("--until-end").code()).isEqualTo(1);
+    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"%s-0\": 99}".formatted(topic));
+    assertThat(ingest("--start-after", offsets.toString()).code()).isZero();
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).isEqualTo(upTo(last + 30));
+  }
+
+  @Test
+  @ExpectedToFail("the operator's answer clears what the mark knew of lost records")
+  void recordsThatComeBackAfterAnOperatorsAnswerAreNotSavedAgain() throws Exception {
+    create("thrice", Map.of(0, List.of(1, 2)));
+    loseFiftyAndBringThemBack(70);
+    assertThat(ingest("--until-end").code()).isEqualTo(1);
+    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"thrice-0\": 99}");
+    assertThat(ingest("--start-after", offsets.toString()).code()).isZero();
+    electUncleanly(1, 2);
+
+    ingest("--until-end");
+
+    assertThat(increments()).doesNotHaveDuplicates();
+  }
+
+  /** The fifty are saved before the loss, and so are the records that take their offsets. */
+  private void loseFiftyAndBringThemBack(int between) throws Exception {
+    produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(ingest("--until-end").code()).isZero();
+    loseFifty();
+    produce(0, 101, 100 + between);
+    Process connector = connect(origin.url());
+    patiently().until(() -> source(0).path("offset").asLong() == 49 + between);
+    connector.destroy();
+    connector.waitFor();
+    electUncleanly(2, 1);
   }
 
   @Test

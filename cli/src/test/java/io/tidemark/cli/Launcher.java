@@ -23,8 +23,15 @@ final class Launcher {
   }
 
   static KafkaClusterTestKit kafka(int brokers, Map<String, String> settings) throws Exception {
+    return kafka(brokers, settings, Map.of());
+  }
+
+  static KafkaClusterTestKit kafka(
+      int brokers, Map<String, String> settings, Map<Integer, Map<String, String>> byBroker)
+      throws Exception {
     var nodes =
         new TestKitNodes.Builder()
+            .setPerServerProperties(byBroker)
             .setCombined(true)
             .setNumBrokerNodes(brokers)
             .setNumControllerNodes(1)

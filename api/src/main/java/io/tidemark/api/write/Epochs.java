@@ -3,17 +3,21 @@ package io.tidemark.api.write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * Under which of a partition's leaders the latest saved records were written. An offset alone does
  * not name a record, since Kafka reuses those that it has truncated; an offset with its leader's
- * epoch does. The origins keep this as the source's mark, such as {@code 3@0,5@50}.
+ * epoch does. The origins keep this as the source's mark, such as {@code 3@0,5@50}, or {@code
+ * 3@0,5@50;3-4@99} once Kafka has lost saved records.
  *
  * @param starts oldest first; empty if nothing is known
+ * @param lost empty unless the source has gone back
  */
-public record Epochs(List<Start> starts) {
-  public static final Epochs UNKNOWN = new Epochs(List.of());
+public record Epochs(List<Start> starts, Optional<Lost> lost) {
+  public static final Epochs UNKNOWN = new Epochs(List.of(), Optional.empty());
 
   /**
    * The mark of a source whose offset no longer names a place in its partition, and that an
@@ -22,13 +26,35 @@ public record Epochs(List<Start> starts) {
    */
   public static final String ADRIFT = "adrift";
 
-  /** Seven of the longest entries fit in a mark. */
+  /** Seven of the longest entries fit in a mark, beside what was lost. */
   private static final int KEPT = 7;
 
   private static final String ENTRY = "[0-9]{1,9}@[0-9]{1,18}";
+  private static final Pattern LOST = Pattern.compile(";([0-9]{1,9})-([0-9]{1,9})@([0-9]{1,18})$");
 
   /** The first offset that was read from an epoch. */
   public record Start(int epoch, long offset) {}
+
+  /**
+   * Bounds on all the records that were saved and that Kafka then lost. A broker that was down
+   * still has them, and brings them back if it is elected.
+   */
+  public record Lost(int firstEpoch, int lastEpoch, long lastOffset) {
+    public boolean mayHold(int epoch, long offset) {
+      return epoch >= firstEpoch && epoch <= lastEpoch && offset <= lastOffset;
+    }
+
+    private Lost plus(Lost other) {
+      return new Lost(
+          Math.min(firstEpoch, other.firstEpoch),
+          Math.max(lastEpoch, other.lastEpoch),
+          Math.max(lastOffset, other.lastOffset));
+    }
+
+    private String mark() {
+      return ";" + firstEpoch + "-" + lastEpoch + "@" + lastOffset;
+    }
+  }
 
   /** Whether a mark is {@link #ADRIFT}, this cluster's own or a copied one. */
   public static boolean isAdrift(String mark) {
@@ -38,6 +64,17 @@ public record Epochs(List<Start> starts) {
   /** A mark that another kind of feed has left says nothing of epochs. */
   public static Epochs parse(String kept) {
     String mark = kept.startsWith(Copy.COPIED) ? kept.substring(Copy.COPIED.length()) : kept;
+    Optional<Lost> lost = Optional.empty();
+    Matcher tail = LOST.matcher(mark);
+    if (tail.find()) {
+      lost =
+          Optional.of(
+              new Lost(
+                  Integer.parseInt(tail.group(1)),
+                  Integer.parseInt(tail.group(2)),
+                  Long.parseLong(tail.group(3))));
+      mark = mark.substring(0, tail.start());
+    }
     var starts = new ArrayList<Start>();
     if (mark.matches(ENTRY + "(," + ENTRY + ")*")) {
       for (String entry : mark.split(",", -1)) {
@@ -45,13 +82,14 @@ public record Epochs(List<Start> starts) {
         starts.add(new Start(Integer.parseInt(halves[0]), Long.parseLong(halves[1])));
       }
     }
-    return new Epochs(List.copyOf(starts));
+    return new Epochs(List.copyOf(starts), lost);
   }
 
   public String mark() {
     return starts.stream()
-        .map(start -> start.epoch + "@" + start.offset)
-        .collect(Collectors.joining(","));
+            .map(start -> start.epoch + "@" + start.offset)
+            .collect(Collectors.joining(","))
+        + lost.map(Lost::mark).orElse("");
   }
 
   public Optional<Integer> latest() {
@@ -61,7 +99,7 @@ public record Epochs(List<Start> starts) {
   public Epochs with(int epoch, long firstOffset) {
     var next = new ArrayList<>(starts.subList(starts.size() < KEPT ? 0 : 1, starts.size()));
     next.add(new Start(epoch, firstOffset));
-    return new Epochs(List.copyOf(next));
+    return new Epochs(List.copyOf(next), lost);
   }
 
   /**
@@ -84,6 +122,15 @@ public record Epochs(List<Start> starts) {
   }
 
   public Epochs through(long offset) {
-    return new Epochs(starts.stream().filter(start -> start.offset <= offset).toList());
+    return new Epochs(starts.stream().filter(start -> start.offset <= offset).toList(), lost);
+  }
+
+  /** What is known once the source has gone back from the offset {@code last} to {@code common}. */
+  public Epochs rewound(long last, long common) {
+    if (common >= last || starts.isEmpty()) {
+      return through(common);
+    }
+    var now = new Lost(at(common + 1).orElse(0), starts.getLast().epoch, last);
+    return new Epochs(through(common).starts, Optional.of(lost.map(now::plus).orElse(now)));
   }
 }

@@ -45,10 +45,26 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   /** How many fresh findings of a partition's leader the consumer may disagree with. */
   private static final int DISPUTES = 5;
 
+  /** Why the loop has ended. */
+  enum End {
+    /** It was stopped, or its goal is saved. */
+    DONE,
+
+    /**
+     * The consumer is outdated, or clings to a deposed leader, which answers it as if there were no
+     * news. Only a new consumer mends that.
+     */
+    STALE,
+
+    /** It cannot save its partitions, and closing it hands them to other connectors. */
+    CUT_OFF
+  }
+
   private final Consumer<byte[], byte[]> consumer;
   private final Unintercepted unintercepted = new Unintercepted();
   private final TopicFeed feed;
   private final Locator locator;
+  private final Isolation isolation;
   private final GroupOffsets groupOffsets;
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
@@ -71,44 +87,50 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private boolean joined;
   private boolean inTrouble;
 
-  Connector(Properties properties, TopicFeed feed, Locator locator) {
+  Connector(Properties properties, TopicFeed feed, Locator locator, Isolation isolation) {
     this.consumer = BoundedConsumer.open(unintercepted.tapped(properties));
     this.keepsAssignment =
         ClientSetup.isClassic(properties)
             && properties.containsKey(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     this.feed = feed;
     this.locator = locator;
+    this.isolation = isolation;
     this.groupOffsets = new GroupOffsets(consumer);
   }
 
   /**
-   * Returns true once stopped, or once the goal is saved. Returns false if the consumer clings to a
-   * deposed leader, which answers it as if there were no news; only a new consumer mends that.
-   *
-   * @param outdated whether a new consumer is wanted for another reason
+   * @param outdated whether a new consumer is wanted
    */
-  boolean run(@Nullable Goal goal, BooleanSupplier stopped, BooleanSupplier outdated) {
+  End run(@Nullable Goal goal, BooleanSupplier stopped, BooleanSupplier outdated) {
     consumer.subscribe(List.of(feed.topic().name()), this);
     while (!stopped.getAsBoolean()) {
       if (outdated.getAsBoolean()) {
-        return false;
+        return End.STALE;
+      } else if (isolation.shouldLeave()) {
+        groupOffsets.finish();
+        return End.CUT_OFF;
       }
       try {
         step();
         if (goal != null && goalDue.now() && isSettled() && goal.isSaved()) {
           break;
         } else if (disputes.containsValue(DISPUTES)) {
-          return false;
+          return End.STALE;
         }
-      } catch (UnavailableException | RetriableException e) {
+      } catch (UnavailableException e) {
+        // The call has outlasted an election. A member that stayed would hold up every rebalance.
+        LOG.warn("Retrying -> out of the group: {}", e.getMessage());
+        groupOffsets.finish();
+        return End.CUT_OFF;
+      } catch (RetriableException e) {
         retrying(e);
         forget(List.copyOf(active.keySet()));
-        // Untrusted certificates fail at once, and would keep this loop spinning.
+        // A failure that comes at once would keep this loop spinning.
         LockSupport.parkNanos(Outage.RETRY.toNanos());
       }
     }
     groupOffsets.finish();
-    return true;
+    return End.DONE;
   }
 
   private void step() {
@@ -203,11 +225,14 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       LOG.warn("Partitions of {} with no broker: {} -> {}", feed.topic().name(), offline, without);
       offline = without;
     }
-    feed.topic()
-        .leadersOf(active.keySet())
-        .forEach((id, leader) -> {
-          var _ = leader.thenAccept(present -> alive.put(id, present));
-        });
+    var leaders = new HashMap<>(feed.topic().leadersOf(consumer.assignment()));
+    leaders.forEach((id, leader) -> {
+      if (active.containsKey(id)) {
+        var _ = leader.thenAccept(present -> alive.put(id, present));
+      }
+    });
+    leaders.keySet().retainAll(online);
+    isolation.contacted(leaders);
   }
 
   /** Either the consumer has heard of a new leader first, or it has yet to. */

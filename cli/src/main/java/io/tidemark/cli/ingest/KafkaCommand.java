@@ -154,25 +154,23 @@ public final class KafkaCommand extends Action {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
       var bootstrap = new Bootstrap(properties, feed.topic().leaders());
-      while (!consume(properties, feed, locator, goal, bootstrap)) {
-        bootstrap.renew();
-      }
+      Connector.End end;
+      do {
+        var isolation = new Isolation(feed, groupId);
+        try (var connector = patiently(() -> new Connector(properties, feed, locator, isolation))) {
+          end = connector.run(goal, () -> stopped, bootstrap::isOutdated);
+        }
+        if (end == Connector.End.STALE) {
+          bootstrap.renew();
+        } else if (end == Connector.End.CUT_OFF) {
+          isolation.awaitEnd(() -> stopped);
+        }
+      } while (end != Connector.End.DONE && !stopped);
     }
     Tally tally = feed.tally();
     return result(
         Json.object("changes", tally.changes(), "set_aside", tally.setAside()),
         "Saved %,d changes and set aside %,d records".formatted(tally.changes(), tally.setAside()));
-  }
-
-  private boolean consume(
-      Properties properties,
-      TopicFeed feed,
-      Locator locator,
-      @Nullable Goal goal,
-      Bootstrap bootstrap) {
-    try (var connector = patiently(() -> new Connector(properties, feed, locator))) {
-      return connector.run(goal, () -> stopped, bootstrap::isOutdated);
-    }
   }
 
   /** Leaving the group cleanly hands the partitions over at once. */

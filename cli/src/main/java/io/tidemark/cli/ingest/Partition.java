@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -126,6 +127,7 @@ final class Partition {
         return stopBefore(record.leaderEpoch(), advance, through);
       }
       if (record.offset() > through) {
+        stopIfReturned(record, advance, through);
         long size = RECORD_BYTES + length(record.key()) + length(record.value());
         if (bytes > 0 && bytes + size > WRITE_BYTES) {
           write(advance, through, epochs.through(through).mark());
@@ -151,6 +153,27 @@ final class Partition {
     }
     write(advance, through, epochs.mark());
     return true;
+  }
+
+  /**
+   * Stops before a record that may have been saved before Kafka lost it. A build may have replaced
+   * its changes since, so only an operator knows whether the table holds them.
+   */
+  private void stopIfReturned(
+      ConsumerRecord<byte[], byte[]> record, Advance advance, long through) {
+    Epochs.Lost lost = epochs.lost().orElse(null);
+    int epoch = record.leaderEpoch().orElse(-1);
+    if (lost == null || !lost.mayHold(epoch, record.offset())) {
+      return;
+    }
+    EpochEndOffset end = leader.endOf(epoch);
+    if (end != null && (end.leaderEpoch() != epoch || end.endOffset() <= record.offset())) {
+      throw new NotLeaderOrFollowerException("a former leader of " + id + " gave a lost record");
+    }
+    write(advance, through, Epochs.ADRIFT);
+    throw new Failure(
+        "Kafka has brought back records of %s that it had lost, from offset %d on. Those up to offset %d may have been saved before the loss, and the table then holds them unless a build has replaced them. %s"
+            .formatted(feed.source(id), record.offset(), lost.lastOffset(), Locator.ASK));
   }
 
   private static int length(byte @Nullable [] bytes) {
@@ -240,7 +263,7 @@ final class Partition {
       LOG.warn(
           "{}: offset {} -> {}: Kafka has truncated records that were saved", id, offset, common);
     }
-    epochs = epochs.through(common);
+    epochs = epochs.rewound(offset, common);
     write(new Advance(), common, epochs.mark());
     SourceStanding now = feed.standings().get(feed.source(id));
     if (now != null && now.adrift()) {
@@ -254,8 +277,8 @@ final class Partition {
   void skipExpired(long last) {
     var advance = new Advance();
     setAside(UnusableRecord.expired(offset + 1, last), advance);
-    epochs = Epochs.UNKNOWN;
-    write(advance, last, "");
+    epochs = epochs.through(-1);
+    write(advance, last, epochs.mark());
   }
 
   /** Puts the source at an offset whose record is not known. */

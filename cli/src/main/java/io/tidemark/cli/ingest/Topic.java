@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -176,6 +178,15 @@ final class Topic {
     var options = new ListConsumerGroupOffsetsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
     return await(
         future(admin.listConsumerGroupOffsets(group, options).partitionsToOffsetAndMetadata()));
+  }
+
+  CompletableFuture<ConsumerGroupDescription> describeGroup(String group) {
+    var options = new DescribeConsumerGroupsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
+    return future(
+        admin
+            .describeConsumerGroups(List.of(group), options)
+            .all()
+            .thenApply(all -> all.get(group)));
   }
 
   private static <T> CompletableFuture<T> future(KafkaFuture<T> answer) {

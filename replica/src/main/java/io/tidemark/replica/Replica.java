@@ -176,6 +176,9 @@ public final class Replica {
     }
     Catalog catalog = parts.feed().catalog();
     if (catalog != null) {
+      if (table.loaded() && target instanceof Target.ByRollout) {
+        parts.served().checkVersion(catalog, parts.recentTick());
+      }
       planner.plan(catalog, target, readiness.ready());
     }
     Staging staging = planner.staging();

@@ -41,6 +41,7 @@ final class Served {
   private final CursorTracker cursors;
   private final Runnable wake;
   private final Trail trail = new Trail();
+  private VersionWatch versionWatch = new VersionWatch();
   private @Nullable UUID logId;
   private long chain;
   private long markPeriod = NO_PERIOD;
@@ -67,6 +68,7 @@ final class Served {
     chain = newChain;
     markPeriod = NO_PERIOD;
     block = Block.NONE;
+    versionWatch = new VersionWatch();
     holdAt = Long.MAX_VALUE;
     if (!sameHistory) {
       freshness.forget();
@@ -91,7 +93,7 @@ final class Served {
   /** The same, but not past the batch that reaches this position. */
   List<Change> follow(long through, Runnable afterEach) {
     var applied = new ArrayList<Change>();
-    if (!onOfferedLog()) {
+    if (!onOfferedLog() || versionWatch.isLost()) {
       return applied;
     }
     if (cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
@@ -222,7 +224,14 @@ final class Served {
 
   /** Whether the origins offer another history than the one that is served. */
   boolean foreign() {
-    return logId != null && feed.catalog() != null && (!onOfferedLog() || block == Block.FORKED);
+    return logId != null && feed.catalog() != null && (!onOfferedLog() || block() == Block.FORKED);
+  }
+
+  /** Looks whether the origins still have the version, for a table that came from a catalog. */
+  void checkVersion(Catalog catalog, @Nullable Tick recent) {
+    if (onOfferedLog()) {
+      versionWatch.note(table.version(), catalog, recent);
+    }
   }
 
   /** Checks a manifest's cursors, which is all there is to go by once the log here is gone. */
@@ -240,7 +249,7 @@ final class Served {
 
   /** Whether nothing keeps it from following the log. */
   boolean moving() {
-    return onOfferedLog() && block == Block.NONE && !reader.failing();
+    return onOfferedLog() && block() == Block.NONE && !reader.failing();
   }
 
   /** The table has been loaded from this node's own disk, which may hold log that is lost. */
@@ -259,7 +268,7 @@ final class Served {
   }
 
   Block block() {
-    return block;
+    return versionWatch.isLost() ? Block.FORKED : block;
   }
 
   @Nullable UUID logId() {

@@ -1,9 +1,12 @@
 package io.tidemark.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
@@ -19,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the table stops when many batches are at hand. Each batch here is one change. */
 class ServedTest {
@@ -101,6 +105,53 @@ class ServedTest {
         assertThat(wakes).hasValue(slices);
       }
     }
+  }
+
+  /** The origins list one version, or none for 0, and tick for so long. */
+  private void originsOffer(long version, String build, int seconds) {
+    var snapshot = new Catalog.Transfer(ChunkId.of(build.getBytes(UTF_8)), 0, 0, 1);
+    List<Catalog.Version> versions =
+        version == 0 ? List.of() : List.of(new Catalog.Version(version, snapshot, List.of()));
+    feed.catalog = new Catalog(WholeLog.ID, 1, List.of(), versions, version, null, 0, 0);
+    for (int i = 0; i < seconds; i++) {
+      sim.runFor(Duration.ofSeconds(1));
+      served.checkVersion(feed.catalog, new Tick(0, Batch.FIRST_CHAIN, env.clock().nanos()));
+    }
+  }
+
+  @Test
+  void aVersionThatTheOriginsLostIsAForkEvenOnceItsNumberIsTakenAgain() {
+    originsOffer(1, "lost", 1);
+    originsOffer(0, "", 5);
+    assertThat(served.foreign()).isTrue();
+    originsOffer(1, "next", 5);
+    saveAt(0);
+    assertThat(stops()).isEmpty();
+    assertThat(served.foreign()).isTrue();
+  }
+
+  @Test
+  void aCatalogThatWasOnlyOldIsNoFork() {
+    originsOffer(1, "own", 1);
+    originsOffer(0, "", 3);
+    sim.runFor(Duration.ofMinutes(1));
+    served.checkVersion(feed.catalog, null);
+    assertThat(served.foreign()).isFalse();
+    originsOffer(0, "", 60);
+    originsOffer(1, "own", 1);
+    assertThat(served.foreign()).isFalse();
+    originsOffer(1, "a fresh snapshot", 60);
+    originsOffer(2, "later", 60);
+    assertThat(served.foreign()).isFalse();
+  }
+
+  /** Until the catalog says more, this looks just like a fresh snapshot. */
+  @Test
+  @ExpectedToFail("a version has no identity but its number")
+  void aLostNumberThatIsTakenAgainUnseenIsAFork() {
+    originsOffer(1, "lost", 1);
+    originsOffer(1, "next", 60);
+    assertThat(served.foreign()).isTrue();
   }
 
   private List<Long> stops() {

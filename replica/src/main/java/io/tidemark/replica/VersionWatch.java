@@ -1,0 +1,41 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Tick;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether the origins have lost the served version. A publish does not move the log's chain, so
+ * that cannot tell. But within one history, a catalog always lists a version as high as any that
+ * was served before.
+ */
+final class VersionWatch {
+  /** How long ticks must go on beside such a catalog, since one from a disk may just be old. */
+  private static final long STEADY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private Catalog.@Nullable Transfer snapshot;
+  private @Nullable Tick firstDoubt;
+  private boolean lost;
+
+  /** Takes a catalog of the served log, and the newest tick if that is recent. */
+  void note(long version, Catalog catalog, @Nullable Tick tick) {
+    Catalog.Transfer listed = catalog.version(version).map(Catalog.Version::snapshot).orElse(null);
+    // The next build takes a lost number again, so only the same snapshot lifts the verdict.
+    if (listed != null && (!lost || listed.equals(snapshot))) {
+      snapshot = listed;
+      lost = false;
+    }
+    if (tick == null || catalog.versions().stream().anyMatch(each -> each.number() >= version)) {
+      firstDoubt = null;
+    } else if (firstDoubt == null) {
+      firstDoubt = tick;
+    } else if (tick.atNanos() - firstDoubt.atNanos() > STEADY_NANOS) {
+      lost = true;
+    }
+  }
+
+  boolean isLost() {
+    return lost;
+  }
+}

@@ -102,3 +102,25 @@ tests:
         eval_time: 65m
         exp_samples:
           - {labels: '{alertname="TidemarkCheckFails"}', value: 1}
+  - name: a lasting warning hides neither a delayed erasure nor an origin's bad link
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="erasure", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_verdict{cluster="erasure", instance="a"}', values: 1x70}
+      - {series: 'tidemark_set_aside_records{cluster="erasure", instance="a"}', values: 1x70}
+      - {series: 'tidemark_erasure_delays{cluster="erasure", instance="a"}', values: 1x70}
+      - {series: 'tidemark_origin_in_touch{cluster="link", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_verdict{cluster="link", instance="a"}', values: 1x70}
+      - {series: 'tidemark_set_aside_records{cluster="link", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_problem_nodes{cluster="link", instance="a", role="origin"}', values: 1x70}
+      - {series: 'tidemark_origin_in_touch{cluster="neither", instance="a"}', values: 1x70}
+      - {series: 'tidemark_fleet_verdict{cluster="neither", instance="a"}', values: 1x70}
+      - {series: 'tidemark_set_aside_records{cluster="neither", instance="a"}', values: 1x70}
+      - {series: 'tidemark_erasure_delays{cluster="neither", instance="a"}', values: 0x70}
+      - {series: 'tidemark_fleet_problem_nodes{cluster="neither", instance="a", role="origin"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (cluster) (ALERTS{alertname="TidemarkCheckFails", alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{cluster="erasure"}', value: 1}
+          - {labels: '{cluster="link"}', value: 1}

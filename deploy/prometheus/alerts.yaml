@@ -152,11 +152,17 @@ groups:
         annotations:
           summary: The nodes have run {{ $value }} releases for a week.
           runbook: docs/runbook.md#tidemarkmixedreleases
+      # The verdict does not say why, so what has no rule of its own is named too: no other alert may hide it.
       - alert: TidemarkCheckFails
         expr: >-
-          min by (cluster) (tidemark_fleet_verdict
+          (min by (cluster) (tidemark_fleet_verdict
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
-          unless on (cluster) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"}
+          unless on (cluster) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"})
+          or (min by (cluster) (tidemark_erasure_delays
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0)
+          or (max by (cluster) (tidemark_fleet_problem_nodes{role="origin"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
+          unless on (cluster) ALERTS{alertname=~"TidemarkOrigin(Problem|Missing)", alertstate="firing"})
         for: 1h
         labels: {severity: warning}
         annotations:

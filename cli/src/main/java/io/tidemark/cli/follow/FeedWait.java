@@ -14,11 +14,20 @@ import tools.jackson.databind.JsonNode;
 record FeedWait(Upstream there, Upstream here) {
   private static final Duration POLL = Duration.ofMillis(25);
 
-  /** Returns once each is known to be caught up, in either cluster, to the time of this call. */
+  /**
+   * Returns once each is known to be caught up, in either cluster, to the time of this call. Throws
+   * if that says nothing of the live version there, which is the one that is copied.
+   */
   void await() throws InterruptedException {
     long start = System.nanoTime();
     while (!areProvedWithin((System.nanoTime() - start) / 1_000_000)) {
       Thread.sleep(POLL);
+    }
+    // Only now: the proof of a follower there covers a table as soon as it is published.
+    Long due = there.dueVersion();
+    if (due != null) {
+      throw new IllegalStateException(
+          "the followed cluster's table is outdated until its version " + due + " is live there");
     }
   }
 

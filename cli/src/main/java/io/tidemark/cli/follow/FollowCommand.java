@@ -94,6 +94,12 @@ public final class FollowCommand extends Action {
       }
       try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
         long position = follower.run(untilEnd);
+        Long due = new Upstream(origins).dueVersion();
+        if (due != null) {
+          progress(
+              "version %d is not live here yet, so a backup or a standby of this cluster still gets an earlier table: see `tidemark rollout status`"
+                  .formatted(due));
+        }
         return result(
             Json.object("position", position),
             "Level with the followed cluster at its position %,d.".formatted(position));

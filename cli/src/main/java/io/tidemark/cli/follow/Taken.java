@@ -45,6 +45,11 @@ record Taken(
         .formatted(Copy.SEED, state.version(), state.position(), publishedMillis, settled);
   }
 
+  /** Whether an entry of a cluster's list of versions is a table that it took from another. */
+  static boolean isFollowed(JsonNode version) {
+    return ID.matcher(version.path("id").asString("")).matches();
+  }
+
   static Taken read(Origins origins) {
     Taken recent = read(origins, RECENT);
     return recent.served == 0 ? read(origins, null) : recent;

@@ -209,8 +209,39 @@ final class Upstream {
 
   /** Whether a build that is not live yet may have started a source, which nothing there says. */
   boolean mayBeStarting(Look look) {
-    return !notesStarts(look)
-        && List.of("queued", "rolling").contains(newest(look).path("state").asString(""));
+    return !notesStarts(look) && isOnItsWay(newest(look));
+  }
+
+  private static boolean isOnItsWay(JsonNode version) {
+    return List.of("queued", "rolling").contains(version.path("state").asString(""));
+  }
+
+  /**
+   * A version that is not live yet, and says that the live table is the wrong one: a rollback from
+   * it, or a table of a third cluster that this one follows. Null if there is none.
+   */
+  @Nullable Long dueVersion() {
+    List<JsonNode> versions = versions(Taken.RECENT);
+    if (!versions.isEmpty() && isOnItsWay(versions.getFirst())) {
+      versions = versions(null);
+    }
+    long live = 0;
+    for (JsonNode each : versions) {
+      long number = each.path("version").asLong();
+      if (each.path("state").asString("").equals("live")) {
+        live = number;
+      } else if (isOnItsWay(each)
+          && (Taken.isFollowed(each)
+              || (each.hasNonNull("rollback_of") && each.path("rollback_of").asLong() != live))) {
+        return number;
+      }
+    }
+    return null;
+  }
+
+  private List<JsonNode> versions(@Nullable Integer last) {
+    Call call = Call.get("/v1/versions").query("last", last).patience(PATIENCE);
+    return Replies.tree(origins.call(call)).path("versions").valueStream().toList();
   }
 
   private static boolean notesStarts(Look look) {

@@ -151,6 +151,10 @@ public final class FleetMetrics {
         "1 if the newest build was vetoed, or rolled back during its rollout.",
         () -> lastBuildStopped() ? 1 : 0);
     metrics.gauge(
+        "erasure_delays",
+        "Things that keep erased rows on the disks for too long, or are going to.",
+        () -> observer.erasureDelays(observer.state().control()).all().size());
+    metrics.gauge(
         "holds",
         "Holds on the log, by kind.",
         "kind",

@@ -67,6 +67,10 @@ public record StatusAssembler(
         .map(catalog -> status(query, applied.control(), catalog));
   }
 
+  ErasureDelays erasureDelays(Control control) {
+    return new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong());
+  }
+
   private FleetStatus status(Query query, Control control, Catalog catalog) {
     Survey survey = watch.survey();
     List<FleetStatus.Feed> continuous = feeds.get();
@@ -101,7 +105,7 @@ public record StatusAssembler(
     verdict.versions(control.history().inService());
     verdict.sources(FleetStatus.unproved(written, continuous), query.maxSourceSilence());
     verdict.setAside(written);
-    verdict.erasures(new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong()));
+    verdict.erasures(erasureDelays(control));
     verdict.certificates(expiring, wallMillis.getAsLong());
     if (watch.current()) {
       verdict.feeds(continuous);

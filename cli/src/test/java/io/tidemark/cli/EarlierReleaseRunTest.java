@@ -1,0 +1,49 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Erased;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each story begins with a file of three lines, of which release 0.2.0 has saved the first. */
+class EarlierReleaseRunTest extends WriteStory {
+  /** That release leaves only a line's number, under a hash of all the bytes. */
+  @BeforeEach
+  void saveTheFirstLine(TestInfo test) throws Exception {
+    byte[] digest =
+        MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(append(feed, 3)));
+    String name = Bookmark.OF_RUN + ChunkId.of(new Encoder().bytes(digest).string("").toBytes());
+    List<Change> first = List.of(Change.increment(test.getDisplayName(), "n", 1));
+    var write = new BookmarkedWrite(name, 1, null, "1", 1, Erased.ASK, first);
+    origin.http().call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
+    assertThat(saved()).isEqualTo(1);
+  }
+
+  @Test
+  void theSameBytesGoOn() {
+    assertThat(origin.run("write", feed).code()).isZero();
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing ties that run to other bytes",
+      withExceptions = AssertionError.class)
+  void aMendedFileIsNotSavedFromItsStart() throws Exception {
+    Files.writeString(feed, line + line + line.replace("\"n\"", "\"mended\""));
+    origin.run("write", feed);
+    assertThat(saved()).isLessThanOrEqualTo(3);
+  }
+}

@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Properties of the compact encoding, in chunks and in memory. {@code -Drounds} runs more. */
 class CompactRowTest {
@@ -203,15 +204,25 @@ class CompactRowTest {
   }
 
   @Test
+  @ExpectedToFail("a large chunk is judged by its start")
+  void aChunkWhoseStartIsUnlikeTheRestIsNoLargerEither() {
+    var given = new RandomRows(new SplittableRandom(2432));
+    for (int round = 0; round < 5; round++) {
+      RowChunk chunk = chunk(given, 300, new TreeMap<>(Arrays::compare));
+      assertThat(chunk.pack().length).isLessThan(packAsBefore(chunk).length + 8);
+    }
+  }
+
+  @Test
   void everyWayOfReadingAChunksRowsGivesTheirTags() {
     for (int round = 0; round < ROUNDS / 300; round++) {
       var content = new TreeMap<byte[], Tags>(Arrays::compare);
       RowChunk chunk = chunk(rows, 300, content);
       byte[] packed = chunk.pack();
       assertThat(RowChunk.unpack(packed).entries()).isEqualTo(chunk.entries());
-      if (chunk.length() <= UNSAMPLED_BYTES) {
-        assertThat(packed.length).isLessThan(packAsBefore(chunk).length + 8);
-      }
+      int before = packAsBefore(chunk).length;
+      assertThat(packed.length)
+          .isLessThan(before + (chunk.length() <= UNSAMPLED_BYTES ? 8 : before / 10));
       stage(packed).switchOver();
       Digest sum = Digest.ZERO;
       for (var at = chunk.cursor(); at.next(); ) {

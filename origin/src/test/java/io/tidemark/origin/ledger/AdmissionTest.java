@@ -573,6 +573,19 @@ class AdmissionTest {
   }
 
   @Test
+  @ExpectedToFail("only a build that starts a source is noted as bringing its records")
+  void aRollbackSetsAsideWhatABuildBroughtOfAPlacedSource() {
+    publish(terms("", null), premises());
+    apply(move(-1, 99, List.of()));
+    publish(99);
+    publish(99);
+    rollBackTo(2);
+    assertThat(kept()).isEmpty();
+    rollBackTo(1);
+    assertThat(kept()).singleElement().matches(each -> each.record().records() == 100);
+  }
+
+  @Test
   void aRecordThatABuildHasPassedIsNotReplayed() {
     feed(2, junk(1));
     publish(2);

@@ -37,7 +37,7 @@ Another such model judged these by reading, and ran none.
 | `CursorsTest` | No | Yes: it only gained a case. The random test is unchanged |
 | `DeposedBrokerNightsTest`, `KafkaNightsTest`, `OvertakeTest`, `ControlLinksTest`, `PeersTest`, `LossesTest`, `PipelineFailureTest`, `ReloadTest.aLateConnector…`, and shared helpers | No | Yes: signatures, names and setup |
 
-## From c39ee9f1 to 0c1b501a
+## From c39ee9f1 to 04be3d59
 
 These were checked by reading.
 
@@ -45,10 +45,11 @@ These were checked by reading.
 |---|---|---|
 | `RegionsTest.oneCopyCrosses…` and `.anOriginInTheRegion…` in 277888b1 | In part. Random loss has no worst case, but the product does miss the limits on seeds 1161 and 3003, as a slow lane keeps its last block | **No, [they were eased](bugs/three-limits-held-only-for-most-seeds.md).** The limits hold for ten seeds that pass, and a fresh seed has none. As strict would be the two seeds as expected failures, and the old limits on the median of fresh seeds |
 | `CompactRowTest.everyWayOfReading…` in 277888b1 | In part. The packer samples by design, but the docs promised the smaller form, and that sentence was weakened | **No, it was eased.** A sampled chunk is checked only on one seed that passes. As strict would be to compress both ways, or to keep seed 2432 as an expected failure and bound the excess on fresh seeds |
+| Those three in fcb2cf2c | As above | Nearly. Seeds 1161, 3003 and 2432 are expected failures with the old limits. The median of five fresh seeds keeps each limit on time. A single fresh seed may take twice as long, and a sampled chunk may be a tenth larger, which is looser than before |
 | `NumberedPartsTest.aChecksumOfTheSameRun…` | No | Stricter: `LostPartsTest` has both cases through the command, in six layouts |
 | `LostTablesTest.aTableIsLostOnly…` | Yes. It took a silent origin for one that has the table | Yes: the same assertions, and new ones for silence |
 | `LostTableStoriesTest`, `LostSnapshotTest`, `AdmissionStoriesTest`, `RolloutTest` | No | Stricter: expected failures must now pass, with the same limits |
-| `OvertakeTest`, `AdmissionTest`, `UnreadRecordsTest`, `OldFilesTest`, `StagingTest`, `AdoptionTest`, `PeersTest`, and shared helpers | No | Yes: new cases and signatures |
+| `OvertakeTest`, `AdmissionTest`, `UnreadRecordsTest`, `OldFilesTest`, `StagingTest`, `AdoptionTest`, `PeersTest`, `KafkaNightsTest`, `ServedTest`, and shared helpers | No | Yes: new cases and signatures |
 
 ## Tests that had not been seen to fail
 

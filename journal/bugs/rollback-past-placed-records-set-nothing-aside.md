@@ -1,12 +1,13 @@
-# A rollback past placed or expired records sets nothing aside
+# A rollback past placed or expired records set nothing aside
 
-**Found by** following a lead from an independent test of the core. It is open.
+**Found by** following a lead from an independent test of the core.
 
 **How it showed.** A source was placed at offset 99, version 2 brought its records 0 to 99, and was rolled back. The records were gone, and `check` said OK. So it was with expired records whose entry had been dismissed.
 
 **Cause.** Only a build that starts a source is noted as holding what the log passed unread.
 
-**Tried.** `Coverage.build` called `startedBy(version)` if `built < floor && offset >= floor`. The test then passes, as do the ledger's other tests that were run, `SeamAuditTest` and `UnreadRecordsTest`.
-It also refuses builds by position from earlier cuts, and is left out until the tests of standbys and Kafka have run with it.
+**Fix.** The first build whose stamp reaches those records counts as having started the source.
 
-**Test.** `AdmissionTest.aRollbackSetsAsideWhatABuildBrought…`, an expected failure.
+**Test.** `AdmissionTest.aRollbackSetsAsideWhatABuildBrought…`, which failed before. A rollback to a later table is the other side.
+
+**Cost.** A build by position from a cut before that version is refused, as it would drop them too. If an earlier build by position had them already, nothing shows that, and the entry must be dismissed.

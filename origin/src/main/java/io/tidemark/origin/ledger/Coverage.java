@@ -118,6 +118,9 @@ final class Coverage {
 
   /** Notes a build that holds the source through this offset, and so owns all up to it. */
   void build(long offset, long version) {
+    if (built < floor && offset >= floor) {
+      startedBy(version); // No table before it is known to have what the log passed unread.
+    }
     reach(offset, version);
     stamped(offset);
     passReplays(offset, version);

@@ -573,7 +573,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("only a build that starts a source is noted as bringing its records")
   void aRollbackSetsAsideWhatABuildBroughtOfAPlacedSource() {
     publish(terms("", null), premises());
     apply(move(-1, 99, List.of()));

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one test of every step: may this host serve this version? Routes are chosen by it, and it is
- * asked again at the switch. Vetoes are kept in memory, so a restarted host is asked anew.
+ * asked again at the switch. Vetoes of the served history outlast a restart.
  */
 final class Admission {
   private final ReplicaParts parts;
+  private final LastServed lastServed;
 
   /** The versions of the offered history that the host has refused, with its reasons. */
   private final NavigableMap<Long, String> vetoes = new TreeMap<>();
@@ -22,7 +23,8 @@ final class Admission {
   private boolean foreign;
   private boolean serving;
 
-  Admission(ReplicaParts parts) {
+  Admission(ReplicaParts parts, LastServed lastServed) {
+    this.lastServed = lastServed;
     this.parts = parts;
   }
 
@@ -31,6 +33,11 @@ final class Admission {
     boolean nowForeign = parts.served().foreign();
     if (!catalog.logId().equals(logId) || (nowForeign && !foreign)) {
       vetoes.clear();
+    }
+    if (!nowForeign) {
+      for (long version : lastServed.vetoes(catalog.logId())) {
+        vetoes.putIfAbsent(version, "its review refused it before the last restart");
+      }
     }
     logId = catalog.logId();
     foreign = nowForeign;
@@ -59,6 +66,9 @@ final class Admission {
 
   void veto(long version, String reason) {
     vetoes.put(version, reason);
+    if (logId != null && !foreign) {
+      lastServed.veto(logId, version);
+    }
   }
 
   boolean vetoed(long version) {

@@ -2,6 +2,8 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Manifest;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,14 @@ interface LastServed {
   /** Whether this step has been verified, accepted and taken before. */
   default boolean took(Step step) {
     return false;
+  }
+
+  /** Notes that the host has refused a version of this log, if it has served another of it. */
+  default void veto(UUID logId, long version) {}
+
+  /** The versions of this log that it has refused since the last that it served. */
+  default List<Long> vetoes(UUID logId) {
+    return List.of();
   }
 
   /** Has a disk that missed a switch try again. Never fails, and waits only for a moment. */

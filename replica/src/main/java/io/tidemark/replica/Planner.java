@@ -56,7 +56,7 @@ final class Planner {
     this.table = parts.table();
     this.keeper = keeper;
     this.outcomes = new Outcomes(parts);
-    this.admission = new Admission(parts);
+    this.admission = new Admission(parts, keeper.lastServed());
     this.wayBack = new WayBack(parts, keeper);
     this.needs = new Needs(parts, outcomes, admission, keeper, wayBack);
   }

@@ -158,6 +158,18 @@ final class ServedFile implements LastServed {
     return steps().stream().anyMatch(taken -> taken.transfer().equals(step.transfer()));
   }
 
+  @Override
+  public void veto(UUID logId, long version) {
+    if (note != null && note.logId().equals(logId)) {
+      change(note.vetoing(version));
+    }
+  }
+
+  @Override
+  public List<Long> vetoes(UUID logId) {
+    return noteOf(logId).vetoes();
+  }
+
   /** The steps whose chunks and log the disk must keep. */
   List<Step> steps() {
     return note == null ? List.of() : note.steps();

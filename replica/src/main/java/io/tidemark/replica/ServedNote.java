@@ -19,15 +19,24 @@ import org.jspecify.annotations.Nullable;
  * @param oldestSound as far as was known at the last switch, no version from this one on had been
  *     stopped or rolled back
  * @param steps the snapshot and deltas that were taken since the checkpoint, in order
+ * @param vetoes the later versions that the host has refused. Its reasons may quote rows, and so
+ *     stay off the disk
  */
-record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps) {
-  private static final int FORMAT = 2;
+record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, List<Long> vetoes) {
+  private static final int FORMAT = 3;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
   private static final int MOST_STEPS = 32;
 
+  /** Earlier ones have long left the catalog. */
+  private static final int MOST_VETOES = 64;
+
+  ServedNote {
+    vetoes = vetoes.stream().filter(vetoed -> vetoed > version).distinct().toList();
+  }
+
   static ServedNote blank(UUID logId) {
-    return new ServedNote(logId, 0, 0, List.of());
+    return new ServedNote(logId, 0, 0, List.of(), List.of());
   }
 
   /** A step on the way back to the last version does not make an earlier one the last. */
@@ -47,21 +56,33 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps) 
             && version <= catalog.live();
     long sound =
         judged ? Math.max(oldestSound, Objects.requireNonNull(catalog).undone() + 1) : to.version();
-    return new ServedNote(logId, to.version(), Math.min(sound, to.version()), List.copyOf(taken));
+    return new ServedNote(
+        logId, to.version(), Math.min(sound, to.version()), List.copyOf(taken), vetoes);
   }
 
   ServedNote serving(long served) {
     long sound = served > version ? served : Math.min(oldestSound, served);
-    return new ServedNote(logId, served, sound, steps).keeping(step -> step.version() <= served);
+    // Only another history takes a host back, and there the numbers mean other builds.
+    return new ServedNote(logId, served, sound, steps, served < version ? List.of() : vetoes)
+        .keeping(step -> step.version() <= served);
   }
 
   ServedNote keeping(Predicate<Step> needed) {
-    return new ServedNote(logId, version, oldestSound, steps.stream().filter(needed).toList());
+    return new ServedNote(
+        logId, version, oldestSound, steps.stream().filter(needed).toList(), vetoes);
+  }
+
+  ServedNote vetoing(long refused) {
+    var all =
+        new ArrayList<>(vetoes.size() < MOST_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
+    all.add(refused);
+    return new ServedNote(logId, version, oldestSound, steps, all);
   }
 
   byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(oldestSound);
     out.list(steps, (step, to) -> step.transfer().encode(to.varint(step.version())));
+    out.list(vetoes, (vetoed, to) -> to.varint(vetoed));
     return out.toBytes();
   }
 
@@ -72,10 +93,12 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps) 
           int format = in.format("served", 1, FORMAT);
           UUID logId = in.uuid();
           long version = in.varint();
-          // Format 1 has the last veto here, which no longer matters: every load is reviewed.
+          // Format 1 has the last veto here, which its release promised to have reviewed again.
           long third = in.varint();
           long oldestSound = format == 1 ? version : third;
-          return new ServedNote(logId, version, oldestSound, in.list(ServedNote::step));
+          List<Step> steps = in.list(ServedNote::step);
+          List<Long> vetoes = format < 3 ? List.of() : in.list(Decoder::varint);
+          return new ServedNote(logId, version, oldestSound, steps, vetoes);
         });
   }
 

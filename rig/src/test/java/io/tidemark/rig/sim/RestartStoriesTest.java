@@ -310,14 +310,8 @@ class RestartStoriesTest {
   }
 
   @Test
-  void aVetoedVersionIsReviewedAgainEvenAsAFirstLoad() throws IOException {
-    canary.observer =
-        new Observer() {
-          @Override
-          public CompletableFuture<Optional<String>> review(TableView staged) {
-            return CompletableFuture.completedFuture(Optional.of("it is bad"));
-          }
-        };
+  void aVetoedVersionIsNotServedEvenAsAFirstLoad() throws IOException {
+    canary.observer = objecting();
     canary.start();
     sim.runUntil(this::ready, ofSeconds(60));
     fleet.refresh(0.1);
@@ -328,6 +322,89 @@ class RestartStoriesTest {
     canary.start();
     sim.afterEachEvent(() -> assertThat(canary.health().version()).isNotEqualTo(2));
     sim.runUntil(() -> canary.health().rejected() == 2, ofSeconds(60));
+  }
+
+  @Test
+  void aVetoOutlastsRestartsThoughTheReviewNoLongerObjects() {
+    vetoTheLiveVersionAndRelent();
+    sim.afterEachEvent(() -> assertThat(canary.health().version()).isNotEqualTo(2));
+    for (int restart = 0; restart < 2; restart++) {
+      canary.start();
+      sim.runFor(ofSeconds(20));
+      assertThat(ready()).as("%s", canary.health()).isTrue();
+      assertThat(canary.health().reason()).contains("version 2 was vetoed");
+    }
+    fleet.refresh(0.1);
+    sim.runUntil(() -> canary.health().version() == 3, ofSeconds(60));
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+    assertThat(canary.health().reason()).doesNotContain("vetoed");
+  }
+
+  @Test
+  void anEmptyFolderTakesAVetoBack() {
+    vetoTheLiveVersionAndRelent();
+    canary.wipe();
+    canary.start();
+    sim.runUntil(() -> ready() && canary.health().version() == 2, ofSeconds(60));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVetoSaysNothingOfTheSameNumberInAnotherHistory(boolean sameLogId) {
+    checking = false;
+    vetoTheLiveVersionAndRelent();
+    if (sameLogId) {
+      fleet.restoreFirstDay();
+    } else {
+      fleet.recreateLog();
+    }
+    canary.start();
+    sim.runUntil(() -> canary.health().reason().contains("adopt"), ofSeconds(60));
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+    fleet.adopt();
+    sim.runUntil(() -> canary.health().state() == LIVE, ofSeconds(60));
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+    fleet.refresh(0.1);
+    sim.runUntil(() -> canary.health().version() == 2, ofSeconds(60));
+  }
+
+  @Test
+  void aHostThatHasNeverHadATableIsAskedAgain() {
+    canary.host.kill();
+    canary.wipe();
+    canary.observer = objecting();
+    canary.start();
+    sim.runUntil(() -> canary.health().rejected() == 1, ofSeconds(60));
+    sim.runFor(ofSeconds(1));
+    canary.observer = new Observer() {};
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+  }
+
+  /** Leaves the host down, with version 1 on its disk and a review that accepts anything. */
+  private void vetoTheLiveVersionAndRelent() {
+    canary.observer = objecting();
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+    fleet.isolate(List.of(canary));
+    fleet.refresh(0.1);
+    sim.runUntil(() -> fleet.catalog().live() == 2, ofSeconds(60));
+    fleet.healNetwork();
+    sim.runUntil(() -> canary.health().rejected() == 2, ofSeconds(60));
+    sim.runFor(ofSeconds(1));
+    canary.host.powerLoss();
+    canary.observer = new Observer() {};
+  }
+
+  private static Observer objecting() {
+    return new Observer() {
+      @Override
+      public CompletableFuture<Optional<String>> review(TableView staged) {
+        return CompletableFuture.completedFuture(Optional.of("it is bad"));
+      }
+    };
   }
 
   @Test

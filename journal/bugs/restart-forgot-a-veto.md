@@ -10,6 +10,8 @@
 
 **Not taken:** Asking again once the host is ready on its old table. The host may not have read that table by then either.
 
+**First attempt:** It saved a veto as it saves a switch, so a full disk spoilt the whole note, and a restart then served nothing. `AdmissionStoriesTest.onARetiredVersionARestartMendsRot…` caught that.
+
 **Test:** `RestartStoriesTest.aVetoOutlastsRestarts…`, which fails without the fix. The three tests after it show what is not refused, and `ServedNoteTest` reads the earlier formats. The finder's script holds.
 
 **Cost:** `served` is format 3. A restart no longer takes back a wrong veto: that needs an empty folder or another publish.

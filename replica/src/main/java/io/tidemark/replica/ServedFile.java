@@ -41,6 +41,10 @@ final class ServedFile implements LastServed {
   private final UnaryOperator<CompletableFuture<Void>> dropCheckpointAfter;
 
   private @Nullable ServedNote note;
+
+  /** What the disk is known to hold. Saves run one after another, off the loop. */
+  private volatile @Nullable ServedNote onDisk;
+
   private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
   private boolean spoilt;
   private boolean served;
@@ -66,6 +70,7 @@ final class ServedFile implements LastServed {
         .handle((found, error) -> {
           spoilt = error != null;
           note = error == null ? found.orElse(null) : null;
+          onDisk = note;
           return null;
         });
   }
@@ -252,8 +257,15 @@ final class ServedFile implements LastServed {
   private ServedNote write(ServedNote latest) throws IOException {
     try {
       disk.save(FILE, latest.toBytes());
+      onDisk = latest;
       return latest;
     } catch (IOException e) {
+      ServedNote kept = onDisk;
+      // A note that lacks only a veto still says rightly what was served.
+      if (kept != null && kept.servesAs(latest)) {
+        throw e;
+      }
+      onDisk = null;
       try (Disk.File outdated = disk.open(FILE)) {
         outdated.truncate(0);
         outdated.sync();

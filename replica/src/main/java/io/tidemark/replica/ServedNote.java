@@ -79,6 +79,11 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
     return new ServedNote(logId, version, oldestSound, steps, all);
   }
 
+  /** Whether the two differ at most in their vetoes. */
+  boolean servesAs(ServedNote other) {
+    return other.equals(new ServedNote(logId, version, oldestSound, steps, other.vetoes));
+  }
+
   byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(oldestSound);
     out.list(steps, (step, to) -> step.transfer().encode(to.varint(step.version())));

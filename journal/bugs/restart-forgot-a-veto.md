@@ -12,7 +12,8 @@
 
 **First attempt:** It saved a veto as it saves a switch, so a full disk spoilt the whole note, and a restart then served nothing. `AdmissionStoriesTest.onARetiredVersionARestartMendsRot…` caught that.
 
-**Test:** `RestartStoriesTest.aVetoOutlastsRestarts…`, which fails without the fix. The three tests after it show what is not refused, and `ServedNoteTest` reads the earlier formats. The finder's script holds.
+**Test:** `RestartStoriesTest.aVetoOutlastsRestarts…`, which fails without the fix. The four tests after it show what is not refused, and `ServedNoteTest` reads the earlier formats. The finder's script holds.
+`AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersion…` was wrong: the rows change between its two turns, so it could pick one key twice and rot nothing. It now picks two.
 
 **Cost:** `served` is format 3. A restart no longer takes back a wrong veto: that needs an empty folder or another publish.
 A host that has served nothing of that log notes nothing and is asked again, as a new host would be. So is one whose disk did not take the note. The reason is not saved, as it may quote rows.

@@ -117,10 +117,13 @@ class AdmissionStoriesTest {
     sim.runFor(ofSeconds(30));
     assertThat(fleet.catalog().version(kept).map(Catalog.Version::snapshot)).isEmpty();
 
+    var rotted = new TreeSet<String>(); // The reader rots no key twice.
     for (int repairs = 1; repairs <= 2; repairs++) {
       var rows = fleet.truth().rows(kept);
       var keys = rows.keySet().stream().filter(key -> rows.get(key).size() > 1).toList();
-      host().reader().rot(keys.get(keys.size() - repairs)); // It rots no key twice.
+      String key = keys.stream().filter(each -> !rotted.contains(each)).toList().getLast();
+      rotted.add(key);
+      host().reader().rot(key);
       until(() -> host().health().state() == DIVERGED);
       until(() -> host().health().state() == LIVE);
       assertThat(host().subscription().replica().counts().repairs()).isEqualTo(repairs);

@@ -342,6 +342,26 @@ class RestartStoriesTest {
   }
 
   @Test
+  void aFullDiskThatMissesAVetoStillKnowsWhatWasServed() {
+    canary.observer = objecting();
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+    canary.host.disk().full(true);
+    fleet.isolate(List.of(canary));
+    fleet.refresh(0.1);
+    sim.runUntil(() -> fleet.catalog().live() == 2, ofSeconds(60));
+    fleet.healNetwork();
+    sim.runUntil(() -> canary.health().rejected() == 2, ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+    canary.host.kill();
+    canary.host.disk().full(false);
+    canary.start();
+    sim.runUntil(this::ready, ofSeconds(60));
+    assertThat(canary.health().version()).isOne();
+  }
+
+  @Test
   void anEmptyFolderTakesAVetoBack() {
     vetoTheLiveVersionAndRelent();
     canary.wipe();

@@ -83,6 +83,15 @@ class LostPartsTest {
     assertThat(publish(first).err()).contains("a part is missing");
   }
 
+  @Test
+  void namesThatAreNoTextDoNotDisturbAFileBesideThem() throws IOException, InterruptedException {
+    Path file = part("t.jsonl", false);
+    var touch =
+        new ProcessBuilder("bash", "-c", "touch $'\\xfe' $'\\xff'").directory(table.toFile());
+    assertThat(touch.start().waitFor()).isZero();
+    assertThat(publish(file).code()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aGapAmongTheFilesOfOneTaskNeedsNoChecksum(int lost) throws IOException {

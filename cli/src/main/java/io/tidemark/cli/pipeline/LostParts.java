@@ -47,8 +47,9 @@ final class LostParts {
 
   /** Hadoop writes a checksum beside each part, which outlasts a part that is lost. */
   private static void checkSums(Path folder, Set<String> runs) {
-    var names = Set.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
-    for (String name : new TreeSet<>(names)) {
+    var names =
+        new TreeSet<>(List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0])));
+    for (String name : names) {
       Matcher sum = CHECKSUM.matcher(name);
       if (sum.matches() && !names.contains(sum.group(1)) && runs.contains(run(sum.group(1)))) {
         throw NumberedParts.missing(folder, "has the checksum %s without its part".formatted(name));

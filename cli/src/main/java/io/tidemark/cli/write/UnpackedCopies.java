@@ -76,7 +76,7 @@ final class UnpackedCopies {
    * packed one has the number before.
    */
   private static boolean isStray(FeedFile plain, List<FeedFile> rotated) {
-    if (plain.isPacked() || !plain.rank().matches("[1-9]\\d{0,2}")) {
+    if (plain.isPacked() || !plain.rank().matches("[1-9]\\d{0,2}") || Order.mayWrap(rotated)) {
       return false;
     }
     String number = String.valueOf(Integer.parseInt(plain.rank()) - 1);

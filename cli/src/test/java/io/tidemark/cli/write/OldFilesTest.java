@@ -261,6 +261,27 @@ class OldFilesTest extends FeedStory {
   }
 
   @Test
+  void anHourBesideItsNamesakeOfYesterdayIsNoCopy() throws IOException {
+    for (int hour = 8; hour < 40; hour++) {
+      append(feed, "a" + hour, "b" + hour);
+      if (hour < 38) {
+        follow();
+      }
+      Path plain = rename(rotated("%02d".formatted(hour % 24)));
+      if (hour < 38) {
+        followFor(3);
+      } else {
+        stop();
+      }
+      if (hour < 39) {
+        pack(plain);
+      }
+    }
+    append(feed, "last");
+    assertAllSavedOnce();
+  }
+
+  @Test
   void aPausedFollowerAsksAboutAFileThatMadeWayToo() throws IOException {
     append(feed, "a", "b");
     followFor(3);

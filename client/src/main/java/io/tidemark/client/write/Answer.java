@@ -22,6 +22,9 @@ import java.util.function.Supplier;
  * that would show a failure: a stage such as {@code thenAccept} only passes that on.
  */
 final class Answer<T> extends CompletableFuture<T> {
+  /** Many writes may be folded into one chain, and each that fails would search all of it. */
+  private static final int STAGES_SEARCHED = 256;
+
   private final UnheardFailures unheard;
 
   /** Those whose failure this would pass on. Whoever hears this hears them. */
@@ -48,10 +51,12 @@ final class Answer<T> extends CompletableFuture<T> {
   /** A dependent that is no stage is a waiting thread, or comes from allOf or the like. */
   private boolean isAwaited() {
     var left = new ArrayDeque<Answer<?>>(List.of(this));
-    for (Answer<?> next; (next = left.poll()) != null; left.addAll(next.stages)) {
+    for (int seen = 0; seen < STAGES_SEARCHED && !left.isEmpty(); seen++) {
+      Answer<?> next = left.remove();
       if (next.getNumberOfDependents() > next.stages.size()) {
         return true;
       }
+      left.addAll(next.stages);
     }
     return false;
   }

@@ -219,6 +219,26 @@ class PipelineModelTest {
   }
 
   @Test
+  void manyFailuresThatAreFoldedIntoOneStageAreReportedInTime() {
+    var unheard = new UnheardFailures();
+    var writes = IntStream.range(0, 100_000).mapToObj(_ -> new Answer<Integer>(unheard)).toList();
+    CompletableFuture<Integer> all = new Answer<>(unheard);
+    for (var write : writes) {
+      all = all.thenCombine(write, Integer::sum);
+    }
+    var failure = new IllegalStateException("no origin");
+    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    for (var write : writes) {
+      write.willFail(failure);
+      assertThat(deadline - System.nanoTime()).isPositive();
+    }
+    assertThatThrownBy(unheard::throwIfAny).hasMessageStartingWith("100000 writes failed");
+
+    var _ = all.handle((_, _) -> 0);
+    unheard.throwIfAny();
+  }
+
+  @Test
   @ExpectedToFail("allOf reads a finished future's private field, and calls none of its methods")
   void allOfCountsAsWaitingForAWriteThatHadAlreadyFailed() {
     var pipeline = new Pipeline(new UnreliableOrigins(1, Set.of()), 1 << 20, TIMEOUT);

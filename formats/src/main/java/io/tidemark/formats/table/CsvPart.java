@@ -1,5 +1,6 @@
 package io.tidemark.formats.table;
 
+import static de.siegmar.fastcsv.reader.FieldMismatchStrategy.IGNORE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -116,7 +117,7 @@ final class CsvPart implements Part {
     String text = text(block);
     long line = block.firstLine();
     // Counts of fields are checked against the header, which is in another block.
-    var reader = CsvReader.builder().allowExtraFields(true).allowMissingFields(true);
+    var reader = CsvReader.builder().extraFieldStrategy(IGNORE).missingFieldStrategy(IGNORE);
     try (CsvReader<CsvRecord> records = reader.ofCsvRecord(text)) {
       for (CsvRecord record : records) {
         line = block.firstLine() + record.getStartingLineNumber() - 1;

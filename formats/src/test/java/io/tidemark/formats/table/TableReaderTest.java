@@ -16,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -96,6 +97,32 @@ class TableReaderTest {
     assertThat(read(file))
         .isEqualTo(Map.of("007", Map.of("a", "x,\"y\"\r\nz"), "u2", Map.of("a", " 5\" ")));
     assertThat(places).isEqualTo(Map.of("007", 2L, "u2", 6L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r", "\n\n"})
+  void everyShortCellOfMarksComesBackInEveryColumn(String end) throws IOException {
+    var cells = new ArrayList<>(List.of(""));
+    for (int i = 0; cells.get(i).length() < 4; i++) {
+      for (String mark : List.of("a", ",", "\"", "\r", "\n")) {
+        cells.add(cells.get(i) + mark);
+      }
+    }
+    var text = new StringBuilder("first,key,last" + end);
+    var rows = new HashMap<String, Map<String, String>>();
+    for (String cell : cells.subList(1, cells.size())) {
+      String quoted = '"' + cell.replace("\"", "\"\"") + '"';
+      String key = "u" + rows.size();
+      text.append(String.join(",", quoted, key, quoted)).append(end);
+      rows.put(key, Map.of("first", cell, "last", cell));
+    }
+    assertThat(read(write("t.csv", text.toString()))).isEqualTo(rows);
+  }
+
+  @Test
+  void aLastRowThatEndsInAQuotedReturnIsKept() throws IOException {
+    assertThat(read(write("t.csv", "key,city\nu1,Rome\nu2,\"Oslo\r\"\n")))
+        .isEqualTo(Map.of("u1", Map.of("city", "Rome"), "u2", Map.of("city", "Oslo\r")));
   }
 
   @Test

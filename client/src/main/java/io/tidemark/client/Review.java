@@ -12,7 +12,7 @@ import java.util.Optional;
  * <p>It runs on a thread of its own while any old version is served. Throwing or returning null is
  * a veto. So is taking longer than a minute, after which the thread is interrupted. One that runs
  * out of memory has said nothing, and is asked again, until it has done so for a minute and at
- * least three times.
+ * least three times. A veto outlasts a restart, except one for lack of time or memory.
  */
 @FunctionalInterface
 public interface Review {

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.replica.NoVerdictException;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +26,25 @@ final class ReviewThreads implements AutoCloseable {
 
   private final Review review;
   private final Clock clock;
+  private final Duration limit;
   private final HeapShortage shortage;
   private final Set<Thread> running = ConcurrentHashMap.newKeySet();
 
   ReviewThreads(Review review, Clock clock) {
+    this(review, clock, LIMIT);
+  }
+
+  ReviewThreads(Review review, Clock clock, Duration limit) {
+    this.limit = limit;
     this.review = review;
     this.clock = clock;
     this.shortage = new HeapShortage(clock);
   }
 
   /**
-   * Completes within the limit, and a review that overruns is interrupted. Fails only if the heap
-   * has lately run out, or the view was taken from a review that then objected. Neither says
-   * anything about the version.
+   * Completes within the limit, and a review that overruns is interrupted. Fails only if it
+   * overran, the heap has lately run out, or the view was taken from a review that then objected.
+   * None of those says anything about the version.
    */
   CompletableFuture<Optional<String>> verdict(TableView staged) {
     var verdict = new CompletableFuture<Optional<String>>();
@@ -48,8 +56,12 @@ final class ReviewThreads implements AutoCloseable {
     running.add(thread);
     thread.start();
     return verdict
-        .completeOnTimeout(
-            Optional.of("the review took over a minute"), LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(error ->
+            CompletableFuture.failedFuture(
+                error instanceof TimeoutException
+                    ? new NoVerdictException("the review took over a minute")
+                    : error))
         .whenComplete((_, _) -> {
           running.remove(thread);
           thread.interrupt();
@@ -77,7 +89,8 @@ final class ReviewThreads implements AutoCloseable {
         return Optional.of("the review failed: " + describe(e));
       }
       if (shortage.lastsAfterFailing(version)) {
-        return Optional.of("the review kept running out of memory: " + describe(e));
+        throw new NoVerdictException(
+            shorten("the review kept running out of memory: " + describe(e)));
       }
       throw new IllegalStateException("the host ran out of memory during its review");
     }

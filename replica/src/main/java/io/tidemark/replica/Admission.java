@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one test of every step: may this host serve this version? Routes are chosen by it, and it is
- * asked again at the switch. Vetoes of the served history outlast a restart.
+ * asked again at the switch. Vetoes that a review gave in the served history outlast a restart.
  */
 final class Admission {
   private final ReplicaParts parts;
@@ -18,6 +18,7 @@ final class Admission {
   /** The versions of the offered history that the host has refused, with its reasons. */
   private final NavigableMap<Long, String> vetoes = new TreeMap<>();
 
+  private VersionWatch newestVetoed = new VersionWatch();
   private @Nullable Target target;
   private @Nullable UUID logId;
   private boolean foreign;
@@ -33,6 +34,7 @@ final class Admission {
     boolean nowForeign = parts.served().foreign();
     if (!catalog.logId().equals(logId) || (nowForeign && !foreign)) {
       vetoes.clear();
+      newestVetoed = new VersionWatch();
     }
     if (!nowForeign) {
       for (long version : lastServed.vetoes(catalog.logId())) {
@@ -43,6 +45,21 @@ final class Admission {
     foreign = nowForeign;
     target = newTarget;
     serving = nowServing;
+    forgetLostVetoes(catalog);
+  }
+
+  /** Origins that have lost a version will give its number to another build. */
+  private void forgetLostVetoes(Catalog catalog) {
+    if (vetoes.isEmpty()) {
+      return;
+    }
+    newestVetoed.note(vetoes.lastKey(), catalog, parts.recentTick());
+    if (newestVetoed.isLost()) {
+      long listed = catalog.versions().stream().mapToLong(Catalog.Version::number).max().orElse(0);
+      vetoes.tailMap(listed, false).clear();
+      lastServed.forgetVetoesAfter(catalog.logId(), listed);
+      newestVetoed = new VersionWatch();
+    }
   }
 
   /** Whether the host has been let in, so that it would read what is switched to at once. */
@@ -64,9 +81,9 @@ final class Admission {
             && target.opens(catalog, version));
   }
 
-  void veto(long version, String reason) {
-    vetoes.put(version, reason);
-    if (logId != null && !foreign) {
+  void veto(long version, Staging.Vetoed veto) {
+    vetoes.put(version, veto.reason());
+    if (veto.answered() && logId != null && !foreign) {
       lastServed.veto(logId, version);
     }
   }

@@ -46,6 +46,9 @@ interface LastServed {
   /** Notes that the host has refused a version of this log, if it has served another of it. */
   default void veto(UUID logId, long version) {}
 
+  /** The origins have lost the later versions of this log. */
+  default void forgetVetoesAfter(UUID logId, long version) {}
+
   /** The versions of this log that it has refused since the last that it served. */
   default List<Long> vetoes(UUID logId) {
     return List.of();

@@ -34,7 +34,8 @@ public interface Observer {
 
   /**
    * Completes with a reason not to switch to the staged version, or with none. Fails if the version
-   * could not be judged, and is then asked again later.
+   * could not be judged, and is then asked again later, unless the failure is a {@link
+   * NoVerdictException}.
    */
   default CompletableFuture<Optional<String>> review(TableView staged) {
     return CompletableFuture.completedFuture(Optional.empty());

@@ -234,7 +234,7 @@ final class Planner {
     reconsider();
     outcomes.note(step, end);
     if (end instanceof Staging.Vetoed veto) {
-      admission.veto(step.version(), veto.reason());
+      admission.veto(step.version(), veto);
     } else if (end instanceof Staging.Switched switched) {
       routedBy = null;
       parts.integrity().replaced(step.shards(), switched.verifiedPosition());

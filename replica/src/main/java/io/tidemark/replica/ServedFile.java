@@ -171,6 +171,13 @@ final class ServedFile implements LastServed {
   }
 
   @Override
+  public void forgetVetoesAfter(UUID logId, long version) {
+    if (note != null && note.logId().equals(logId)) {
+      change(note.vetoingNoneAfter(version));
+    }
+  }
+
+  @Override
   public List<Long> vetoes(UUID logId) {
     return noteOf(logId).vetoes();
   }

@@ -79,6 +79,11 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
     return new ServedNote(logId, version, oldestSound, steps, all);
   }
 
+  ServedNote vetoingNoneAfter(long last) {
+    List<Long> left = vetoes.stream().filter(vetoed -> vetoed <= last).toList();
+    return new ServedNote(logId, version, oldestSound, steps, left);
+  }
+
   /** Whether the two differ at most in their vetoes. */
   boolean servesAs(ServedNote other) {
     return other.equals(new ServedNote(logId, version, oldestSound, steps, other.vetoes));

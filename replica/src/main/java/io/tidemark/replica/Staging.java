@@ -18,6 +18,7 @@ import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -50,7 +51,8 @@ final class Staging {
   /** The served rows that it builds on have rotted, and must be repaired first. */
   record Rotten() implements End {}
 
-  record Vetoed(String reason) implements End {}
+  /** {@code answered} is false if the review never came to a verdict. */
+  record Vetoed(String reason, boolean answered) implements End {}
 
   /** The rows do not fit under the memory cap: by a try, or by the manifest's estimate. */
   record Cramped(String reason, boolean tried) implements End {}
@@ -128,7 +130,8 @@ final class Staging {
     if (table.loaded() && !sameHistory) {
       parts.feed().setFormerLogAside();
     }
-    var how = step.kind() == Step.Kind.CHECKPOINT ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
+    boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
+    var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
     room = new Room(parts, step, download, wayBack, failedBeside);
     download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
@@ -492,10 +495,14 @@ final class Staging {
     }
     staged.keepViews(false);
     if (review.isCompletedExceptionally()) {
-      fail(review.exceptionNow());
+      if (review.exceptionNow() instanceof NoVerdictException e) {
+        end(new Vetoed(Objects.requireNonNull(e.getMessage()), false));
+      } else {
+        fail(review.exceptionNow());
+      }
       return false;
     }
-    review.resultNow().ifPresent(reason -> end(new Vetoed(reason)));
+    review.resultNow().ifPresent(reason -> end(new Vetoed(reason, true)));
     return review.resultNow().isEmpty();
   }
 

@@ -6,9 +6,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether the origins have lost the served version. A publish does not move the log's chain, so
- * that cannot tell. But within one history, a catalog always lists a version as high as any that
- * was served before.
+ * Whether the origins have lost a version that was open to this host. A publish does not move the
+ * log's chain, so that cannot tell. But within one history, a catalog always lists a version as
+ * high as any that was open before.
  */
 final class VersionWatch {
   /** How long ticks must go on beside such a catalog, since one from a disk may just be old. */

@@ -58,6 +58,11 @@ final class WayBack {
     return taken;
   }
 
+  /** Whether this step restores the table. No other node need have its chunks. */
+  boolean is(Step step) {
+    return due && step.equals(taken);
+  }
+
   void ended(Staging staging, Staging.End end) {
     if (end instanceof Staging.Switched || staging.step().equals(taken)) {
       due = false;

@@ -3,6 +3,10 @@ package io.tidemark.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Encoder;
+import io.tidemark.core.io.Disk;
+import io.tidemark.simkit.Simulation;
+import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -18,6 +22,36 @@ class ServedNoteTest {
     byte[] bytes = new Encoder().u8(format).uuid(LOG).varint(7).varint(third).varint(0).toBytes();
     assertThat(ServedNote.fromBytes(bytes))
         .isEqualTo(new ServedNote(LOG, 7, oldestSound, List.of(), List.of()));
+  }
+
+  /** A host of release 0.2.0 wrote this file after a delta to version 2, and a veto of 3. */
+  @Test
+  void aFileOfTheReleaseIsReadWhole() throws IOException {
+    String delta = "4e994fb3310369c4c118c823af311913279aa764496d6643f7a0430b203fc929";
+    byte[] written =
+        HexFormat.of()
+            .parseHex(
+                "01492861e30b12c064aeb60378733e6f2402030102" + delta + "0101100182cce3f5c77f22");
+    Disk disk = new Simulation(1).host("subscriber").disk();
+    try (Disk.File file = disk.open("served")) {
+      file.write(0, written, 0, written.length);
+    }
+
+    ServedNote note = ServedNote.fromBytes(disk.load("served"));
+    assertThat(note.logId()).hasToString("492861e3-0b12-c064-aeb6-0378733e6f24");
+    assertThat(note.version()).isEqualTo(2);
+    assertThat(note.oldestSound()).isEqualTo(2);
+    assertThat(note.vetoes()).as("that release promised to ask again").isEmpty();
+    assertThat(note.steps())
+        .singleElement()
+        .satisfies(step -> {
+          assertThat(step.kind()).isEqualTo(Step.Kind.DELTA);
+          assertThat(step.version()).isEqualTo(2);
+          assertThat(step.transfer().manifest()).hasToString(delta);
+          assertThat(step.transfer().base()).isOne();
+          assertThat(step.transfer().position()).isOne();
+        });
+    assertThat(ServedNote.fromBytes(note.toBytes())).isEqualTo(note);
   }
 
   @Test

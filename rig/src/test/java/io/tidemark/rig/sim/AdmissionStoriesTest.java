@@ -402,6 +402,36 @@ class AdmissionStoriesTest {
     endsOnItsOwnTable(2);
   }
 
+  @Test
+  void aDamagedWayBackKeepsNoHostFromTheNextGoodBuild() {
+    missAVersionThatFitsOnlyInPlace();
+    loseTheLog();
+    vetoOnARottenDisk();
+    sim.runFor(ofSeconds(30));
+    assertThat(ready()).as("its own table is gone").isFalse();
+
+    fleet.publish(blobs("third", 100));
+    until(() -> ready() && host().health().version() == 4 && host().health().state() == LIVE);
+  }
+
+  @Test
+  void aDamagedWayBackInARolloutIsMadeUpForByTheOrigins() {
+    fillTheCap();
+    fleet.isolate(fleet.subscribers().stream().filter(other -> !other.equals(host())).toList());
+    fleet.publish(blobs("other", 300));
+    vetoOnARottenDisk();
+    assertThat(fleet.catalog().live()).isEqualTo(2);
+    until(this::ready);
+    assertThat(switches).doesNotContain(3L);
+  }
+
+  private void vetoOnARottenDisk() {
+    bad.add(3L);
+    until(() -> !ready());
+    assertThat(host().host.disk().corrupt(path -> path.endsWith(".chunks"))).isPositive();
+    until(() -> reviewed.contains(3L));
+  }
+
   private void endsOnItsOwnTable(long version) {
     long position = host().health().position();
     until(() -> host().health().reason().contains("vetoed"));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Health;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.AppliedLog;
+import io.tidemark.replica.NoVerdictException;
 import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.TableView;
@@ -362,6 +363,19 @@ class RestartStoriesTest {
   }
 
   @Test
+  void aReviewThatCameToNoVerdictIsAskedAgainAfterARestart() {
+    vetoTheLiveVersionAndRelent(
+        new Observer() {
+          @Override
+          public CompletableFuture<Optional<String>> review(TableView staged) {
+            return CompletableFuture.failedFuture(new NoVerdictException("it took too long"));
+          }
+        });
+    canary.start();
+    sim.runUntil(() -> ready() && canary.health().version() == 2, ofSeconds(60));
+  }
+
+  @Test
   void anEmptyFolderTakesAVetoBack() {
     vetoTheLiveVersionAndRelent();
     canary.wipe();
@@ -403,9 +417,13 @@ class RestartStoriesTest {
     sim.runUntil(this::ready, ofSeconds(60));
   }
 
-  /** Leaves the host down, with version 1 on its disk and a review that accepts anything. */
   private void vetoTheLiveVersionAndRelent() {
-    canary.observer = objecting();
+    vetoTheLiveVersionAndRelent(objecting());
+  }
+
+  /** Leaves the host down, with version 1 on its disk and a review that accepts anything. */
+  private void vetoTheLiveVersionAndRelent(Observer refusing) {
+    canary.observer = refusing;
     canary.start();
     sim.runUntil(this::ready, ofSeconds(60));
     fleet.isolate(List.of(canary));

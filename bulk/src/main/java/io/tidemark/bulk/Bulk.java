@@ -107,6 +107,11 @@ public final class Bulk implements Chunks, AutoCloseable {
     return site.incomplete.containsKey(manifest);
   }
 
+  /** Reads back the file of a manifest that is held in memory, and mends it. Does not block. */
+  public void mendManifest(ChunkId manifest) {
+    onLoop(() -> swarms.mendManifest(manifest));
+  }
+
   /** What the disk is known to lack, by manifest. A disk that fails gives no word on that. */
   public Map<ChunkId, Lack> lacks() {
     return site.disk.works() ? Map.copyOf(site.incomplete) : Map.of();

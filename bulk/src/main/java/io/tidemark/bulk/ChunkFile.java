@@ -97,6 +97,18 @@ final class ChunkFile {
     }
   }
 
+  /** Writes the manifest again if its file is missing or damaged, and tells whether it was. */
+  boolean mendManifest(byte[] bytes) throws IOException {
+    synchronized (this) {
+      if (manifest() != null) {
+        return false;
+      }
+      hasManifest = false;
+    }
+    sync(bytes);
+    return true;
+  }
+
   /** Which of the manifest's chunks seem to be here. */
   synchronized BitSet holds(Manifest manifest) throws IOException {
     open();

@@ -211,6 +211,13 @@ final class Holdings {
     shelf.secure(Objects.requireNonNull(manifest), manifestBytes, chunks, this::lose, then);
   }
 
+  void mendManifest() {
+    if (manifest != null) {
+      shelf.mendManifest(
+          manifestBytes, () -> LOG.warn("The manifest {} was damaged on disk, and is mended", id));
+    }
+  }
+
   /** Looks at the disk again, as it has recovered or been written to. */
   void rescan() {
     shelf.scan(

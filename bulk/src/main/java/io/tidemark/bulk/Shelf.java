@@ -72,6 +72,17 @@ final class Shelf {
         _ -> then.accept(null));
   }
 
+  void mendManifest(byte[] bytes, Runnable ifDamaged) {
+    run(
+        _ -> file().mendManifest(bytes),
+        damaged -> {
+          if (damaged) {
+            ifDamaged.run();
+          }
+        },
+        _ -> {});
+  }
+
   /** Checks a chunk's hash, and stores it if the disk works. */
   void put(Manifest.Chunk chunk, byte[] bytes, Consumer<Outcome> then) {
     boolean write = site.disk.works();

@@ -110,6 +110,13 @@ final class Swarms {
     }
   }
 
+  void mendManifest(ChunkId manifest) {
+    Swarm swarm = swarms.get(manifest);
+    if (swarm != null) {
+      swarm.holdings.mendManifest();
+    }
+  }
+
   void close() {
     if (!site.isClosed()) {
       site.close();
@@ -178,9 +185,11 @@ final class Swarms {
     for (Swarm swarm : List.copyOf(swarms.values())) {
       boolean isKept = swarm.holdings.hasManifest() && (keepAll || kept.contains(swarm.id));
       boolean expired = site.now() - neededAt.getOrDefault(swarm.id, 0L) > LINGER_NANOS;
+      // An origin mends a manifest that it lacks, but only a swarm remembers that it does.
+      boolean stays = isKept || (site.self.role() == Role.ORIGIN && kept.contains(swarm.id));
       if (swarm.isNeeded() || (isKept && swarm.isActive())) {
         neededAt.put(swarm.id, site.now());
-      } else if (expired || (!isKept && !swarm.hasNeighbours())) {
+      } else if (expired || (!stays && !swarm.hasNeighbours())) {
         end(swarm);
       }
     }

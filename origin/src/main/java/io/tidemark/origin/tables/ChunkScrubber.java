@@ -2,6 +2,7 @@ package io.tidemark.origin.tables;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * @param intact the manifests that are whole here, as far as is known
  */
 public record ChunkScrubber(
-    Env env, Chunks chunks, Supplier<Control> control, Supplier<Set<ChunkId>> intact) {
+    Env env, Bulk chunks, Supplier<Control> control, Supplier<Set<ChunkId>> intact) {
   /** Between passes, and before the first, since a start reads everything back. */
   public static final Duration REST = Duration.ofSeconds(90);
 
@@ -53,6 +54,8 @@ public record ChunkScrubber(
   private CompletableFuture<?> check(ChunkId id) {
     var done = new CompletableFuture<Void>();
     if (intact.get().contains(id)) {
+      // A fetch reads the manifest's file only if it is not in memory.
+      chunks.mendManifest(id);
       Download none = chunks.fetch(id, Chunks.Fetch.LOCAL, _ -> false);
       none.manifest()
           .whenComplete((manifest, failure) -> {

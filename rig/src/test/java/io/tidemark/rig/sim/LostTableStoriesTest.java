@@ -3,6 +3,7 @@ package io.tidemark.rig.sim;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Chunks.Fetch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
@@ -234,9 +235,24 @@ class LostTableStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("reading the chunks back does not find it")
   void damageToTheLiveManifestIsMendedBeforeAllOriginsRestart() {
     damageWaitAndRestartAll(".manifest", 220);
+  }
+
+  @Test
+  void damageToAManifestThatStaysInUseIsMendedToo() {
+    start();
+    Transfer live = snapshot(1);
+    for (OriginHost host : fleet.origins()) {
+      var _ = origin(host).bulk().fetch(live.manifest(), Chunks.Fetch.LOCAL, _ -> false);
+    }
+    damage(live, ".manifest", fleet.origins());
+    sim.runFor(ofSeconds(100));
+    fleet.origins().forEach(host -> host.host.powerLoss());
+    fleet.origins().forEach(Member::start);
+
+    sim.runUntil(this::allServe, ofSeconds(40));
+    assertThat(snapshot(1)).isEqualTo(live);
   }
 
   private void damageWaitAndRestartAll(String file, int seconds) {

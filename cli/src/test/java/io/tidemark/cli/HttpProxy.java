@@ -92,7 +92,9 @@ final class HttpProxy implements AutoCloseable {
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
       if (old) {
         asked =
-            asked.replace("count=true", "x=y").replaceAll("/v1/(chain|following)", "/v1/unknown");
+            asked
+                .replace("count=true", "x=y")
+                .replaceAll("/v1/(chain|following|runs)", "/v1/unknown");
       }
       if (feedless) {
         asked = asked.replace("/v1/feeds", "/v1/unknown");

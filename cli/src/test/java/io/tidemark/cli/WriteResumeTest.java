@@ -77,7 +77,6 @@ class WriteResumeTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail("a standby is not told of runs, so it saves their copied lines again")
   void aRunThatWasCutOffIsNotSavedAgainAfterATakeover() throws Exception {
     append(feed, 3);
     try (var primary = new OneOrigin(dir, "{\"key\": \"k\", \"tags\": {}}\n");
@@ -89,7 +88,7 @@ class WriteResumeTest extends WriteStory {
       standby.run("follow", "--from", primary.url(), "--until-end");
       standby.run("sources", "retire", "tidemark.followed");
 
-      standby.run("write", feed);
+      assertThat(standby.run("write", feed).out()).contains("already saved");
       assertThat(standby.head()).isEqualTo(3);
     }
   }

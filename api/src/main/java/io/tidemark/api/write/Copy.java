@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     one that a write names
  * @param writes under their own sources and offsets. A negative gap says that the write is new
  *     although its offsets are not: a record was replayed, or the source had gone back
- * @param bookmarks those of followed files that the stretch moves. One that is {@link
- *     Bookmark#UNSURE} gets there only with a later stretch
+ * @param bookmarks those that the stretch moves. A followed file's that is {@link Bookmark#UNSURE}
+ *     gets there only with a later stretch
  * @param allowsDoubles whether to take it although such a file has gone on in both clusters
  * @param standings in place of all that were sent before; null if they have not changed
  * @param startsBy from a release that does not say which build started a source: the first of its
@@ -76,12 +76,14 @@ public record Copy(
     }
   }
 
-  /**
-   * A run's bookmark is not: the log hears of its end only with a later change, and the same input
-   * would meanwhile pass for a retry here.
-   */
-  public static boolean isCarried(Cursors.Bookmark bookmark) {
-    return bookmark.name().startsWith(Bookmark.OF_FILE) && !bookmark.note().isEmpty();
+  /** Whether it is a followed file's. The others are those of runs, and lists that lead to both. */
+  public static boolean isOfFile(Cursors.Bookmark bookmark) {
+    return bookmark.name().startsWith(Bookmark.OF_FILE);
+  }
+
+  /** Whether it is the place of a file that is being followed. */
+  public static boolean isPlace(Cursors.Bookmark bookmark) {
+    return isOfFile(bookmark) && !bookmark.note().isEmpty();
   }
 
   /** The other cluster's mark of a source, as this one keeps it. */

@@ -67,7 +67,7 @@ record Baseline(
       Cursors cursors = head.cursors();
 
       List<Cursors.Bookmark> bookmarks =
-          cursors.bookmarks().stream().filter(Copy::isCarried).toList();
+          cursors.bookmarks().stream().filter(Copy::isPlace).toList();
       return of(
           name, look.log(), version, place, cursors.sources(), bookmarks, cursors.sourceless());
     }

@@ -213,6 +213,7 @@ final class ClusterFollower {
       copier = new Copier(upstream, origins, courier, savedPlace(), options);
     }
     word.begin();
+    copier.runs().ask(log, taken.version() == 0);
     OptionalLong end = copier.bookmarks().ask(log);
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);

@@ -13,6 +13,7 @@ import io.tidemark.core.Write;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves the followed log here, piece by piece. For one thread. */
@@ -23,6 +24,7 @@ final class Copier {
   private final Courier courier;
   private final ClusterFollower.Options options;
   private final FileBookmarks bookmarks;
+  private final RunBookmarks runs;
   private final Reaches reaches;
 
   private List<Standing> standings = List.of();
@@ -46,6 +48,11 @@ final class Copier {
     this.place = place;
     this.options = options;
     bookmarks = new FileBookmarks(upstream);
+    runs = new RunBookmarks(upstream, new Upstream(origins));
+  }
+
+  RunBookmarks runs() {
+    return runs;
   }
 
   FileBookmarks bookmarks() {
@@ -96,6 +103,7 @@ final class Copier {
       standings = upstream.standings(look);
       startsBy = upstream.startsBy(look);
       if (bookmarks.areDue(position)
+          || runs.areDue(position)
           || !standings.equals(sent)
           || startsBy != sentStartsBy
           || reaches.areDue(look, position)) {
@@ -120,7 +128,9 @@ final class Copier {
             end.mark(),
             reaches.take(look, later, piece, through),
             writes,
-            bookmarks.take(piece, through),
+            Stream.concat(
+                    bookmarks.take(piece, through).stream(), runs.take(piece, through).stream())
+                .toList(),
             options.allowDoubles(),
             standings.equals(sent) ? null : standings,
             startsBy);

@@ -62,7 +62,7 @@ final class FileBookmarks {
   /** Takes all the bookmarks at a position that the copy has not passed. */
   void list(long position, List<Cursors.Bookmark> all) {
     listedAt = position;
-    listed = all.stream().filter(each -> Copy.isCarried(each) && isNews(each)).toList();
+    listed = all.stream().filter(each -> Copy.isPlace(each) && isNews(each)).toList();
   }
 
   private boolean isNews(Cursors.Bookmark bookmark) {
@@ -97,7 +97,7 @@ final class FileBookmarks {
     }
     var latest = new TreeMap<String, Cursors.Bookmark>();
     moved
-        .filter(Copy::isCarried)
+        .filter(Copy::isPlace)
         .forEach(each -> latest.merge(each.name(), each, (a, b) -> a.seq() > b.seq() ? a : b));
     sentBack.forEach(each -> latest.put(each.name(), each));
     sentBack = List.of();

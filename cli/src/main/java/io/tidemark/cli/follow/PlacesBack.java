@@ -38,7 +38,7 @@ record PlacesBack(Upstream upstream, Origins origins, boolean allowDoubles) {
     List<String> feeds =
         new Upstream(origins).feeds().stream().map(feed -> feed.path("name").asString()).toList();
     for (Cursors.Bookmark listed : head.cursors().bookmarks()) {
-      if (Copy.isCarried(listed)) {
+      if (Copy.isPlace(listed)) {
         Bookmark here = Bookmark.decode(FarBookmark.read(origins, listed.name()));
         String note = here.place();
         if (note != null && !here.restored()) {

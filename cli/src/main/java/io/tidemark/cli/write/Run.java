@@ -96,7 +96,7 @@ final class Run {
     survival.moved(from, former);
   }
 
-  private Bookmark first() throws IOException {
+  private Bookmark first() throws IOException, InterruptedException {
     String plain = own;
     Bookmark bookmark;
     do {
@@ -108,7 +108,7 @@ final class Run {
   }
 
   /** Null if another run has begun or moved meanwhile, so that the input must be judged again. */
-  private @Nullable Bookmark begin() throws IOException {
+  private @Nullable Bookmark begin() throws IOException, InterruptedException {
     Bookmark bookmark = marker.read();
     // A bookmark in which a resumed run has ended stays with that input, which may grow again.
     String plain = own;
@@ -119,13 +119,13 @@ final class Run {
     }
     String place = Progress.placeOf(bookmark);
     if (place != null) {
-      if (repeat == Repeat.AGAIN
-          && bookmark.restored()
-          && Progress.fromNote(place).line() >= input.lastLine()) {
-        throw new Failure(
-            "nothing was saved: the backup holds a run of the same input, and does not show whether that had finished. If this is its retry, run it with --resume alone. If it is meant anew, do that first, and then run it again");
+      boolean mayHaveFinished =
+          bookmark.restored() && Progress.fromNote(place).line() >= input.lastLine();
+      if (!mayHaveFinished || repeat == Repeat.RESUME || isRefusedAgain()) {
+        return bookmark;
       }
-      return bookmark;
+      settle(bookmark);
+      return null;
     } else if ((!Progress.isBlank(bookmark) || !own.equals(plain)) && isRefusedAgain()) {
       throw savedBefore();
     } else if (repeat == Repeat.RESUME && !input.hasIncrements()) {
@@ -158,6 +158,24 @@ final class Run {
       relatives.add(own);
     }
     return bookmark;
+  }
+
+  /**
+   * Another log has saved all of this input, which may be meant anew, and its end is not known
+   * here. A follower that still runs brings that soon. Returns once the bookmark has moved.
+   */
+  private void settle(Bookmark theirs) throws InterruptedException {
+    if (!awaitQuiet(theirs).equals(theirs)) {
+      return;
+    } else if (repeat == Repeat.AGAIN) {
+      throw new Failure(
+          "nothing was saved: the backup, or the cluster that this one followed, had a run of the same input, and did not show whether that had finished. If this is its retry, run it with --resume alone. If it is meant anew, do that first, and then run it again");
+    }
+    try {
+      marker.move(Bookmark.FINISHED, List.of()); // With no increment, it is safe to save again.
+    } catch (Marker.Moved meanwhile) {
+      // The input is judged again in any case.
+    }
   }
 
   private @Nullable Forerunner forerunner(List<Marker> rivals) throws IOException {
@@ -236,7 +254,7 @@ final class Run {
     return new Sender(
         (changes, _) -> survival.saved(marker.move(tally.progress().toNote(), changes)),
         input.fitsOneWrite(),
-        "; the same input, written again to this cluster, goes on from what was saved. A standby would save its copied lines twice");
+        "; the same input, written again, goes on from what was saved");
   }
 
   private void send(Sender sender, long done) throws IOException {

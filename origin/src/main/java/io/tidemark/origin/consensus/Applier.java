@@ -317,6 +317,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.cursors(fingerprints);
   }
 
+  synchronized Cursors bookmarks(boolean finishedToo) {
+    return ledger.bookmarks(finishedToo);
+  }
+
   @Nullable Seed seed() {
     return seed;
   }

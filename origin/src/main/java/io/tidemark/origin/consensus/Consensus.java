@@ -401,6 +401,11 @@ public final class Consensus {
     return applier.cursors(fingerprints);
   }
 
+  /** See {@link io.tidemark.origin.ledger.Ledger#bookmarks}. */
+  public Cursors bookmarks(boolean finishedToo) {
+    return applier.bookmarks(finishedToo);
+  }
+
   /** Null unless the log starts from a state of another. */
   public @Nullable Seed seed() {
     return applier.seed();

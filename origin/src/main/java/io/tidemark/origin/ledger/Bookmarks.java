@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
@@ -10,6 +11,7 @@ import io.tidemark.core.Encoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,10 +122,15 @@ final class Bookmarks {
     return unfinished.keySet().stream().sorted().map(this::cursor).toList();
   }
 
+  /** The finished ones too. */
+  List<Cursors.Bookmark> all() {
+    return Stream.concat(cursors().stream(), finished.keySet().stream().map(this::cursor)).toList();
+  }
+
   /** Refuses a copy that moves a file which has gone on here too, as it repeats those lines. */
   @Nullable Outcome settle(Claim.Copied claim) {
     for (Cursors.Bookmark cursor : claim.bookmarks()) {
-      if (!claim.allowsDoubles() && hasForked(cursor)) {
+      if (!claim.allowsDoubles() && Copy.isOfFile(cursor) && hasForked(cursor)) {
         return new Outcome.Refused(
             Outcome.Reason.FOLLOWED_TWICE,
             "`write --follow` has gone on with one file (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. This cluster's table shares lines with that log: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
@@ -141,11 +148,23 @@ final class Bookmarks {
         && !kept.copied.equals(Follows.of(Bookmark.lastSure(cursor.note())));
   }
 
-  /**
-   * Takes another log's, unless writes in this one have moved it further. After the way back from
-   * an upgrade the other log's numbers are the lower ones. Returns a name forgotten for it.
-   */
+  /** Takes another log's. Returns a name forgotten for it. */
   Optional<String> copy(Cursors.Bookmark cursor) {
+    if (Copy.isOfFile(cursor)) {
+      return copyPlace(cursor);
+    }
+    // Both clusters may run the same input, each on purpose. A run here keeps its own bookmark.
+    Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
+    return kept == null || (kept.last.fingerprint() == SEEDED && cursor.seq() > kept.last.seq())
+        ? seed(cursor)
+        : Optional.empty();
+  }
+
+  /**
+   * Takes a file's place, unless writes in this log have moved it further. After the way back from
+   * an upgrade the other log's numbers are the lower ones.
+   */
+  private Optional<String> copyPlace(Cursors.Bookmark cursor) {
     String name = cursor.name();
     Cursors.Bookmark own = cursor(name);
     Kept kept = unfinished.get(name);

@@ -462,6 +462,12 @@ public final class Ledger {
         .withRestarts(restarts.stated());
   }
 
+  /** The cursors at the head with nothing but bookmarks. */
+  public Cursors bookmarks(boolean finishedToo) {
+    return new Cursors(
+        head, List.of(), List.of(), finishedToo ? bookmarks.all() : bookmarks.cursors());
+  }
+
   /** Null unless the log starts from a state of another. */
   public @Nullable Seed seed() {
     return seed;

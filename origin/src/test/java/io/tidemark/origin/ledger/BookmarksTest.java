@@ -36,19 +36,19 @@ class BookmarksTest {
 
   @Test
   void aCopyOfTheOldPlaceInTheMiddleOfAHandoverIsNoFork() {
-    var old = new Cursors.Bookmark("feed", 1, "3");
+    var old = new Cursors.Bookmark("follow/f", 1, "3");
     bookmarks.copy(old);
-    move("feed", "5");
+    move("follow/f", "5");
     bookmarks.move(
-        new Claim.Marked("feed", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
+        new Claim.Marked("follow/f", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
         new Receipt(9, 0, List.of()));
     bookmarks.copy(old);
 
-    var handed = new Cursors.Bookmark("feed", 2, "5");
+    var handed = new Cursors.Bookmark("follow/f", 2, "5");
     assertThat(settleCopy(handed)).isNull();
     bookmarks.copy(handed);
-    move("feed", "6");
-    assertThat(settleCopy(new Cursors.Bookmark("feed", 3, "6")))
+    move("follow/f", "6");
+    assertThat(settleCopy(new Cursors.Bookmark("follow/f", 3, "6")))
         .isInstanceOf(Outcome.Refused.class);
   }
 

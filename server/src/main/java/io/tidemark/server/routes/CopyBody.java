@@ -42,8 +42,8 @@ final class CopyBody {
     for (Cursors.Bookmark bookmark : copy.bookmarks()) {
       WriteBody.checkedName("bookmark", bookmark.name());
       require(
-          Copy.isCarried(bookmark) && bookmark.note().length() <= Bookmark.NOTE_BYTES,
-          "has a bookmark that is no followed file's");
+          Copy.isPlace(bookmark) || !Copy.isOfFile(bookmark), "ends a followed file's bookmark");
+      require(bookmark.note().length() <= Bookmark.NOTE_BYTES, "has too long a note");
     }
     var size = new WriteSize();
     long count = 0;

@@ -43,6 +43,7 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
 
   public void register(HttpServer http) {
     http.get("/v1/cursors", Permission.PUBLISH, this::cursors);
+    http.get("/v1/runs", Permission.PUBLISH, this::runs);
     http.get("/v1/seed", Permission.OBSERVE, _ -> describe());
     http.post("/v1/seed", Permission.ADMIN, this::sow);
     http.post(
@@ -79,6 +80,13 @@ public record SeedRoutes(Consensus member, BuildSite site, boolean awaitsSeed) {
     }
     String chain = ExportRoutes.chainAt(cursors.position(), site);
     var answer = new LogCursors(logId, cursors, chain);
+    return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+  }
+
+  /** The cursors with nothing but the bookmarks, which a follower asks for often. */
+  private Response runs(Request request) {
+    UUID logId = sync();
+    var answer = new LogCursors(logId, member.bookmarks(request.queryFlag("finished")));
     return Response.streaming(Response.JSON, out -> Json.write(out, answer));
   }
 

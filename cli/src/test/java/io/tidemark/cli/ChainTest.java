@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
+import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a standby learns of the clusters before it. Each test begins with two at one build. */
@@ -100,21 +101,88 @@ class ChainTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy does not carry retirements",
-      withExceptions = AssertionError.class)
   void aSourceThatIsRetiredAtThePrimaryIsRetiredAtItsStandby() {
-    first.write(
-        """
-        {"source": "s", "after": -1, "through": 0, "changes": [{"offset": 0, "op": "delete", "key": "x"}]}
-        """);
+    feed(first, 0);
     level(second, first);
     ok(first.run("sources", "retire", "s"));
     level(second, first);
-    assertThat(second.call(Call.get("/v1/sources")).path("sources"))
-        .filteredOn(source -> source.path("name").asString().equals("s"))
-        .singleElement()
-        .matches(source -> source.path("retired").asBoolean(false), "is retired");
+    assertThat(isRetired(second)).isTrue();
+
+    feed(first, 1);
+    level(second, first);
+    assertThat(isRetired(second)).isFalse();
+  }
+
+  @Test
+  void soItIsDownAChainThatHadYetToCopyItsLastRecords() throws IOException {
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      level(third, second);
+      feed(first, 0);
+      ok(first.run("sources", "retire", "s"));
+      level(second, first);
+      level(third, second);
+      assertThat(isRetired(third)).isTrue();
+    }
+  }
+
+  @Test
+  void aSourceThatHasMovedToTheStandbyIsNotRetiredThere() {
+    feed(first, 0);
+    level(second, first);
+    try (var _ = new FollowerStandIn(second)) {
+      feed(second, 1);
+    }
+    ok(first.run("sources", "retire", "s"));
+    level(second, first);
+    assertThat(isRetired(second)).isFalse();
+  }
+
+  @Test
+  void norIsOneWhoseFeedHasMovedAndReadNothingYet() {
+    feed(first, 0);
+    level(second, first);
+    declare(second);
+    ok(first.run("sources", "retire", "s"));
+    level(second, first);
+    assertThat(isRetired(second)).isFalse();
+  }
+
+  @Test
+  void aRetiredSourceThatJoinsAFeedAgainIsHandedOver() {
+    feed(first, 0);
+    ok(first.run("sources", "retire", "s"));
+    level(second, first);
+    assertThat(isRetired(second)).isTrue();
+
+    declare(first);
+    level(second, first);
+    ok(second.run("sources", "retire", "tidemark.followed"));
+    assertThat(second.call(Call.get("/v1/feeds")).at("/feeds/0/name").asString("")).isEqualTo("f");
+  }
+
+  private static void feed(OneOrigin cluster, int offset) {
+    cluster.write(
+        """
+        {"source": "s", "after": %d, "through": %d, "changes": [{"offset": %d, "op": "delete", "key": "x"}]}
+        """
+            .formatted(offset - 1, offset, offset));
+  }
+
+  private static void declare(OneOrigin cluster) {
+    byte[] declared = Json.bytes(Json.object("feed", "f", "ends", Map.of("s", -1)));
+    cluster.call(Call.post("/v1/feeds/proof").json(declared));
+  }
+
+  private static boolean isRetired(OneOrigin cluster) {
+    return cluster
+        .call(Call.get("/v1/sources"))
+        .path("sources")
+        .valueStream()
+        .filter(source -> source.path("name").asString().equals("s"))
+        .findAny()
+        .orElseThrow()
+        .path("retired")
+        .asBoolean(false);
   }
 
   private static String row(String build) {

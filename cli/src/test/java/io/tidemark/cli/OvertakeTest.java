@@ -100,6 +100,22 @@ class OvertakeTest {
   }
 
   @Test
+  void aWriterThatBeganAfterTheStandbysBackupIsToldToSendAllAgain() throws IOException {
+    assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
+    Path backup = dir.resolve("backup");
+    assertThat(standby.run("backup", "--to", backup).code()).isZero();
+    standby.call(written(1, TAG));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      assertThat(restored.run("restore", "--from", backup).code()).isZero();
+      assertThatThrownBy(() -> restored.call(written(2, TAG)))
+          .hasMessageContaining("the table holds none of its writes: send them again from 1");
+      restored.call(written(1, TAG));
+      restored.call(written(2, TAG));
+      assertThat(restored.head()).isEqualTo(2);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       "a copy does not have its writer's number, and the writer must be free to start at 1")
   void andLearnsWhichOfItsWritesWereCopied() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param standings in place of all that were sent before; null if they have not changed
  * @param startsBy from a release that does not say which build started a source: the first of its
  *     versions that counts as holding what a source that is new here was started past. Otherwise 0
+ * @param retired the sources that were retired there, and have had no change past the stretch
  */
 public record Copy(
     UUID log,
@@ -36,7 +37,8 @@ public record Copy(
     List<Cursors.Bookmark> bookmarks,
     boolean allowsDoubles,
     @Nullable List<Standing> standings,
-    long startsBy) {
+    long startsBy,
+    List<String> retired) {
   public static final String SOURCE = "tidemark.followed";
 
   /** The id of the seed with which a cluster begins to follow another. */
@@ -99,6 +101,7 @@ public record Copy(
         .bool(allowsDoubles);
     return out.optional(standings, (all, to) -> to.list(all, Standing::encode))
         .varint(startsBy)
+        .list(retired, (name, to) -> to.string(name))
         .toBytes();
   }
 
@@ -116,6 +119,7 @@ public record Copy(
                 in.list(Cursors.Bookmark::decode),
                 in.bool(),
                 in.optional(each -> each.list(Standing::decode)),
-                in.varint()));
+                in.varint(),
+                in.list(Decoder::string)));
   }
 }

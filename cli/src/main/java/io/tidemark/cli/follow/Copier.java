@@ -133,7 +133,8 @@ final class Copier {
                 .toList(),
             options.allowDoubles(),
             standings.equals(sent) ? null : standings,
-            startsBy);
+            startsBy,
+            reaches.takeRetired(later, through));
     courier.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
         courier.nanos() + RETRY_LIMIT.toNanos(),

@@ -39,6 +39,9 @@ final class Reaches {
   /** The first look at each rewind that is not copied. A busy source may outrun all later ones. */
   private final Map<String, Upstream.Source> rewinds = new HashMap<>();
 
+  /** The sources whose retirement need not be told. */
+  private final Set<String> retired = new HashSet<>();
+
   private long contactNanos = System.nanoTime();
 
   /**
@@ -48,11 +51,34 @@ final class Reaches {
     this.upstream = upstream;
     own.forEach(source -> told.put(source.name(), source));
     known.addAll(told.keySet());
+    own.stream().filter(Upstream.Source::retired).forEach(source -> retired.add(source.name()));
   }
 
   /** Whether a copy through this position has anything to say, even if it has no changes. */
   boolean areDue(Upstream.Look look, long through) {
-    return isContactDue() || !news(look, through).isEmpty();
+    return isContactDue()
+        || !news(look, through).isEmpty()
+        || !retirements(look.sources(), through).isEmpty();
+  }
+
+  private List<String> retirements(List<Upstream.Source> sources, long through) {
+    return sources.stream()
+        .filter(source -> source.retired() && source.position() <= through)
+        .map(Upstream.Source::name)
+        .filter(name -> !retired.contains(name) && !name.equals(Copy.SOURCE))
+        .toList();
+  }
+
+  /**
+   * The sources that a copy through this position retires. Comes after {@link #take}.
+   *
+   * @param later the sources as of that position or a later one
+   */
+  List<String> takeRetired(List<Upstream.Source> later, long through) {
+    later.stream().filter(each -> !each.retired()).forEach(each -> retired.remove(each.name()));
+    List<String> names = retirements(later, through);
+    retired.addAll(names);
+    return names;
   }
 
   private boolean isContactDue() {
@@ -158,6 +184,7 @@ final class Reaches {
     }
     offsets.forEach((name, offset) -> reached.merge(name, offset, Math::max));
     known.addAll(offsets.keySet());
+    retired.removeAll(offsets.keySet()); // A reach makes a source count again.
     Map<String, String> identities = new HashMap<>();
     look.sources().forEach(source -> identities.put(source.name(), source.identity()));
     Map<String, String> marks = new HashMap<>();

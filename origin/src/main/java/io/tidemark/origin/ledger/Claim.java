@@ -100,8 +100,19 @@ public sealed interface Claim {
       List<Cursors.Bookmark> bookmarks,
       boolean allowsDoubles,
       @Nullable List<Standing> standings,
-      long startsBy)
+      long startsBy,
+      List<String> retired)
       implements Claim {
+    public Copied(
+        Offsets own,
+        List<Copy.Reach> sources,
+        List<Cursors.Bookmark> bookmarks,
+        boolean allowsDoubles,
+        @Nullable List<Standing> standings,
+        long startsBy) {
+      this(own, sources, bookmarks, allowsDoubles, standings, startsBy, List.of());
+    }
+
     public Copied(Offsets own, List<Copy.Reach> sources) {
       this(own, sources, List.of(), false, null, 0);
     }
@@ -141,6 +152,7 @@ public sealed interface Claim {
             .list(c.bookmarks, Cursors.Bookmark::encode)
             .bool(c.allowsDoubles);
         out.optional(c.standings, (all, to) -> to.list(all, Standing::encode)).varint(c.startsBy);
+        out.list(c.retired, (name, to) -> to.string(name));
       }
       case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
     }
@@ -177,7 +189,8 @@ public sealed interface Claim {
             in.list(Cursors.Bookmark::decode),
             in.bool(),
             in.optional(each -> each.list(Standing::decode)),
-            in.varint());
+            in.varint(),
+            in.list(Decoder::string));
       }
       default -> throw new MalformedException("unknown kind of claim");
     };

@@ -34,6 +34,38 @@ final class Handover {
     return changed;
   }
 
+  /**
+   * Retires sources as the followed cluster has. One that is in a feed, or has been read here,
+   * stays: its connector may have moved, and staleness must go on covering it.
+   */
+  void retire(List<String> names, Sources sources, Feeds feeds, Consumer<String> moved) {
+    for (String name : names) {
+      if (sources.has(name)
+          && !hasFeed(name)
+          && feeds.feedOf(name).isEmpty()
+          && !sources.isMarked(name)
+          && !sources.coverage(name).mayHaveReadFrom(0)) {
+        sources.retire(name);
+        moved.accept(name);
+      }
+    }
+  }
+
+  /** A retired source that joins a feed there counts again, or a takeover would drop that feed. */
+  void revive(List<Standing> latest, Sources sources, Consumer<String> moved) {
+    for (Standing there : latest) {
+      String name = there.source();
+      if (!there.feed().isEmpty() && !hasFeed(name) && sources.isRetired(name)) {
+        sources.revive(name);
+        moved.accept(name);
+      }
+    }
+  }
+
+  private boolean hasFeed(String name) {
+    return !standings.getOrDefault(name, Standing.none(name)).feed().isEmpty();
+  }
+
   /** The sources whose cursors depend on the newest version here. */
   List<String> startedByBuilds() {
     return standings.values().stream()

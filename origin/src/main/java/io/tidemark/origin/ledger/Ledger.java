@@ -255,8 +255,10 @@ public final class Ledger {
         copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(herald::forgot));
         List<Standing> standings = copied.standings();
         if (standings != null) {
+          handover.revive(standings, sources, herald::described);
           handover.replace(standings).forEach(herald::stands);
         }
+        handover.retire(copied.retired(), sources, feeds, herald::described);
       }
       case Claim.Resolve resolve -> new Replays(sources).resolve(resolve, parts, head);
     }

@@ -51,6 +51,10 @@ public record Source(
     return with(true, timeline, kept);
   }
 
+  Source revive() {
+    return with(false, timeline, kept);
+  }
+
   Source keeping(List<SetAside.Kept> records) {
     return with(retired, timeline, records);
   }

@@ -420,6 +420,10 @@ final class Sources {
     return byName.computeIfPresent(name, (_, source) -> source.retire()) != null;
   }
 
+  void revive(String name) {
+    byName.computeIfPresent(name, (_, source) -> source.revive());
+  }
+
   /** The cursor of a source that exists, to go with this build's table. */
   Cursors.Source cursor(String name, String feed, boolean whole, LongSupplier build) {
     Source source = Objects.requireNonNull(byName.get(name));

@@ -118,7 +118,7 @@ final class Writers {
     if (copied && claim.seq() > 1) {
       return new Outcome.Refused(
           Reason.WRITER_NOT_COPIED,
-          "this cluster has no write of that name, but its table was copied by `follow`, and may hold what that writer saved elsewhere. Do not send those again: give the next new write the number 1");
+          "this cluster has no write of that name, so its next number is 1. If the writer has only written to this cluster, or to the one whose backup it was restored from, the table holds none of its writes: send them again from 1. If it wrote to a cluster that was copied by `follow`, the table may hold those: do not send them again, and give the next new write the number 1");
     }
     return new WriterHistory(KEPT, 0).settle(claim);
   }

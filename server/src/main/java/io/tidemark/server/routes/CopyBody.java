@@ -45,6 +45,9 @@ final class CopyBody {
           Copy.isPlace(bookmark) || !Copy.isOfFile(bookmark), "ends a followed file's bookmark");
       require(bookmark.note().length() <= Bookmark.NOTE_BYTES, "has too long a note");
     }
+    for (String source : copy.retired()) {
+      require(!WriteBody.checkedName("source", source).equals(Copy.SOURCE), "retires the follower");
+    }
     var size = new WriteSize();
     long count = 0;
     for (Write write : copy.writes()) {
@@ -67,7 +70,8 @@ final class CopyBody {
             copy.bookmarks(),
             copy.allowsDoubles(),
             copy.standings(),
-            copy.startsBy()),
+            copy.startsBy(),
+            copy.retired()),
         copy.writes(),
         false,
         List.of());

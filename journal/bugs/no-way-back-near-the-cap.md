@@ -18,4 +18,4 @@ After a veto or an overflow it loads that checkpoint first, up to the whole cap.
 
 **Cost:** A veto or an overflow means two loads without reads. A host with no checkpoint first writes one, at about 40 s for each GB.
 While its disk is full or broken, such a host stays stale and says so, where one with a review used to risk its table.
-The way back has no slack, so a row in pages or a new name can take it a few kilobytes past the cap.
+The way back has [no slack](full-checkpoint-did-not-fit-again.md), so a row in pages or a new name can take it a few kilobytes past the cap.

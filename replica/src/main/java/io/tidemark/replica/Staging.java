@@ -244,7 +244,10 @@ final class Staging {
       } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
         return false;
       }
-      stage = table.stage(to.version(), to.position());
+      stage =
+          step.kind() == Step.Kind.CHECKPOINT
+              ? table.stageCheckpoint(to.version(), to.position())
+              : table.stage(to.version(), to.position());
     }
     Stage staged = stage;
     if (!loaded) {

@@ -111,7 +111,8 @@ final class Engine {
 
   private long stageLimit() {
     if (stageRestores) {
-      return capBytes;
+      // Loaded rows lie a little differently from those that changes made.
+      return capBytes + Math.min(SLACK_BYTES, Long.MAX_VALUE - capBytes);
     }
     return capBytes - (stageLeavesRoom ? capBytes / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }

@@ -293,6 +293,13 @@ public final class Table implements AutoCloseable {
     return stage;
   }
 
+  /** The same, for rows that an earlier process held, and which may have filled the cap. */
+  public Stage stageCheckpoint(long stagedVersion, long stagedPosition) {
+    Stage started = stage(stagedVersion, stagedPosition);
+    engine.stageRestores = true;
+    return started;
+  }
+
   /** Captures the served state, to be read at leisure on other threads. */
   public Scan scan() {
     return scan(published, totals);

@@ -1,0 +1,65 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Fixtures.apply;
+import static io.tidemark.store.Fixtures.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Digest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that changes have grown to the very cap are loaded again under the same cap. */
+class RestoreAtTheCapTest {
+  private static final TableSettings SETTINGS = Fixtures.SETTINGS.withMemoryCapBytes(20_000_000);
+  private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 300, 1000, 2000, 9000, 60_000})
+  void byTheNextProcess(int rowBytes) {
+    try (Table full = filled(rowBytes);
+        var next = new Table(SETTINGS, clock)) {
+      load(next.stageCheckpoint(full.version(), full.position()), rowsOf(full));
+      assertThat(next.digest()).isEqualTo(full.digest());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 300, 1000, 2000, 9000, 60_000})
+  void afterTheyWereDropped(int rowBytes) {
+    try (Table table = filled(rowBytes)) {
+      Digest digest = table.digest();
+      RowChunk rows = rowsOf(table);
+      var nothing = new RowChunk(0, Shards.COUNT, new byte[0]);
+      load(table.stage(table.version(), table.position()), nothing);
+      Fixtures.settle(table);
+      load(table.stage(table.version(), table.position()), rows);
+      assertThat(table.digest()).isEqualTo(digest);
+    }
+  }
+
+  private Table filled(int rowBytes) {
+    Table table = Fixtures.emptyTable(SETTINGS, clock);
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10_000_000; i++) {
+                apply(table, put("user-" + i, rowBytes));
+              }
+            })
+        .isInstanceOf(TableFullException.class);
+    return table;
+  }
+
+  private static RowChunk rowsOf(Table table) {
+    try (Scan scan = table.scan()) {
+      return scan.read(0, Shards.COUNT);
+    }
+  }
+
+  private static void load(Stage stage, RowChunk rows) {
+    stage.replace(rows);
+    stage.switchOver();
+  }
+}

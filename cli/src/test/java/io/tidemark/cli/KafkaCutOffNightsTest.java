@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,12 +26,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connector that still reaches its group, but not the origins or one of the brokers. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class KafkaCutOffNightsTest {
   private static final String TOPIC = "tags";
   private static final String GROUP = "tidemark-tags";
+
+  /** In milliseconds, and longer than any test waits. */
+  private static final String LONG_SESSION = "300000";
 
   private final List<Process> connectors = new ArrayList<>();
   private final List<Gate> toBrokers = new ArrayList<>();
@@ -57,7 +63,13 @@ class KafkaCutOffNightsTest {
               "listener.security.protocol.map",
                   "EXTERNAL:PLAINTEXT,GATED:PLAINTEXT,CONTROLLER:PLAINTEXT"));
     }
-    kafka = Launcher.kafka(2, Map.of(), settings);
+    var sessions =
+        Map.of(
+            "group.consumer.session.timeout.ms",
+            LONG_SESSION,
+            "group.consumer.max.session.timeout.ms",
+            LONG_SESSION);
+    kafka = Launcher.kafka(2, sessions, settings);
     kafka
         .brokers()
         .forEach((id, broker) -> {
@@ -118,6 +130,34 @@ class KafkaCutOffNightsTest {
     sendAndAwait(3, 0, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "session.timeout.ms=" + LONG_SESSION,
+        "group.protocol=consumer\ngroup.remote.assignor=range"
+      })
+  void staticMembersThatAllLoseABrokerGoOnWithTheOthersPartitions(String settings)
+      throws Exception {
+    for (String name : List.of("first", "second")) {
+      Path config = Files.writeString(dir.resolve(name), settings + "\ngroup.instance.id=" + name);
+      connect(origin.url(), gatedBroker, "--config", config.toString());
+    }
+    awaitReaders(2);
+    sendAndAwait(1, 0, 1, 2, 3);
+
+    toBrokers.get(1).shut();
+    patiently().until(() -> hasLeft(0) || hasLeft(1));
+    sendAndAwait(2, 1, 3);
+
+    toBrokers.get(1).open();
+    awaitReaders(2);
+    sendAndAwait(2, 0, 2);
+  }
+
+  private boolean hasLeft(int connector) throws IOException {
+    return Files.readString(dir.resolve(connector + ".log")).contains("-> out of the group");
+  }
+
   /** The first connector goes through the gates. Each gets a partition of each broker. */
   private void shareTheTopic() throws IOException {
     connect(toOrigin.before(origin.url()), gatedBroker);
@@ -126,9 +166,12 @@ class KafkaCutOffNightsTest {
     sendAndAwait(1, 0, 1, 2, 3);
   }
 
-  private void connect(String origins, String brokers) throws IOException {
+  private void connect(String origins, String brokers, String... more) throws IOException {
     var arguments =
-        List.of("ingest", "kafka", "--origin", origins, "--topic", TOPIC, "--brokers", brokers);
+        new ArrayList<>(
+            List.of(
+                "ingest", "kafka", "--origin", origins, "--topic", TOPIC, "--brokers", brokers));
+    arguments.addAll(List.of(more));
     connectors.add(Launcher.launch(arguments, dir.resolve(connectors.size() + ".log")));
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CloseOptions.GroupMembershipOperation;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -83,6 +84,7 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private final Every goalDue = new Every(Outage.RETRY);
   private final Every contactDue = new Every(CONTACT);
   private List<Integer> offline = List.of();
+  private GroupMembershipOperation onClose = GroupMembershipOperation.DEFAULT;
   private int partitionsSeen;
   private boolean joined;
   private boolean inTrouble;
@@ -107,8 +109,7 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       if (outdated.getAsBoolean()) {
         return End.STALE;
       } else if (isolation.shouldLeave()) {
-        groupOffsets.finish();
-        return End.CUT_OFF;
+        return cutOff();
       }
       try {
         step();
@@ -120,8 +121,7 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       } catch (UnavailableException e) {
         // The call has outlasted an election. A member that stayed would hold up every rebalance.
         LOG.warn("Retrying -> out of the group: {}", e.getMessage());
-        groupOffsets.finish();
-        return End.CUT_OFF;
+        return cutOff();
       } catch (RetriableException e) {
         retrying(e);
         forget(List.copyOf(active.keySet()));
@@ -131,6 +131,15 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
     }
     groupOffsets.finish();
     return End.DONE;
+  }
+
+  /**
+   * Unless it is told to leave, a static member keeps its partitions until its session runs out.
+   */
+  private End cutOff() {
+    groupOffsets.finish();
+    onClose = GroupMembershipOperation.LEAVE_GROUP;
+    return End.CUT_OFF;
   }
 
   private void step() {
@@ -357,6 +366,6 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(CONTACT));
+    consumer.close(CloseOptions.timeout(CONTACT).withGroupMembershipOperation(onClose));
   }
 }

@@ -313,7 +313,6 @@ class KafkaNightsTest {
   }
 
   @Test
-  @ExpectedToFail("the operator's answer clears what the mark knew of lost records")
   void recordsThatComeBackAfterAnOperatorsAnswerAreNotSavedAgain() throws Exception {
     create("thrice", Map.of(0, List.of(1, 2)));
     loseFiftyAndBringThemBack(70);
@@ -325,6 +324,102 @@ class KafkaNightsTest {
     ingest("--until-end");
 
     assertThat(increments()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatWereLostBeforeAnAnswerAreAskedAboutWhenTheyComeBack(boolean readsOn)
+      throws Exception {
+    create("answered" + readsOn, Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    placeAsTheFormerReleaseDid(99);
+    loseFifty();
+    assertThat(ingest("--until-end").code()).isEqualTo(1);
+    answer(49);
+    if (readsOn) {
+      produce(0, 101, 110);
+      assertThat(ingest("--until-end").code()).isZero();
+    }
+    List<Long> saved = increments();
+    electUncleanly(2, 1);
+
+    Outcome asked = ingest("--until-end");
+
+    assertThat(increments()).isEqualTo(saved);
+    assertThat(asked.err()).contains("brought back", "from offset 50", "up to offset 99");
+  }
+
+  @Test
+  void anAnswerLetsLostRecordsBeReadOnceAlsoAfterACleanElection() throws Exception {
+    create("reread", Map.of(0, List.of(1, 2)));
+    loseFiftyAndBringThemBack(0);
+    assertThat(ingest("--until-end").code()).isEqualTo(1);
+    answer(89);
+    start(2);
+    patiently().until(() -> partition(0).isr().size() == 2);
+    stop(1);
+    produce(0, 101, 110);
+
+    Outcome load = ingest("--until-end");
+
+    assertThat(load.code()).as(load.err()).isZero();
+    assertThat(increments().subList(100, increments().size()))
+        .isEqualTo(upTo(110).subList(90, 110));
+  }
+
+  @Test
+  void recordsThatAnAnswerHadReadAreNotReadAgainAfterAnotherLoss() throws Exception {
+    create("relost", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    stop(1);
+    start(1);
+    produce(0, 101, 101);
+    answer(9);
+    assertThat(ingest("--until-end").code()).isZero();
+    loseFifty();
+    assertThat(ingest("--until-end").code()).isZero();
+    electUncleanly(2, 1);
+
+    assertThat(ingest("--until-end").err()).contains("brought back", "from offset 50");
+    assertThat(increments()).isEqualTo(upTo(101).subList(10, 101));
+  }
+
+  @Test
+  void aLossJustAfterAnAnswerDropsNoRecordThatReusesItsOffsets() throws Exception {
+    create("placed", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    answer(99);
+    loseFifty();
+    produce(0, 101, 180);
+
+    assertThat(ingest("--until-end").code()).isZero();
+
+    assertThat(increments()).isEqualTo(upTo(180).subList(100, 180));
+  }
+
+  @Test
+  @ExpectedToFail("a connector of 0.2.0 keeps no note of the epochs that Kafka lost")
+  void recordsWhoseLossTheFormerReleaseSawAreNotSavedAgain() throws Exception {
+    create("former", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(ingest("--until-end").code()).isZero();
+    loseFifty();
+    origin.write(
+        """
+        {"source": "former-0", "after": 99, "through": 49, "rewind": true, "mark": "0@0", "changes": []}\
+        """);
+    electUncleanly(2, 1);
+
+    ingest("--until-end");
+
+    assertThat(increments()).doesNotHaveDuplicates();
+  }
+
+  private void answer(long last) throws IOException {
+    Path offsets =
+        Files.writeString(dir.resolve("offsets"), "{\"%s-0\": %d}".formatted(topic, last));
+    Outcome placed = ingest("--start-after", offsets.toString());
+    assertThat(placed.code()).as(placed.err()).isZero();
   }
 
   /** The fifty are saved before the loss, and so are the records that take their offsets. */

@@ -3,6 +3,7 @@ package io.tidemark.api.write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -11,10 +12,11 @@ import java.util.stream.Collectors;
  * Under which of a partition's leaders the latest saved records were written. An offset alone does
  * not name a record, since Kafka reuses those that it has truncated; an offset with its leader's
  * epoch does. The origins keep this as the source's mark, such as {@code 3@0,5@50}, or {@code
- * 3@0,5@50;3-4@99} once Kafka has lost saved records.
+ * 3@0,5@50;3-4@99} once Kafka has lost saved records, or {@code 3@0;0-4/3@49} once an operator has
+ * {@link #placed} it.
  *
  * @param starts oldest first; empty if nothing is known
- * @param lost empty unless the source has gone back
+ * @param lost empty unless the source has gone back or was placed
  */
 public record Epochs(List<Start> starts, Optional<Lost> lost) {
   public static final Epochs UNKNOWN = new Epochs(List.of(), Optional.empty());
@@ -30,16 +32,24 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
   private static final int KEPT = 7;
 
   private static final String ENTRY = "[0-9]{1,9}@[0-9]{1,18}";
-  private static final Pattern LOST = Pattern.compile(";([0-9]{1,9})-([0-9]{1,9})@([0-9]{1,18})$");
+  private static final Pattern LOST =
+      Pattern.compile(";([0-9]{1,9})-([0-9]{1,9})(?:@([0-9]{1,18})|/(" + ENTRY + "))?$");
+  private static final long ANY_OFFSET = Long.MAX_VALUE;
 
   /** The first offset that was read from an epoch. */
   public record Start(int epoch, long offset) {}
 
+  /** A record. Two logs that have it agree on all the records before it. */
+  public record Point(int epoch, long offset) {}
+
   /**
    * Bounds on all the records that were saved and that Kafka then lost. A broker that was down
    * still has them, and brings them back if it is elected.
+   *
+   * @param answered the last record within the bounds of the log in which an operator placed the
+   *     source. Up to there that log may be read, until the source goes back
    */
-  public record Lost(int firstEpoch, int lastEpoch, long lastOffset) {
+  public record Lost(int firstEpoch, int lastEpoch, long lastOffset, Optional<Point> answered) {
     public boolean mayHold(int epoch, long offset) {
       return epoch >= firstEpoch && epoch <= lastEpoch && offset <= lastOffset;
     }
@@ -48,11 +58,17 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
       return new Lost(
           Math.min(firstEpoch, other.firstEpoch),
           Math.max(lastEpoch, other.lastEpoch),
-          Math.max(lastOffset, other.lastOffset));
+          Math.max(lastOffset, other.lastOffset),
+          Optional.empty());
     }
 
     private String mark() {
-      return ";" + firstEpoch + "-" + lastEpoch + "@" + lastOffset;
+      return ";"
+          + firstEpoch
+          + "-"
+          + lastEpoch
+          + (lastOffset == ANY_OFFSET ? "" : "@" + lastOffset)
+          + answered.map(last -> "/" + last.epoch + "@" + last.offset).orElse("");
     }
   }
 
@@ -72,17 +88,48 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
               new Lost(
                   Integer.parseInt(tail.group(1)),
                   Integer.parseInt(tail.group(2)),
-                  Long.parseLong(tail.group(3))));
+                  tail.group(3) == null ? ANY_OFFSET : Long.parseLong(tail.group(3)),
+                  Optional.ofNullable(tail.group(4)).map(last -> entry(last, Point::new))));
       mark = mark.substring(0, tail.start());
     }
     var starts = new ArrayList<Start>();
     if (mark.matches(ENTRY + "(," + ENTRY + ")*")) {
       for (String entry : mark.split(",", -1)) {
-        String[] halves = entry.split("@", -1);
-        starts.add(new Start(Integer.parseInt(halves[0]), Long.parseLong(halves[1])));
+        starts.add(entry(entry, Start::new));
       }
     }
     return new Epochs(List.copyOf(starts), lost);
+  }
+
+  private static <T> T entry(String text, BiFunction<Integer, Long, T> make) {
+    String[] halves = text.split("@", -1);
+    return make.apply(Integer.parseInt(halves[0]), Long.parseLong(halves[1]));
+  }
+
+  /**
+   * What is known once an operator has said that the table holds a log up to the offset {@code
+   * last}. That says nothing of the records that the log lacks, so all those of earlier leaders
+   * count as saved and lost.
+   *
+   * @param log where its epochs start, ending with its present leader's; empty if Kafka cannot say
+   */
+  public static Epochs placed(List<Start> log, long last) {
+    if (log.isEmpty()) {
+      return UNKNOWN;
+    }
+    Start present = log.getLast();
+    long before = present.offset - 1;
+    Optional<Point> answered =
+        new Epochs(log, Optional.empty())
+            .at(before)
+            .filter(_ -> before > last)
+            .map(epoch -> new Point(epoch, before));
+    var lost = new Lost(0, present.epoch - 1, ANY_OFFSET, answered);
+    var known = new Epochs(List.of(), present.epoch > 0 ? Optional.of(lost) : Optional.empty());
+    for (Start start : log) {
+      known = start.offset <= last ? known.with(start.epoch, start.offset) : known;
+    }
+    return known;
   }
 
   public String mark() {
@@ -130,7 +177,7 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
     if (common >= last || starts.isEmpty()) {
       return through(common);
     }
-    var now = new Lost(at(common + 1).orElse(0), starts.getLast().epoch, last);
+    var now = new Lost(at(common + 1).orElse(0), starts.getLast().epoch, last, Optional.empty());
     return new Epochs(through(common).starts, Optional.of(lost.map(now::plus).orElse(now)));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.api.write.Epochs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -143,6 +144,34 @@ record Leader(
     } catch (UnsupportedVersionException e) {
       return null;
     }
+  }
+
+  /** Whether its log has this record, as far as it can say. */
+  boolean has(Epochs.Point record) {
+    return record.offset() <= lastOf(record.epoch());
+  }
+
+  /** The last offset of an epoch in its log: -1 if it has none, and unbounded before Kafka 2.3. */
+  long lastOf(int earlier) {
+    EpochEndOffset end = endOf(earlier);
+    return end == null ? Long.MAX_VALUE : end.leaderEpoch() == earlier ? end.endOffset() - 1 : -1;
+  }
+
+  /** Where the epochs of its log start, ending with its own. Empty if it cannot say. */
+  List<Epochs.Start> starts() {
+    long first = first();
+    var starts = new ArrayList<Epochs.Start>();
+    EpochEndOffset later = epoch < 0 ? null : endOf(epoch);
+    while (later != null && later.endOffset() >= 0) {
+      int of = later.leaderEpoch();
+      EpochEndOffset before = of > 0 ? endOf(of - 1) : null;
+      long start = before == null ? first : Math.max(first, before.endOffset());
+      if (starts.isEmpty() || start < later.endOffset()) {
+        starts.addFirst(new Epochs.Start(of, start));
+      }
+      later = start > first ? before : null;
+    }
+    return starts;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidemark.cli.ingest;
 
 import io.tidemark.api.status.VersionList;
+import io.tidemark.api.write.Epochs;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
@@ -111,7 +112,7 @@ final class Locator {
       feed.maySkip(id, partition.offset() + 1, start - 1, "");
       partition.skipExpired(start - 1);
     } else if (standing == null) {
-      partition.place(-1);
+      partition.place(-1, Epochs.UNKNOWN);
     }
     return new Located(partition, partition.position(start));
   }

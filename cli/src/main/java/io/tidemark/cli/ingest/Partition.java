@@ -47,6 +47,9 @@ final class Partition {
   /** Whether anything was read since {@link #agreeWithKafka}, whose check does not cover it. */
   private boolean moved;
 
+  /** Up to which record of its epoch the leader has shown that an operator's answer holds. */
+  private Epochs.@Nullable Point cleared;
+
   /**
    * @param standing null if the origins have no such source; the first write then creates it
    */
@@ -163,17 +166,26 @@ final class Partition {
       ConsumerRecord<byte[], byte[]> record, Advance advance, long through) {
     Epochs.Lost lost = epochs.lost().orElse(null);
     int epoch = record.leaderEpoch().orElse(-1);
-    if (lost == null || !lost.mayHold(epoch, record.offset())) {
+    if (lost == null
+        || !lost.mayHold(epoch, record.offset())
+        || (cleared != null && epoch == cleared.epoch() && record.offset() <= cleared.offset())) {
       return;
     }
-    EpochEndOffset end = leader.endOf(epoch);
-    if (end != null && (end.leaderEpoch() != epoch || end.endOffset() <= record.offset())) {
+    long last = leader.lastOf(epoch);
+    if (record.offset() > last) {
       throw new NotLeaderOrFollowerException("a former leader of " + id + " gave a lost record");
     }
+    Epochs.Point answered = lost.answered().orElse(null);
+    if (answered != null && record.offset() <= answered.offset() && leader.has(answered)) {
+      cleared = new Epochs.Point(epoch, Math.min(last, answered.offset()));
+      return;
+    }
+    EpochEndOffset end = leader.endOf(lost.lastEpoch());
+    long doubted = Math.min(lost.lastOffset(), end == null ? last : end.endOffset() - 1);
     write(advance, through, Epochs.ADRIFT);
     throw new Failure(
         "Kafka has brought back records of %s that it had lost, from offset %d on. Those up to offset %d may have been saved before the loss, and the table then holds them unless a build has replaced them. %s"
-            .formatted(feed.source(id), record.offset(), lost.lastOffset(), Locator.ASK));
+            .formatted(feed.source(id), record.offset(), doubted, Locator.ASK));
   }
 
   private static int length(byte @Nullable [] bytes) {
@@ -281,10 +293,10 @@ final class Partition {
     write(advance, last, epochs.mark());
   }
 
-  /** Puts the source at an offset whose record is not known. */
-  void place(long last) {
-    epochs = Epochs.UNKNOWN;
-    write(new Advance(), last, "");
+  /** Puts the source at an offset, with what is {@link Epochs#placed known} of it. */
+  void place(long last, Epochs known) {
+    epochs = known;
+    write(new Advance(), last, epochs.mark());
   }
 
   void markAdrift() {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.api.write.Epochs;
 import io.tidemark.cli.Failure;
 import io.tidemark.cli.pipeline.StampFile;
 import java.io.IOException;
@@ -23,6 +24,8 @@ final class Placing {
     GROUP
   }
 
+  private record Place(long offset, Epochs epochs) {}
+
   @Option(
       names = "--start-at",
       paramLabel = "earliest|latest|group",
@@ -45,30 +48,31 @@ final class Placing {
   Map<String, Long> place(TopicFeed feed, String group) throws IOException {
     Map<String, SourceStanding> standings = feed.standings();
     Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
-    Map<Leader, Long> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
+    Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
     feed.topic().confirm();
     var placed = new LinkedHashMap<String, Long>();
-    chosen.forEach((leader, offset) -> {
+    chosen.forEach((leader, place) -> {
       String source = feed.source(leader.id());
-      new Partition(feed, leader, standings.get(source)).place(offset);
-      placed.put(source, offset);
+      new Partition(feed, leader, standings.get(source)).place(place.offset(), place.epochs());
+      placed.put(source, place.offset());
     });
     return placed;
   }
 
-  private Map<Leader, Long> choose(
+  private Map<Leader, Place> choose(
       TopicFeed feed,
       String group,
       Map<String, SourceStanding> standings,
       Map<String, Long> named) {
     List<TopicPartition> all = feed.topic().confirm().all();
     var leaders = feed.topic().leadersOf(all);
-    var chosen = new LinkedHashMap<Leader, Long>();
+    var chosen = new LinkedHashMap<Leader, Place>();
     for (TopicPartition id : all) {
       SourceStanding standing = standings.get(feed.source(id));
       if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
         Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id))).sure();
-        chosen.put(leader, offset(feed, group, leader, named));
+        long offset = offset(feed, group, leader, named);
+        chosen.put(leader, new Place(offset, Epochs.placed(leader.starts(), offset)));
       }
     }
     return chosen;

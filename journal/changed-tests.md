@@ -51,6 +51,20 @@ These were checked by reading.
 | `LostTableStoriesTest`, `LostSnapshotTest`, `AdmissionStoriesTest`, `RolloutTest` | No | Stricter: expected failures must now pass, with the same limits |
 | `OvertakeTest`, `AdmissionTest`, `UnreadRecordsTest`, `OldFilesTest`, `StagingTest`, `AdoptionTest`, `PeersTest`, `KafkaNightsTest`, `ServedTest`, and shared helpers | No | Yes: new cases and signatures |
 
+## From 04be3d59 to 5b30c514
+
+A model that wrote none of these checked them, and five earlier commits again. None was eased.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersion…` in b7d7ce8d | Yes. A run that printed the keys shows that, on version 2, it picks `user-94` in both turns. The second rots nothing, so no repair can follow | Yes: two rots and two repairs, with the same seed, limits and assertions. The other three picks are unchanged |
+| `RestartStoriesTest.aVetoedVersionIsReviewedAgain…` in 738d296a | Only its name | Yes: the same steps and assertions. It can now pass by the saved veto, so `aHostThatHasNeverHadATable…` is what shows that a first load is reviewed |
+| `AdmissionTest.aRollbackSetsAsideWhatABuildBrought…` in 0fc22aa8, and `AdmissionStoriesTest` in 8ba03160 | No | Stricter: an expected failure must now pass in each. The one that 8ba03160 adds is a listed issue |
+| `RolloutTest.aNewLeaderWaitsForAWave…` in b0a85cbf | No | Stricter: the old case must now pass, and so must two more |
+| `LostTablesTest` and `LostTableStoriesTest` in 91d090f8 | In part. A silent origin counted as one that has the table, which was the bug | Yes: the assertions stay for an origin that has it, silence has its own case, and an expected failure must now pass |
+| `NumberedPartsTest.aChecksumOfTheSameRun…`, which 0207c8e0 removed | No. The check moved to another class | Yes: `LostPartsTest` has both halves. It lacks the old case's very names, such as `part-00002-9f3a.csv`, and the real command treats those as the old case asked |
+| `ServedTest` in 2c003c39, `StagingTest`, `AdoptionTest`, `PeersTest` and `Story` | No | Yes: new cases and signatures |
+
 ## Tests that had not been seen to fail
 
 Each passes, and failed with its fix taken out. The fixes were taken out together, in one run.

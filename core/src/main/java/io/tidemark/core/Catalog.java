@@ -67,14 +67,35 @@ public record Catalog(
    *
    * @param snapshot its newest snapshot; null once the version is only a step in a chain of deltas
    * @param deltas at most one from each earlier version
+   * @param publishedMillis when it was committed, by the log's clock; 0 if that is unknown. Origins
+   *     that have lost a version give its number to another, and this tells the two apart
    */
-  public record Version(long number, @Nullable Transfer snapshot, List<Transfer> deltas) {
-    public void encode(Encoder out) {
-      out.varint(number).optional(snapshot, Transfer::encode).list(deltas, Transfer::encode);
+  public record Version(
+      long number, @Nullable Transfer snapshot, List<Transfer> deltas, long publishedMillis) {
+    public Version(long number, @Nullable Transfer snapshot, List<Transfer> deltas) {
+      this(number, snapshot, deltas, 0);
     }
 
-    public static Version decode(Decoder in) {
-      return new Version(in.varint(), in.optional(Transfer::decode), in.list(Transfer::decode));
+    private boolean isRivalOf(Version other) {
+      return areRivals(publishedMillis, other.publishedMillis);
+    }
+
+    /** Whether versions with one number and these times are known to be different ones. */
+    public static boolean areRivals(long publishedMillis, long otherMillis) {
+      return publishedMillis != 0 && otherMillis != 0 && publishedMillis != otherMillis;
+    }
+
+    void encode(Encoder out) {
+      out.varint(number).optional(snapshot, Transfer::encode).list(deltas, Transfer::encode);
+      out.varint(publishedMillis);
+    }
+
+    static Version decode(Decoder in, int format) {
+      return new Version(
+          in.varint(),
+          in.optional(Transfer::decode),
+          in.list(Transfer::decode),
+          format < 3 ? 0 : in.varint());
     }
   }
 
@@ -166,6 +187,13 @@ public record Catalog(
     return versions.stream().filter(version -> version.number() == number).findFirst();
   }
 
+  /** Whether the two give one number to different versions, which no one history does. */
+  public boolean contradicts(Catalog other) {
+    return versions.stream()
+        .anyMatch(
+            own -> other.version(own.number()).filter(theirs -> theirs.isRivalOf(own)).isPresent());
+  }
+
   /** The manifests of every snapshot and delta on offer. */
   public Set<ChunkId> manifests() {
     var manifests = new HashSet<ChunkId>();
@@ -198,7 +226,7 @@ public record Catalog(
               in.uuid(),
               in.varint(),
               in.list(Node::decode),
-              in.list(Version::decode),
+              in.list(each -> Version.decode(each, format)),
               in.varint(),
               in.optional(Rollout::decode),
               in.varint(),

@@ -154,7 +154,10 @@ final class Samples {
         list(this::node),
         list(() ->
             new Catalog.Version(
-                position(), random.nextBoolean() ? transfer() : null, list(this::transfer))),
+                position(),
+                random.nextBoolean() ? transfer() : null,
+                list(this::transfer),
+                position())),
         position(),
         random.nextBoolean() ? rollout : null,
         position(),

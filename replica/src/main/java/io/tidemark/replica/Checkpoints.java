@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints implements Keeper {
   private static final Logger log = LoggerFactory.getLogger(Checkpoints.class);
   private static final String FILE = "checkpoint";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** Replaying a log of this share of the table takes about as long as loading the table. */
   private static final double LOG_SHARE = 0.1;
@@ -112,7 +112,7 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public CompletableFuture<Optional<ChunkId>> find() {
+  public CompletableFuture<Optional<Step>> find() {
     return parts
         .env()
         .offload(() -> Optional.ofNullable(disk.load(FILE)).map(Checkpoints::decode))
@@ -124,19 +124,27 @@ final class Checkpoints implements Keeper {
             lastServed.load(),
             (found, _) -> {
               // A first snapshot is noted before it is durable, and so before it is the checkpoint.
-              Optional<ChunkId> first =
+              Optional<Step> first =
                   lastServed.steps().stream()
                       .filter(Step::whole)
-                      .map(step -> step.transfer().manifest())
+                      .map(step ->
+                          Step.checkpoint(step.transfer().manifest())
+                              .publishedAt(step.publishedMillis()))
                       .findFirst();
-              manifest = found.or(() -> first).orElse(null);
+              Optional<Step> kept = found.or(() -> first);
+              manifest = kept.map(step -> step.transfer().manifest()).orElse(null);
               busy = false;
-              return Optional.ofNullable(manifest);
+              return kept;
             });
   }
 
-  private static ChunkId decode(byte[] bytes) {
-    return Decoder.whole(bytes, in -> ChunkId.decode(in.format(FILE, FORMAT)));
+  private static Step decode(byte[] bytes) {
+    return Decoder.whole(
+        bytes,
+        in -> {
+          int format = in.format(FILE, 1, FORMAT);
+          return Step.checkpoint(ChunkId.decode(in)).publishedAt(format == 1 ? 0 : in.varint());
+        });
   }
 
   @Override
@@ -299,11 +307,12 @@ final class Checkpoints implements Keeper {
   private void keep(CompletableFuture<ChunkId> durable, long at, long bytesAt, Runnable finished) {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
+    long publishedMillis = parts.served().publishedMillis();
     int begunIn = era;
     busy = true;
     obsolete = false;
     durable
-        .thenCompose(id -> parts.env().offload(() -> save(id, begunIn)))
+        .thenCompose(id -> parts.env().offload(() -> save(id, publishedMillis, begunIn)))
         .whenCompleteAsync(
             (id, error) -> {
               busy = false;
@@ -343,9 +352,10 @@ final class Checkpoints implements Keeper {
             .reduce(checkpointAt, Math::min));
   }
 
-  private ChunkId save(ChunkId id, int begunIn) throws IOException {
+  private ChunkId save(ChunkId id, long publishedMillis, int begunIn) throws IOException {
     var out = new Encoder().u8(FORMAT);
     id.encode(out);
+    out.varint(publishedMillis);
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());

@@ -2,7 +2,6 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Problem;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +13,8 @@ interface Keeper {
   /** An origin's: the origin itself retains each version's snapshot and the log since. */
   Keeper NONE = new Keeper() {};
 
-  /** The manifest of the checkpoint on disk, if there is one that can be read. */
-  default CompletableFuture<Optional<ChunkId>> find() {
+  /** The step that loads the checkpoint on disk, if there is one that can be read. */
+  default CompletableFuture<Optional<Step>> find() {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 

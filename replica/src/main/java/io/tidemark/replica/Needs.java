@@ -161,17 +161,20 @@ final class Needs {
       Step whole = routes.snapshot(wanted);
       return whole != null || own != null ? whole : fromCheckpoint(damaged);
     }
-    return parts.integrity().searching()
-        ? null
-        : Step.repair(table.version(), own.transfer(), damaged);
+    return parts.integrity().searching() ? null : repairFrom(own.transfer(), damaged);
   }
 
   /** The origins keep no snapshot of a retired version, so a host that stays on one has its own. */
   private @Nullable Step fromCheckpoint(BitSet damaged) {
     Catalog.Transfer kept = keeper.checkpointOf(table.version());
     return kept != null && outcomes.usable(kept) && parts.integrity().digestsHold()
-        ? Step.repair(table.version(), kept, damaged)
+        ? repairFrom(kept, damaged)
         : null;
+  }
+
+  private Step repairFrom(Catalog.Transfer snapshot, BitSet damaged) {
+    return Step.repair(table.version(), snapshot, damaged)
+        .publishedAt(parts.served().publishedMillis());
   }
 
   /** What can be done now for a version whose turn has not come. */

@@ -1,7 +1,6 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -62,8 +61,8 @@ final class Planner {
   }
 
   /** Loads the checkpoint before anything else is planned. */
-  void restore(ChunkId manifest) {
-    Staging restoring = start(Step.checkpoint(manifest));
+  void restore(Step checkpoint) {
+    Staging restoring = start(checkpoint);
     restoring.begin();
     restoring.release();
   }
@@ -185,6 +184,9 @@ final class Planner {
     }
     Step next = need.step();
     Step step = current.step();
+    if (step.isRivalOf(next)) {
+      return false;
+    }
     if (step.kind() == next.kind() && step.transfer().equals(next.transfer())) {
       return true;
     }

@@ -3,7 +3,6 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
@@ -123,7 +122,7 @@ public final class Replica {
             && parts.served().replayingOwnLog());
   }
 
-  private void start(Optional<ChunkId> checkpoint) {
+  private void start(Optional<Step> checkpoint) {
     running = broken.isEmpty();
     if (running) {
       checkpoint.ifPresentOrElse(planner::restore, rebuilding::end);
@@ -148,6 +147,7 @@ public final class Replica {
     stepScheduled = false;
     if (table.loaded()) {
       if (!planner.idle(parts.feed().catalog())) {
+        checkVersion();
         judgeVersion(false);
       }
       follow();
@@ -176,9 +176,7 @@ public final class Replica {
     }
     Catalog catalog = parts.feed().catalog();
     if (catalog != null) {
-      if (table.loaded() && target instanceof Target.ByRollout) {
-        parts.served().checkVersion(catalog, parts.recentTick());
-      }
+      checkVersion();
       planner.plan(catalog, target, readiness.ready());
     }
     Staging staging = planner.staging();
@@ -194,6 +192,13 @@ public final class Replica {
     parts.budget().lift(!readiness.ready() || parts.integrity().diverged() || adopting);
     judgeVersion(!planner.switching());
     post();
+  }
+
+  private void checkVersion() {
+    Catalog catalog = parts.feed().catalog();
+    if (catalog != null && table.loaded() && target instanceof Target.ByRollout) {
+      parts.served().checkVersion(catalog, parts.recentTick());
+    }
   }
 
   private void judgeVersion(boolean noSwitchUnderWay) {

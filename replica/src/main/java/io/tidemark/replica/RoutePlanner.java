@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
@@ -34,9 +35,11 @@ record RoutePlanner(
     return versions.stream()
         .filter(offered -> offered.number() == version)
         .findFirst()
-        .map(Version::snapshot)
-        .filter(usable)
-        .map(snapshot -> Step.snapshot(version, snapshot))
+        .flatMap(offered ->
+            Optional.ofNullable(offered.snapshot())
+                .filter(usable)
+                .map(snapshot ->
+                    Step.snapshot(version, snapshot).publishedAt(offered.publishedMillis())))
         .orElse(null);
   }
 
@@ -71,7 +74,10 @@ record RoutePlanner(
         boolean open =
             usable.test(delta) && (target.number() == wanted || link.test(target, delta));
         if (toBase != null && target.number() > version && replayable && open) {
-          Step first = toBase.first() == null ? Step.delta(target.number(), delta) : toBase.first();
+          Step first =
+              toBase.first() == null
+                  ? Step.delta(target.number(), delta).publishedAt(target.publishedMillis())
+                  : toBase.first();
           long replay = logBytes.applyAsLong(delta.position(), position);
           var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
           ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);

@@ -43,6 +43,7 @@ final class Served {
   private final Trail trail = new Trail();
   private VersionWatch versionWatch = new VersionWatch();
   private @Nullable UUID logId;
+  private long publishedMillis;
   private long chain;
   private long markPeriod = NO_PERIOD;
   private Block block = Block.NONE;
@@ -63,12 +64,13 @@ final class Served {
   }
 
   /** Starts again from the state that the table has just switched to. */
-  void switched(UUID newLogId, long newChain, boolean sameHistory) {
+  void switched(UUID newLogId, long newChain, boolean sameHistory, long newPublishedMillis) {
     logId = newLogId;
     chain = newChain;
     markPeriod = NO_PERIOD;
     block = Block.NONE;
-    versionWatch = new VersionWatch();
+    publishedMillis = newPublishedMillis;
+    versionWatch = new VersionWatch(publishedMillis);
     holdAt = Long.MAX_VALUE;
     if (!sameHistory) {
       freshness.forget();
@@ -273,6 +275,11 @@ final class Served {
 
   @Nullable UUID logId() {
     return logId;
+  }
+
+  /** See {@link Catalog.Version#publishedMillis}. */
+  long publishedMillis() {
+    return publishedMillis;
   }
 
   /** By the log alone. */

@@ -41,6 +41,10 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
 
   /** A step on the way back to the last version does not make an earlier one the last. */
   ServedNote after(Step step, Manifest.Table to, @Nullable Catalog catalog) {
+    if (steps.stream().anyMatch(step::isRivalOf)) {
+      // The origins have lost the steps from this version on, which must not be taken again.
+      return serving(step.version() - 1).after(step, to, catalog);
+    }
     if (to.version() <= version) {
       return this;
     }
@@ -91,7 +95,10 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
 
   byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(oldestSound);
-    out.list(steps, (step, to) -> step.transfer().encode(to.varint(step.version())));
+    out.list(
+        steps,
+        (step, to) ->
+            step.transfer().encode(to.varint(step.version()).varint(step.publishedMillis())));
     out.list(vetoes, (vetoed, to) -> to.varint(vetoed));
     return out.toBytes();
   }
@@ -106,15 +113,18 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
           // Format 1 has the last veto here, which its release promised to have reviewed again.
           long third = in.varint();
           long oldestSound = format == 1 ? version : third;
-          List<Step> steps = in.list(ServedNote::step);
+          List<Step> steps = in.list(each -> step(each, format));
           List<Long> vetoes = format < 3 ? List.of() : in.list(Decoder::varint);
           return new ServedNote(logId, version, oldestSound, steps, vetoes);
         });
   }
 
-  private static Step step(Decoder in) {
+  private static Step step(Decoder in, int format) {
     long version = in.varint();
+    long publishedMillis = format < 3 ? 0 : in.varint();
     Transfer transfer = Transfer.decode(in);
-    return transfer.base() == 0 ? Step.snapshot(version, transfer) : Step.delta(version, transfer);
+    Step step =
+        transfer.base() == 0 ? Step.snapshot(version, transfer) : Step.delta(version, transfer);
+    return step.publishedAt(publishedMillis);
   }
 }

@@ -285,7 +285,13 @@ final class Staging {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
-      parts.served().switched(to.logId(), level ? parts.served().chain() : chain, sameHistory);
+      parts
+          .served()
+          .switched(
+              to.logId(),
+              level ? parts.served().chain() : chain,
+              sameHistory,
+              step.publishedMillis());
       parts.served().cursors().loaded(cursors, sameHistory, table.position());
       if (step.kind() == Step.Kind.CHECKPOINT) {
         parts.served().restored();

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
@@ -11,8 +12,10 @@ import java.util.BitSet;
  *
  * @param version the version that it leads to
  * @param shards those that it replaces from a snapshot; none for a delta
+ * @param publishedMillis that of the {@link Catalog.Version} which listed the transfer; 0 if it is
+ *     unknown
  */
-record Step(Kind kind, long version, Transfer transfer, BitSet shards) {
+record Step(Kind kind, long version, Transfer transfer, BitSet shards, long publishedMillis) {
   /** Where the rows come from. */
   enum Kind {
     /** The snapshot on this node's own disk, of whichever version it is. */
@@ -24,19 +27,29 @@ record Step(Kind kind, long version, Transfer transfer, BitSet shards) {
   }
 
   static Step checkpoint(ChunkId manifest) {
-    return new Step(Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards());
+    return new Step(Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards(), 0);
   }
 
   static Step snapshot(long version, Transfer snapshot) {
-    return new Step(Kind.SNAPSHOT, version, snapshot, allShards());
+    return new Step(Kind.SNAPSHOT, version, snapshot, allShards(), 0);
   }
 
   static Step delta(long version, Transfer delta) {
-    return new Step(Kind.DELTA, version, delta, new BitSet());
+    return new Step(Kind.DELTA, version, delta, new BitSet(), 0);
   }
 
   static Step repair(long version, Transfer snapshot, BitSet shards) {
-    return new Step(Kind.REPAIR, version, snapshot, shards);
+    return new Step(Kind.REPAIR, version, snapshot, shards, 0);
+  }
+
+  Step publishedAt(long millis) {
+    return new Step(kind, version, transfer, shards, millis);
+  }
+
+  /** Whether the two are known to lead to different versions that have one number. */
+  boolean isRivalOf(Step other) {
+    return version == other.version
+        && Catalog.Version.areRivals(publishedMillis, other.publishedMillis);
   }
 
   static BitSet allShards() {

@@ -14,12 +14,29 @@ final class VersionWatch {
   /** How long ticks must go on beside such a catalog, since one from a disk may just be old. */
   private static final long STEADY_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private final long publishedMillis;
   private Catalog.@Nullable Transfer snapshot;
   private @Nullable Tick firstDoubt;
   private boolean lost;
 
+  /** For a version of which only the number is known. */
+  VersionWatch() {
+    this(0);
+  }
+
+  /** See {@link Catalog.Version#publishedMillis}. */
+  VersionWatch(long publishedMillis) {
+    this.publishedMillis = publishedMillis;
+  }
+
   /** Takes a catalog of the served log, and the newest tick if that is recent. */
   void note(long version, Catalog catalog, @Nullable Tick tick) {
+    long theirs = catalog.version(version).map(Catalog.Version::publishedMillis).orElse(0L);
+    if (publishedMillis != 0 && theirs != 0) {
+      lost = theirs != publishedMillis;
+      firstDoubt = null;
+      return;
+    }
     Catalog.Transfer listed = catalog.version(version).map(Catalog.Version::snapshot).orElse(null);
     // The next build takes a lost number again, so only the same snapshot lifts the verdict.
     if (listed != null && (!lost || listed.equals(snapshot))) {

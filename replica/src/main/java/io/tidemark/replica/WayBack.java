@@ -54,7 +54,10 @@ final class WayBack {
   /** The step that restores the dropped table; null if none is due. */
   @Nullable Step step() {
     Transfer kept = due ? keeper.checkpointOfTable() : null;
-    taken = kept == null ? null : Step.snapshot(table.version(), kept);
+    taken =
+        kept == null
+            ? null
+            : Step.snapshot(table.version(), kept).publishedAt(parts.served().publishedMillis());
     return taken;
   }
 

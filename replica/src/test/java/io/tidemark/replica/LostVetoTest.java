@@ -63,9 +63,8 @@ class LostVetoTest {
     assertThat(admission.vetoed(2)).isTrue();
   }
 
-  /** Until the catalog says more, this looks just like a fresh snapshot. */
   @Test
-  @ExpectedToFail("a version has no identity but its number")
+  @ExpectedToFail("a veto names a version by its number alone")
   void itSparesABuildThatTookTheNumberUnseen() {
     restart();
     originsOffer(2, "good", 60);

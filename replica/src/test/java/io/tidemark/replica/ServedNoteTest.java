@@ -2,7 +2,11 @@ package io.tidemark.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
@@ -59,5 +63,25 @@ class ServedNoteTest {
     ServedNote note = ServedNote.blank(LOG).serving(1).vetoing(2).vetoing(4);
     assertThat(ServedNote.fromBytes(note.toBytes()).vetoes()).containsExactly(2L, 4L);
     assertThat(note.serving(3).vetoes()).containsExactly(4L);
+  }
+
+  @Test
+  void aStepToAVersionThatTookALostNumberReplacesTheLostSteps() {
+    ServedNote note = ServedNote.blank(LOG);
+    for (long version = 2; version <= 4; version++) {
+      note = afterDelta(note, version, 1000 + version);
+    }
+    assertThat(afterDelta(note, 3, 1003)).isEqualTo(note);
+
+    ServedNote read = ServedNote.fromBytes(afterDelta(note, 3, 2003).toBytes());
+
+    assertThat(read.version()).isEqualTo(3);
+    assertThat(read.steps()).extracting(Step::publishedMillis).containsExactly(1002L, 2003L);
+  }
+
+  private static ServedNote afterDelta(ServedNote note, long version, long publishedMillis) {
+    var delta = new Catalog.Transfer(ChunkId.of(new byte[0]), version - 1, 0, 1);
+    var to = new Manifest.Table(LOG, version, version - 1, 0, 0, Digest.ZERO, 0, 0);
+    return note.after(Step.delta(version, delta).publishedAt(publishedMillis), to, null);
   }
 }

@@ -22,7 +22,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the table stops when many batches are at hand. Each batch here is one change. */
 class ServedTest {
@@ -109,9 +108,15 @@ class ServedTest {
 
   /** The origins list one version, or none for 0, and tick for so long. */
   private void originsOffer(long version, String build, int seconds) {
+    originsOffer(version, 0, build, seconds);
+  }
+
+  private void originsOffer(long version, long publishedMillis, String build, int seconds) {
     var snapshot = new Catalog.Transfer(ChunkId.of(build.getBytes(UTF_8)), 0, 0, 1);
     List<Catalog.Version> versions =
-        version == 0 ? List.of() : List.of(new Catalog.Version(version, snapshot, List.of()));
+        version == 0
+            ? List.of()
+            : List.of(new Catalog.Version(version, snapshot, List.of(), publishedMillis));
     feed.catalog = new Catalog(WholeLog.ID, 1, List.of(), versions, version, null, 0, 0);
     for (int i = 0; i < seconds; i++) {
       sim.runFor(Duration.ofSeconds(1));
@@ -145,13 +150,23 @@ class ServedTest {
     assertThat(served.foreign()).isFalse();
   }
 
-  /** Until the catalog says more, this looks just like a fresh snapshot. */
   @Test
-  @ExpectedToFail("a version has no identity but its number")
   void aLostNumberThatIsTakenAgainUnseenIsAFork() {
-    originsOffer(1, "lost", 1);
-    originsOffer(1, "next", 60);
+    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, true, 1000);
+    originsOffer(1, 1000, "lost", 1);
+    originsOffer(1, 2000, "next", 60);
     assertThat(served.foreign()).isTrue();
+  }
+
+  @Test
+  void neitherAFreshSnapshotNorAnUnknownTimeIsAFork() {
+    originsOffer(1, 1000, "own", 60);
+    assertThat(served.foreign()).isFalse();
+    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, true, 1000);
+    originsOffer(1, 0, "own", 60);
+    assertThat(served.foreign()).isFalse();
+    originsOffer(1, 1000, "a fresh snapshot", 60);
+    assertThat(served.foreign()).isFalse();
   }
 
   private List<Long> stops() {

@@ -62,7 +62,7 @@ final class WholeLog implements Feed {
     Stage stage = table.stage(1, 0);
     stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
     stage.switchOver();
-    served.switched(ID, Batch.FIRST_CHAIN, false);
+    served.switched(ID, Batch.FIRST_CHAIN, false, 0);
   }
 
   /** Appends a batch of one write, and returns the chain after it. */

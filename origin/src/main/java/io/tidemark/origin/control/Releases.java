@@ -309,10 +309,14 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       Status status = version.status();
       if (status.inService()) {
         List<Transfer> deltas = status.stopped() ? List.of() : version.deltas();
-        offered.add(new Catalog.Version(version.number(), version.snapshot(), deltas));
+        offered.add(
+            new Catalog.Version(
+                version.number(), version.snapshot(), deltas, version.publishedMillis()));
       } else if (!status.stopped() && !version.deltas().isEmpty() && version.number() <= restored) {
         // A chain serves each step briefly, so it must not lead through a table rolled back from.
-        offered.add(new Catalog.Version(version.number(), null, version.deltas()));
+        offered.add(
+            new Catalog.Version(
+                version.number(), null, version.deltas(), version.publishedMillis()));
       }
       if (version.terms().rollbackOf() != 0) {
         restored = Math.min(restored, version.terms().rollbackOf());

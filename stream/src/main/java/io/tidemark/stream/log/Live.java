@@ -105,10 +105,14 @@ public final class Live {
     return tick == null ? NEVER : tick.atNanos();
   }
 
-  /** Takes an agreed digest. False if its version has one as recent. */
+  /**
+   * Takes an agreed digest. False if it is known, or its version has a later one. Another at the
+   * same position is of a version that has taken a lost one's number.
+   */
   public boolean agreed(StateDigest digest) {
     for (StateDigest last : lastDigests) {
-      if (last.version() == digest.version() && last.position() >= digest.position()) {
+      if (last.equals(digest)
+          || (last.version() == digest.version() && last.position() > digest.position())) {
         return false;
       }
     }

@@ -187,12 +187,16 @@ final class Lineage {
   /** Called with every frame of the primary's. */
   void onPrimaryCatalog(Catalog theirs, long tickNanos) {
     long now = env.clock().nanos();
-    long own = Objects.requireNonNull(live.catalog()).revision();
-    if (theirs.revision() >= own || !isFresh(tickNanos)) {
+    Catalog own = Objects.requireNonNull(live.catalog());
+    boolean differs = isFresh(tickNanos) && !theirs.equals(own);
+    if (!differs) {
       primaryLevelNanos = now;
     }
-    // A live primary that stays on an older catalog shows that this node's is of a lost history.
-    if (theirs.revision() > own || now - primaryLevelNanos > BEHIND_FOR_NANOS) {
+    // A live primary that stays on an older catalog, or on another with the same revision, shows
+    // that this node's is of a lost history. One that contradicts it cannot be merely late.
+    if (theirs.revision() > own.revision()
+        || now - primaryLevelNanos > BEHIND_FOR_NANOS
+        || (differs && theirs.contradicts(own))) {
       adopt(theirs);
     }
   }

@@ -1,0 +1,182 @@
+package io.tidemark.rig.sim;
+
+import static io.tidemark.core.Health.State.LIVE;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.simkit.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The origins lose publishes but no write, and give the same numbers to other builds. */
+class LostVersionStoriesTest {
+  private final Simulation sim = new Simulation(Long.getLong("seed", 5));
+  private final Fleet fleet = new Fleet(sim, 1, 2, 2);
+  private final SimSubscriber host = fleet.subscribers().getFirst();
+
+  @BeforeEach
+  void startFleet() {
+    fleet.writing(false);
+    fleet.start();
+    sim.runUntil(() -> host.health().state() == LIVE, ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  @ParameterizedTest(name = "version {0}, restarted: {1}")
+  @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+  void awayWhileItsNumberWasTakenAgainItAwaitsAdoption(long version, boolean restarted) {
+    publishThrough(version);
+    sim.runFor(ofSeconds(30));
+    host.host.pause();
+    loseAndPublishThrough(version);
+    if (restarted) {
+      restart();
+    } else {
+      host.host.resume();
+    }
+    assertAwaitsAdoption();
+    restart();
+    assertAwaitsAdoption();
+    assertAdopts();
+  }
+
+  @Test
+  void killedBeforeItsCheckpointItAwaitsAdoption() {
+    publishThrough(2);
+    host.host.kill();
+    loseAndPublishThrough(1);
+    host.start();
+    assertAwaitsAdoption();
+    assertAdopts();
+  }
+
+  @Test
+  void aLostVersionThatItRebuildsFromItsDiskIsKnownAsSuch() {
+    publishThrough(2);
+    host.host.kill();
+    loseAndPublishThrough(2);
+    fleet.isolate(List.of(host));
+    host.start();
+    sim.runUntil(() -> host.health().version() == 2, ofSeconds(5));
+    fleet.healNetwork();
+    assertAwaitsAdoption();
+    assertAdopts();
+  }
+
+  @Test
+  void aNewSubscriberIsNotHeldToTheLostVersionsDigest() {
+    host.host.kill();
+    host.wipe();
+    loseAndPublishThrough(1);
+    host.start();
+    sim.runFor(ofSeconds(20));
+    assertThat(isLiveOnTheLiveVersion()).as("%s", host.health()).isTrue();
+    host.reader().requireExact();
+  }
+
+  @Test
+  void aRepairedTableIsStillKnownAsTheLostOne() {
+    host.reader().rot(fleet.truth().rows(1).keySet().iterator().next());
+    sim.runUntil(() -> host.subscription().replica().counts().repairs() == 1, ofSeconds(60));
+    sim.runFor(ofSeconds(30));
+    host.host.kill();
+    loseAndPublishThrough(1);
+    host.start();
+    assertAwaitsAdoption();
+  }
+
+  @Test
+  @ExpectedToFail("for some seconds, a catalog that went back looks like one that is late")
+  void itNeverSaysLiveOnALostVersion() {
+    publishThrough(2);
+    fleet.restoreFirstDay();
+    sim.runUntil(fleet::isSettled, ofSeconds(100));
+    sim.runFor(ofSeconds(2));
+    assertThat(host.health().state()).isNotEqualTo(LIVE);
+  }
+
+  @Test
+  void freshSnapshotsRollbacksAndRestartsLeaveAVersionTheSame() {
+    fleet.writing(true);
+    sim.afterEachEvent(() -> assertThat(host.host.isUp() && awaitsAdoption()).isFalse());
+    List<Runnable> events =
+        List.of(
+            fleet::cutSnapshot,
+            () -> publishThrough(2),
+            fleet::cutSnapshot,
+            () -> fleet.rollBack(false),
+            fleet::dropLog,
+            () -> {
+              fleet.origins().forEach(origin -> origin.host.kill());
+              fleet.origins().forEach(Member::start);
+            });
+    for (Runnable event : events) {
+      host.host.kill();
+      event.run();
+      sim.runFor(ofSeconds(10));
+      host.start();
+      sim.runUntil(this::isLiveOnTheLiveVersion, ofSeconds(60));
+      restart();
+      sim.runUntil(this::isLiveOnTheLiveVersion, ofSeconds(60));
+    }
+    assertThat(host.health().version()).isEqualTo(3);
+  }
+
+  private void publishThrough(long version) {
+    sim.runUntil(fleet::isSettled, ofSeconds(100));
+    while (fleet.catalog().live() < version) {
+      long before = fleet.catalog().live();
+      fleet.refresh(0.1, true);
+      sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() > before, ofSeconds(100));
+    }
+  }
+
+  private void loseAndPublishThrough(long version) {
+    fleet.subscribers().getLast().host.kill();
+    fleet.restoreFirstDay();
+    publishThrough(version);
+    sim.runFor(ofSeconds(20));
+  }
+
+  private void restart() {
+    host.host.kill();
+    host.start();
+  }
+
+  private void assertAwaitsAdoption() {
+    sim.runFor(ofSeconds(45));
+    assertThat(awaitsAdoption()).as("%s", host.health()).isTrue();
+    assertThat(host.health().state()).isNotEqualTo(LIVE);
+  }
+
+  private void assertAdopts() {
+    fleet.adopt();
+    sim.runUntil(this::isLiveOnTheLiveVersion, ofSeconds(60));
+    host.reader().requireExact();
+    restart();
+    sim.runFor(ofSeconds(20));
+    assertThat(isLiveOnTheLiveVersion()).as("%s", host.health()).isTrue();
+    assertThat(host.subscription().replica().counts().snapshotLoads()).isZero();
+    host.reader().requireExact();
+  }
+
+  private boolean awaitsAdoption() {
+    return host.health().reason().contains("another log");
+  }
+
+  private boolean isLiveOnTheLiveVersion() {
+    return fleet.isSettled()
+        && host.health().state() == LIVE
+        && host.health().version() == fleet.catalog().live();
+  }
+}

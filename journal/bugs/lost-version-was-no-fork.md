@@ -27,6 +27,9 @@ The first attempt did only that, and its stories failed: after the adoption, a r
 - Relays kept the lost version's agreed digest, since the new one had the same number and position. On real processes a healthy canary refused reads, and the rollout stood still. The newer digest now wins.
 - Both histories can reach the same revision, and a node then kept the lost catalog. It now yields after 5 s, as it does to an older one, and at once if the two contradict each other.
 
+The verdict at first came as soon as the checkpoint was loaded, so a subscriber did not replay its own log, and showed less than it had served.
+`AdmissionStoriesTest.restartedFromACheckpointOlderThanALoss…` caught that. The verdict now waits for the replay.
+
 A note also drops its lost steps once the host takes the new version, and a stage of a lost version is not kept for its rival.
 
 **Test.** `LostVersionStoriesTest`, of which eight cases fail without the fix; `ServedTest.aLostNumberThatIsTakenAgainUnseen…`; `ServedNoteTest.aStepToAVersion…`. The script on real processes fails before and holds after.

@@ -78,6 +78,9 @@ final class Needs {
   /** The next of the steps that an earlier process took. */
   private @Nullable Step again() {
     Step again = lastServed.nextStep();
+    if (again != null && !again.whole() && parts.served().versionIsLost()) {
+      return null; // A delta is brought level along the log, which a lost version does not follow.
+    }
     return again != null && outcomes.usable(again.transfer()) && !parts.integrity().diverged()
         ? again
         : null;

@@ -171,12 +171,12 @@ public final class Replica {
   private void review() {
     reviewDue = false;
     if (table.loaded()) {
+      checkVersion();
       parts.integrity().check();
       tidy();
     }
     Catalog catalog = parts.feed().catalog();
     if (catalog != null) {
-      checkVersion();
       planner.plan(catalog, target, readiness.ready());
     }
     Staging staging = planner.staging();

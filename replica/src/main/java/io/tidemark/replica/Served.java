@@ -229,11 +229,18 @@ final class Served {
     return logId != null && feed.catalog() != null && (!onOfferedLog() || block() == Block.FORKED);
   }
 
-  /** Looks whether the origins still have the version, for a table that came from a catalog. */
+  /**
+   * Looks whether the origins still have the version, for a table that came from a catalog. The
+   * disk's own log goes first, as it may hold writes that the origins have lost too.
+   */
   void checkVersion(Catalog catalog, @Nullable Tick recent) {
-    if (onOfferedLog()) {
+    if (onOfferedLog() && !replayingOwnLog()) {
       versionWatch.note(table.version(), catalog, recent);
     }
+  }
+
+  boolean versionIsLost() {
+    return versionWatch.isLost();
   }
 
   /** Checks a manifest's cursors, which is all there is to go by once the log here is gone. */

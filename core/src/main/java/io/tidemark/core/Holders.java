@@ -13,6 +13,13 @@ import java.util.List;
  */
 public record Holders(long since, List<Span> earlier) {
   public static final Holders ALL = from(0);
+
+  /**
+   * Includes every version as {@link #ALL} does, but some were copied from a cluster that did not
+   * say whether they hold the records. No version is 0, so its stretch only tells the two apart.
+   */
+  public static final Holders UNTOLD = new Holders(0, List.of(new Span(0, 0)));
+
   private static final int KEPT = 16;
 
   public Holders {

@@ -97,7 +97,9 @@ final class Coverage {
   /** Versions count anew in a log that took this version of a former one; 0 if that is unknown. */
   void renumber(long formerVersion) {
     boolean held = formerVersion > 0 ? holders.include(formerVersion) : !holders.lacking();
-    holders = held ? Holders.ALL : Holders.from(SourcePast.LACKING);
+    if (!holders.equals(Holders.UNTOLD)) {
+      holders = held ? Holders.ALL : Holders.from(SourcePast.LACKING);
+    }
   }
 
   long built() {
@@ -118,7 +120,7 @@ final class Coverage {
 
   /** Notes a build that holds the source through this offset, and so owns all up to it. */
   void build(long offset, long version) {
-    if (built < floor && offset >= floor) {
+    if ((built < floor || holders.equals(Holders.UNTOLD)) && offset >= floor) {
       startedBy(version); // No table before it is known to have what the log passed unread.
     }
     reach(offset, version);
@@ -135,6 +137,9 @@ final class Coverage {
   void followedBuild(long offset, long version, boolean holds, boolean told) {
     if (holds) {
       reach(offset, version);
+    }
+    if (built < floor && holders.equals(Holders.ALL)) {
+      holders = Holders.UNTOLD; // From here on, the stamp is only an upper bound.
     }
     stamped(offset);
     if (told && !replayedThere) {

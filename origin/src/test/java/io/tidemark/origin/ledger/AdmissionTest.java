@@ -585,6 +585,29 @@ class AdmissionTest {
   }
 
   @Test
+  void alsoAfterATakeoverWithTablesThatMayHaveHadThem() {
+    for (boolean restored : List.of(false, true)) {
+      empty();
+      apply(move(-1, 99, List.of()));
+      sow("follow", ledger.cursors(0));
+      apply(new Proposal.FinishSeed("follow"));
+      follow("a", 1);
+      follow("b", 2);
+      apply(new Proposal.Retire(Copy.SOURCE));
+      if (restored) {
+        restore(ledger.cursors(2));
+      }
+      long copied = control.control().history().next() - 1;
+      assertThat(publish(99, Guess.FORMER)).isEqualTo(TAKEN);
+      assertThat(publish(99, Guess.FORMER)).isEqualTo(TAKEN);
+      rollBackTo(copied + 1);
+      assertThat(kept()).isEmpty();
+      rollBackTo(copied);
+      assertThat(kept()).singleElement().matches(each -> each.record().records() == 100);
+    }
+  }
+
+  @Test
   void aRecordThatABuildHasPassedIsNotReplayed() {
     feed(2, junk(1));
     publish(2);

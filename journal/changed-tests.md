@@ -65,6 +65,21 @@ A model that wrote none of these checked them, and five earlier commits again. N
 | `NumberedPartsTest.aChecksumOfTheSameRun…`, which 0207c8e0 removed | No. The check moved to another class | Yes: `LostPartsTest` has both halves. It lacks the old case's very names, such as `part-00002-9f3a.csv`, and the real command treats those as the old case asked |
 | `ServedTest` in 2c003c39, `StagingTest`, `AdoptionTest`, `PeersTest` and `Story` | No | Yes: new cases and signatures |
 
+## From 5b30c514 to 933ac02a
+
+A model that wrote none of these checked them, by reading only. None was eased.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `ServedTest.aLostNumberThatIsTakenAgainUnseen…` | Yes. Its two catalogs looked just like a fresh snapshot of one version, which is no fork | Yes: the same waits and assertion, and it must now pass. Its input changed, as the versions carry their times. It says nothing of a version whose time is unknown |
+| `BookmarksTest.aCopyOfTheOldPlace…` | In part. Its bookmark lacked the `follow/` that a file's has, which now selects the rule | Yes: the same steps and assertions. One read still names `feed`, and gets the same number, 2 |
+| `ChainTest.aSourceThatIsRetired…` | No | Stricter: it must now pass, and the source must come back with its next record |
+| `WriteResumeTest.aRunThatWasCutOff…` | No | Stricter: it must now pass, and the command must say "already saved" |
+| `LostTableStoriesTest.damageToTheLiveManifest…`, `KafkaNightsTest.recordsThatComeBackAfter…` | No | Stricter: expected failures must now pass, with the same steps and limits. `KafkaNightsTest` gains one, for a loss that 0.2.0 saw |
+| `KafkaCutOffNightsTest` | No | Yes. Its brokers keep a silent member of the newer group protocol for longer, which helps no test to pass |
+| `HttpProxy` | No | Yes: posing as an old release, it also hides the new `/v1/runs` |
+| `RestartStoriesTest`, `AdmissionStoriesTest`, `ServedNoteTest`, `OvertakeTest`, `OldFilesTest`, `LostPartsTest`, `PipelineModelTest`, `TableReaderTest`, `Samples` and `WholeLog` | No | Yes: new cases and signatures |
+
 ## Tests that had not been seen to fail
 
 Each passes, and failed with its fix taken out. The fixes were taken out together, in one run.

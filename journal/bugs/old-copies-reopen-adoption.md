@@ -1,0 +1,11 @@
+# Old copies reopened an adoption
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The origins went back to copies taken while an adoption was open. Subscribers dropped their newer writes though nobody ran `adopt`. An open adoption has no deadline and no tie to its history.
+
+**Cause.** Going back to old copies keeps the log id and is marked nowhere.
+
+**Open.** No fix was tried, for lack of time.
+
+**Test.** `known-issues/src/test/old-copies/old-copies-reopen-adoption.py` is expected to fail.

@@ -1,0 +1,223 @@
+"""Starts bin/tidemark nodes as processes. Run the scripts beside it from a checkout's root."""
+import http.client, itertools, json, os, shutil, signal, subprocess, sys, tempfile, time, traceback
+from pathlib import Path
+
+NEW = str(Path.cwd() / "bin/tidemark")
+CONTROL = "--control" in sys.argv
+T0 = time.monotonic()
+
+
+def note(*a):
+    print(f"[{time.monotonic() - T0:5.1f}]", *a, flush=True)
+
+
+def until(f, limit):
+    end = time.monotonic() + limit
+    while time.monotonic() < end:
+        if v := f():
+            return v
+        time.sleep(0.2)
+
+
+def must(what, f, limit=90):
+    if not (v := until(f, limit)):
+        raise RuntimeError(f"gave up on {what} after {limit} s")
+    return v
+
+
+def js(b):
+    try:
+        return json.loads(b)
+    except ValueError:
+        return {}
+
+
+class Node:
+    def __init__(s, c, name, role):
+        s.c, s.name, s.role, s.p, s.dir, s.flags = c, name, role, None, c.dir / name, []
+        s.move()
+
+    def move(s):
+        s.port = next(s.c.ports)
+        s.url = f"http://127.0.0.1:{s.port + 2}"
+
+    def start(s, *more, tm=None):
+        a = [
+            s.role,
+            "--dir",
+            s.dir,
+            "--name",
+            s.name,
+            "--listen",
+            f"127.0.0.1:{s.port}",
+            "--http",
+            f"127.0.0.1:{s.port + 2}",
+        ]
+        if s.role != "origin":
+            a += ["--origin", s.c.urls]
+        else:
+            a += ["--wave-interval", s.c.wave, *s.c.flags] + [
+                "--peers",
+                ",".join(f"{o.name}=127.0.0.1:{o.port}" for o in s.c.origins),
+            ] * (len(s.c.origins) > 1)
+        s.p = s.c.spawn(s.name, *a, *s.flags, *more, tm=tm, jvm="-Xms96m -Xmx512m -XX:TieredStopAtLevel=1")
+        return s
+
+    def kill(s):
+        s.p.kill()
+        s.p.wait()
+
+    def pause(s):
+        s.p.send_signal(signal.SIGSTOP)
+
+    def resume(s):
+        s.p.send_signal(signal.SIGCONT)
+
+    def wipe(s):
+        shutil.rmtree(s.dir)
+
+    def save(s, tag):
+        shutil.rmtree(f"{s.dir}.{tag}", ignore_errors=True)
+        subprocess.run(["cp", "-a", s.dir, f"{s.dir}.{tag}"], check=True)
+
+    def back(s, tag):
+        s.wipe()
+        subprocess.run(["cp", "-a", f"{s.dir}.{tag}", s.dir], check=True)
+
+    def call(s, path, body=None, t=10):
+        c = http.client.HTTPConnection("127.0.0.1", s.port + 2, timeout=t)
+        try:
+            c.request("GET" if body is None else "POST", path, None if body is None else json.dumps(body))
+            r = c.getresponse()
+            return r.status, r.read()
+        except (OSError, http.client.HTTPException) as e:
+            return 0, repr(e).encode()
+        finally:
+            c.close()
+
+    def status(s):
+        return js(s.call("/v1/status", t=2)[1])
+
+    def brief(s):
+        return s.name, {
+            k: v
+            for k, v in s.status().items()
+            if k in ("state", "reason", "ready", "version", "position", "head", "staleness_ms", "snapshot_loads")
+        }
+
+    def ready(s):
+        return s.call("/readyz", t=2)[0] == 200
+
+    def live(s):
+        return s.status().get("state") == "live"
+
+    def read(s, *keys):
+        return js(must("a read", lambda: (r := s.call("/v1/read", {"keys": keys}))[0] == 200 and r[1], 40))
+
+
+class Cluster:
+    def __init__(s, origins=3):
+        s.dir = Path(tempfile.mkdtemp(prefix="run-"))
+        s.tm, s.flags, s.wave = NEW, [], "1s"
+        s.ports, s.procs = itertools.count(int(os.environ.get("PORT_BASE", 27000)), 4), []
+        s.env = {k: v for k, v in os.environ.items() if not k.startswith("TIDEMARK_")}
+        s.origins = [Node(s, f"o{i + 1}", "origin") for i in range(origins)]
+        s.o = s.origins[0]
+
+    urls = property(lambda s: ",".join(o.url for o in s.origins))
+
+    def spawn(s, name, *a, tm=None, jvm="-Xms64m -Xmx384m"):
+        with open(s.dir / f"{name}.log", "ab") as log:
+            p = subprocess.Popen(
+                [tm or s.tm, *map(str, a)],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env={**s.env, "TIDEMARK_JAVA_OPTS": jvm},
+            )
+        s.procs.append(p)
+        return p
+
+    def said(s, name):
+        return (s.dir / f"{name}.log").read_text()
+
+    def start(s, *flags):
+        for o in s.origins:
+            o.start(*flags)
+        must("the origins", lambda: all(o.ready() for o in s.origins))
+
+    def disaster(s, *flags):
+        for o in s.origins:
+            o.kill()
+        for o in s.origins:
+            o.wipe()
+        s.start("--await-restore", *flags)
+        note("origins re-created")
+
+    def cli(s, *a, ok=True, t=150, tm=None, show=500):
+        r = subprocess.run(
+            [tm or s.tm, *map(str, a), "--origin", s.urls],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=t,
+            env={**s.env, "TIDEMARK_JAVA_OPTS": "-Xms64m -Xmx512m -XX:TieredStopAtLevel=1"},
+        )
+        note(
+            " ".join(map(str, a)).replace(f"{s.dir}/", ""),
+            "->",
+            r.returncode,
+            (r.stderr + r.stdout).strip().replace(f"{s.dir}/", "")[-show:],
+        )
+        if ok and r.returncode:
+            raise RuntimeError(f"{a[0]} failed")
+        return r
+
+    def publish(s, rows, at, *flags, ok=True):
+        f = s.dir / "build.jsonl"
+        f.write_text("".join(json.dumps({"key": k, "tags": v}) + "\n" for k, v in rows.items()))
+        return s.cli("publish", f, *(["--at", at] if at is not None else []), *flags, ok=ok)
+
+    def write(s, *changes):
+        who = js(must("an id", lambda: (r := s.o.call("/v1/writers", {}))[0] == 200 and r[1]))["writer"]
+        return s.send({"writer": who, "seq": 1, "changes": changes})
+
+    def send(s, body):
+        def once():
+            code, out = s.o.call("/v1/changes", body)
+            if code in (400, 409, 413):
+                raise RuntimeError(out[:300])
+            return code == 200 and js(out)
+
+        return must("a write", once)["last"]
+
+    def close(s, keep=False):
+        for p in s.procs:
+            p.kill()
+        for p in s.procs:
+            p.wait()
+        if keep:
+            note("kept", s.dir)
+        else:
+            shutil.rmtree(s.dir, ignore_errors=True)
+
+
+def inc(key):
+    return {"op": "increment", "key": key, "name": "n", "by": 1}
+
+
+def run(test, origins=3):
+    """test returns (held, last line)."""
+    signal.signal(signal.SIGTERM, lambda *a: sys.exit(2))
+    code = 2
+    c = Cluster(int(os.environ.get("ORIGINS", origins)))
+    try:
+        held, line = test(c)
+        code = 0 if held else 1
+    except Exception as e:
+        traceback.print_exc()
+        code, line = 2, f"the script could not run: {e}"
+    finally:
+        c.close(keep=code != 0 and "KEEP" in os.environ)
+    print(line, flush=True)
+    os._exit(code)

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What standbys cost, and that they still do their job at that price. */
 class StandbyTest {
@@ -137,6 +139,23 @@ class StandbyTest {
     double late = messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(2)));
 
     assertThat(late).isLessThan(early);
+  }
+
+  @Test
+  @ExpectedToFail("a standby sends its catalog only at the greeting")
+  void aStandbyThatSendsTicksSendsANewCatalogToo() {
+    var tree = new Tree(2, CHILDREN);
+    tree.sim.runFor(seconds(4));
+    var catalogs = new AtomicInteger();
+    tree.onMessageDown = message -> catalogs.addAndGet(namesAnOrigin(message) ? 1 : 0);
+    tree.origins.snapshotAtHead();
+    tree.sim.runFor(seconds(3));
+
+    assertThat(catalogs.get()).isGreaterThanOrEqualTo(2 * CHILDREN);
+  }
+
+  private static boolean namesAnOrigin(byte[] message) {
+    return new String(message, StandardCharsets.ISO_8859_1).contains("origin-0");
   }
 
   private static double deliveriesWhileStuttering(long budget) {

@@ -1,13 +1,13 @@
-# A backup across a publish has the new rows and the old cursors
+# A backup across a publish had the new rows and the old cursors
 
-**Open.** Found by an independent test of backups.
+**Found by** an independent test of backups.
 
-**How it shows.** A build that starts a source, or a rollback of one, goes live between the two requests of `backup`. After a restore the source counts twice, or lacks its first records.
+**How it showed.** A build that starts a source, or a rollback of one, went live between the two requests of `backup`. After a restore the source counted twice, or lacked its first records.
 
-**Cause.** `BackupCommand` reads `/v1/cursors` and then `/v1/export`, which takes whatever version is live by then. A commit starts sources with no batch, so position and chain still match, and nothing ties the cursors to a version.
+**Cause.** `BackupCommand` reads `/v1/cursors` and then `/v1/export`, which takes whatever version is live by then. A commit starts sources with no batch, so position and chain still match.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. The likely one: read the live version before the cursors, and start again if the export's `Tidemark-Version` differs.
+**Fix.** Once the export has begun, `backup` reads the cursors again, and starts over if a source's start has changed.
 
-**Until then.** Take a backup again if a publish or rollback went live as it started.
+**Test.** `BackupTest.aBackupAcrossAPublish…`.
 
-**Test.** None yet. `HttpProxy.before("/v1/export", …)` can place the publish.
+**Cost.** One more request.

@@ -6,5 +6,7 @@
 
 **Cause:** The new broker names an older epoch that ends past the saved offset. `Epochs.lastInCommon` takes that for truncation.
 
-**Still open:** No fix was tried. There is no test yet. An unclean election can give the same answer, so a fix needs more
+**Still open:** No fix was tried. An unclean election can give the same answer, so a fix needs more
 evidence than that.
+
+**Test:** `EpochsTest.anOlderEpochThatEndsPast…`, an expected failure.

@@ -7,4 +7,6 @@ partition".
 
 **Cause:** `Connector.locatePaused` finds a revoked partition still among the paused ones, and it is then sought.
 
-**Still open:** No fix was tried. There is no test yet.
+**Still open:** No fix was tried.
+
+**Test:** The script `rebalance-stops-connector`, which is expected to fail.

@@ -93,6 +93,25 @@ class BackupTest {
   }
 
   @Test
+  void aBackupAcrossAPublishHasTheSourceThatItsTableStarted(@TempDir Path own) throws IOException {
+    String row = "{\"key\": \"ann\", \"tags\": {\"n\": \"%d\"}}";
+    Path build = Files.writeString(own.resolve("night.jsonl"), row.formatted(100));
+    Path offsets = Files.writeString(own.resolve("offsets.json"), "{\"t-0\": 99}");
+    try (var origin = new OneOrigin(own, row.formatted(0));
+        var proxy = new HttpProxy(origin.url());
+        var restored = new OneOrigin(own.resolve("restored"))) {
+      proxy.before(
+          "/v1/export",
+          () -> origin.run("publish", build, "--at-offsets", offsets, "--force", "--wait"));
+      Outcome.at(proxy.url(), "backup", "--to=" + own.resolve("across"));
+      restored.run("restore", "--from", own.resolve("across"));
+      assertThat(restored.rows()).singleElement().asString().contains("100");
+      JsonNode source = restored.call(Call.get("/v1/sources")).at("/sources/0");
+      assertThat(source.path("offset").asLong(-1)).isEqualTo(99);
+    }
+  }
+
+  @Test
   void aCutAtPositionZeroOfARestoredLogCountsOnlyForTheBuildThatHasItsStamp(@TempDir Path own)
       throws IOException {
     try (var restored = new OneOrigin(own)) {

@@ -8,6 +8,7 @@ import io.tidemark.api.write.Epochs.Start;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EpochsTest {
   private static final List<Start> LOG =
@@ -35,5 +36,11 @@ class EpochsTest {
     assertThat(Copy.copied(Epochs.placed(log, far + 10).mark()))
         .contains("/")
         .hasSizeLessThanOrEqualTo(256);
+  }
+
+  @Test
+  @ExpectedToFail("an epoch that compaction has emptied looks like one that was truncated")
+  void anOlderEpochThatEndsPastTheSavedOffsetIsNoTruncation() {
+    assertThat(Epochs.parse("0@0,1@3").lastInCommon(0, 6)).isGreaterThanOrEqualTo(5);
   }
 }

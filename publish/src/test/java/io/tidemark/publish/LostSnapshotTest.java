@@ -97,6 +97,27 @@ class LostSnapshotTest {
   }
 
   @Test
+  void aRollbackFromALostVersionKeepsWhatWasWrittenSinceAnErasure() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    origin.write(Change.erase("u1"));
+    origin.write(Change.put("u1", Map.of("v", "again")));
+    origin.write(Change.put("u2", Map.of("v", "secret")));
+    publishOneRow();
+    long kept = origin.log.head();
+    origin.write(Change.erase("u2"));
+    var stored = new StoredErasures(origin.site, new Job());
+    stored.replace(stored.at(origin.state().last()));
+    origin.publish(Model.empty(), TestOrigin.request(Stamp.at(origin.log.head()), true, false));
+    origin.log.after = kept;
+    origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
+
+    new Publisher(origin.site).rebuild(4, new Terms("", 2, false, false), Consent.ASSUMED);
+    var out = new ByteArrayOutputStream();
+    Export.at(origin.log.head(), origin.log.head(), origin).writeTo(out, origin.site, new Job());
+    assertThat(out.toString(UTF_8)).contains("again").doesNotContain("secret");
+  }
+
+  @Test
   void anExportGoesOnFromAnotherSnapshotWithEachRowOnce() throws IOException {
     var other = new Transfer(ChunkId.of(new byte[1]), 0, 0, snapshot.bytes());
     origin.chunks.manifests.put(other.manifest(), manifest);

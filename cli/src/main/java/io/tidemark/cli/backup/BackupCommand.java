@@ -12,7 +12,9 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Holders;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Grant;
 import java.io.BufferedInputStream;
@@ -24,8 +26,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -128,6 +132,13 @@ public final class BackupCommand extends Action {
     return Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
   }
 
+  /** A commit changes these with no batch, so the position and the chain do not show it. */
+  private static Map<String, Holders> starts(LogCursors head) {
+    return head.cursors().sources().stream()
+        .filter(source -> source.holders().since() > 0)
+        .collect(Collectors.toMap(Cursors.Source::name, Cursors.Source::holders));
+  }
+
   private static Backup fromOrigins(Origins origins, BackupFolder folder) throws IOException {
     LogCursors head = head(origins);
     Integer erased = null;
@@ -146,6 +157,9 @@ public final class BackupCommand extends Action {
       JsonNode own = Replies.tree(origins.callAt(reply.server(), Call.get("/v1/seed")));
       if (!own.path("log_id").asString().equals(head.logId().toString())) {
         throw new Failure("the origins do not all have one log: check --origin");
+      }
+      if (!starts(head).equals(starts(head(origins)))) {
+        throw new IOException("a version was committed as the backup began");
       }
       long version = Long.parseLong(Objects.requireNonNull(reply.header("Tidemark-Version")));
       long builtNanos = System.nanoTime() - 1_000_000 * TableAge.millis(origins, reply.server());

@@ -67,7 +67,9 @@ public final class Draft implements AutoCloseable {
     var inputs = new ArrayList<>(List.of(new Build.Input(plan.rows(), plan.seam().stamp())));
     scans.forEach(
         scan -> inputs.add(new Build.Input(new ScannedRows(scan), Stamp.at(scan.position()))));
-    var erased = ErasedRows.at(position, site, job);
+    // A version's snapshot was corrected when it was built.
+    long settled = plan.rows() instanceof StoredSnapshot ? plan.seam().stamp().at() : 0;
+    var erased = ErasedRows.at(position, settled, site, job);
     long logAfter = site.catalog().logAfter();
     // A seam leaves out erasures that have no source. One that was lifted is in the log alone.
     boolean lifted =

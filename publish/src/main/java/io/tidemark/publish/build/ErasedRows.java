@@ -18,7 +18,11 @@ public final class ErasedRows {
   /** The position of the latest erasure that has been lifted; 0 if there is none. */
   private final long lastLifted;
 
-  private ErasedRows(@Nullable ErasureList list) {
+  /** The given rows already reflect every erasure up to this position. */
+  private final long settled;
+
+  private ErasedRows(@Nullable ErasureList list, long settled) {
+    this.settled = settled;
     lastLifted =
         list == null
             ? 0
@@ -37,8 +41,12 @@ public final class ErasedRows {
 
   /** See {@link StoredErasures#at(long)}. */
   public static ErasedRows at(long position, BuildSite site, Job job) {
+    return at(position, 0, site, job);
+  }
+
+  static ErasedRows at(long position, long settled, BuildSite site, Job job) {
     boolean any = site.erasures().state().any();
-    return new ErasedRows(any ? new StoredErasures(site, job).at(position) : null);
+    return new ErasedRows(any ? new StoredErasures(site, job).at(position) : null, settled);
   }
 
   boolean any() {
@@ -74,12 +82,12 @@ public final class ErasedRows {
       copy(base, next, test());
       return;
     }
-    // A first table has only the log to go by. Erasures at position 0 came with that very table.
+    // With no base there is only the log to go by. Settled erasures came with that very table.
     var logged = new Rows();
     log.apply(partition, List.of(logged), List.of(Stamp.at(0)));
     // A seed's table is no later build, so it loses a row even to an erasure that was lifted.
     boolean seed = list.position() == 0;
-    copy(logged, next, listed(entry -> entry.position() > 0 && (seed || !entry.lifted())));
+    copy(logged, next, listed(entry -> entry.position() > settled && (seed || !entry.lifted())));
   }
 
   /** Only rows that differ are hashed, which on most nights is few. */

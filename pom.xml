@@ -30,6 +30,10 @@
     <module>node</module>
     <module>sidecar</module>
     <module>server</module>
+    <module>transfer</module>
+    <module>kafka</module>
+    <module>load</module>
+    <module>follow</module>
     <module>cli</module>
     <module>rig</module>
     <module>experiments/stream</module>
@@ -138,6 +142,26 @@
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-load</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-follow</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
         <artifactId>tidemark-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -177,7 +201,7 @@
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>
       </dependency>
-      <!-- These two are managed here, or the older ones that the tests' Kafka broker needs would be shipped. -->
+      <!-- These three are managed here, or the older ones that the tests' Kafka broker needs would be shipped. -->
       <dependency>
         <groupId>com.fasterxml.jackson.core</groupId>
         <artifactId>jackson-annotations</artifactId>
@@ -187,6 +211,11 @@
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bitbucket.b_c</groupId>
+        <artifactId>jose4j</artifactId>
+        <version>0.9.7</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

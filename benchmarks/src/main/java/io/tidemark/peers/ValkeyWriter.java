@@ -18,7 +18,7 @@ import redis.clients.jedis.exceptions.JedisException;
  */
 final class ValkeyWriter implements Source.Sink {
   /** A longer transaction would keep a server from answering its pings. */
-  private static final int MOST_CHANGES = 5000;
+  private static final int MAX_CHANGES = 5000;
 
   private record Entry(Source.Write write, CompletableFuture<Boolean> saved) {}
 
@@ -68,7 +68,7 @@ final class ValkeyWriter implements Source.Sink {
       wait();
     }
     int through = write;
-    for (int changes = 0; through < log.size() && changes < MOST_CHANGES; through++) {
+    for (int changes = 0; through < log.size() && changes < MAX_CHANGES; through++) {
       changes += log.get(through).write().changes().size();
     }
     return between(write, through);

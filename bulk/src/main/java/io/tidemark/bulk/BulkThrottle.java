@@ -8,7 +8,7 @@ final class BulkThrottle {
   private static final long CUT_EVERY_NANOS = Duration.ofMillis(200).toNanos();
   private static final double RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
   private static final double CUT = 0.6;
-  private static final double LEAST = 0.1;
+  private static final double MIN = 0.1;
 
   private double shareAtCut = 1;
   private long cutAt = -CUT_EVERY_NANOS;
@@ -19,7 +19,7 @@ final class BulkThrottle {
 
   void cut(long now) {
     if (now - cutAt >= CUT_EVERY_NANOS) {
-      shareAtCut = Math.max(LEAST, share(now) * CUT);
+      shareAtCut = Math.max(MIN, share(now) * CUT);
       cutAt = now;
     }
   }

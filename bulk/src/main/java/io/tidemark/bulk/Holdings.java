@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** What this node has of one manifest, on disk or in memory, and what it still wants of it. */
 final class Holdings {
   private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
-  private static final int MOST_WITHOUT_DISK = 8;
+  private static final int MAX_WITHOUT_DISK = 8;
 
   /** Hears of chunks that come on offer or go. */
   interface Listener {
@@ -136,14 +136,14 @@ final class Holdings {
 
   /** The chunks to request now, as a set of the caller's own. */
   BitSet needed() {
-    BitSet result = missing(unstored.size() >= MOST_WITHOUT_DISK);
+    BitSet result = missing(unstored.size() >= MAX_WITHOUT_DISK);
     result.andNot(landing);
     return result;
   }
 
   /** Without a disk, whoever takes the chunks sets the pace. */
   boolean hasRoomBeside(int chunksUnderWay) {
-    return site.disk.works() || chunksUnderWay < MOST_WITHOUT_DISK;
+    return site.disk.works() || chunksUnderWay < MAX_WITHOUT_DISK;
   }
 
   int chunksInMemory() {
@@ -290,7 +290,7 @@ final class Holdings {
     unstored
         .keySet()
         .removeIf(index -> downloads.stream().noneMatch(download -> download.untaken().get(index)));
-    while (unstored.size() > 2 * MOST_WITHOUT_DISK) {
+    while (unstored.size() > 2 * MAX_WITHOUT_DISK) {
       unstored.pollFirstEntry();
     }
   }

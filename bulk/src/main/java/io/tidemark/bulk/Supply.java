@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks on their way from one neighbour, and how fast it has been. */
 final class Supply {
-  static final int MOST_BLOCKS = 256;
+  static final int MAX_BLOCKS = 256;
 
   /** A chunk comes whole from one neighbour, so a bad hash has one culprit. */
   private static final class Transfer {
@@ -68,7 +68,7 @@ final class Supply {
   boolean hasRoom(long now) {
     return crossing != null
         ? crossing.hasRoom(blocks, now)
-        : blocks < MOST_BLOCKS && window.hasRoom(blocks, bytes, 1, now);
+        : blocks < MAX_BLOCKS && window.hasRoom(blocks, bytes, 1, now);
   }
 
   long windowBytes(long now) {

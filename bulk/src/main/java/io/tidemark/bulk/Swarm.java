@@ -99,7 +99,7 @@ final class Swarm implements Holdings.Listener {
     Node node = join.node();
     long notBefore = site.now();
     if (join.asChild()) {
-      Admission.Verdict verdict = site.admission.admit(join);
+      ChildAdmission.Verdict verdict = site.admission.admit(join);
       if (!verdict.admitted()) {
         return refuse(
             link,

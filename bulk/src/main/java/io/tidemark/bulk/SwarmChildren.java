@@ -24,7 +24,7 @@ import java.util.function.IntPredicate;
  */
 final class SwarmChildren {
   private static final int INTRODUCTIONS = 20;
-  private static final int MOST_GROUPS = 64;
+  private static final int MAX_GROUPS = 64;
 
   /** The children of one role in one zone or one other region, who trade among themselves. */
   private static final class Group {
@@ -61,7 +61,7 @@ final class SwarmChildren {
   }
 
   void add(Neighbour child) {
-    if (groups.size() >= MOST_GROUPS) {
+    if (groups.size() >= MAX_GROUPS) {
       groups.values().removeIf(group -> group.members.isEmpty());
     }
     Group group = groups.computeIfAbsent(keyOf(child.node), _ -> new Group());
@@ -177,7 +177,7 @@ final class SwarmChildren {
     long chosenBytes = 0;
     int count = 0;
     for (int left = candidates.cardinality();
-        left > 0 && chosenBytes <= bytes && count < Supply.MOST_BLOCKS;
+        left > 0 && chosenBytes <= bytes && count < Supply.MAX_BLOCKS;
         left--) {
       chunk = ChunkSets.nextAround(candidates, chunk + 1);
       if (eligible.test(chunk)) {

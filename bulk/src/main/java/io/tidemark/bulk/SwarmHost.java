@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** What all swarms of one node share. */
 final class SwarmHost {
-  private static final int MOST_BANS = 1024;
+  private static final int MAX_BANS = 1024;
 
   final Env env;
   final Node self;
@@ -25,7 +25,7 @@ final class SwarmHost {
   final BulkThrottle backoff = new BulkThrottle();
   final DownloadLimits intake;
   final Uploader uploader;
-  final Admission admission;
+  final ChildAdmission admission;
 
   /** The manifests of which the disk is known to lack something. Safe on any thread. */
   final Map<ChunkId, Lack> incomplete = new ConcurrentHashMap<>();
@@ -47,7 +47,7 @@ final class SwarmHost {
     this.disk = new DiskHealth(this, onDisk);
     this.intake = new DownloadLimits(env.clock(), settings, backoff);
     this.uploader = new Uploader(this);
-    this.admission = new Admission(this);
+    this.admission = new ChildAdmission(this);
   }
 
   long now() {
@@ -111,7 +111,7 @@ final class SwarmHost {
 
   void ban(Node node, Duration time) {
     bannedUntil.put(banKey(node), now() + time.toNanos());
-    if (bannedUntil.size() > MOST_BANS) {
+    if (bannedUntil.size() > MAX_BANS) {
       bannedUntil.remove(bannedUntil.keySet().iterator().next());
     }
   }

@@ -26,7 +26,7 @@ final class SwarmParents {
   /** The second is a standby, and its introductions join the swarms of two relays. */
   private static final int WANTED = 2;
 
-  private static final int MOST = 4;
+  private static final int MAX = 4;
 
   private static final class Candidate {
     ManifestSources.Source source;
@@ -72,7 +72,7 @@ final class SwarmParents {
   void addHolder(Node holder) {
     holders.remove(holder);
     holders.addFirst(holder);
-    if (holders.size() > MOST) {
+    if (holders.size() > MAX) {
       holders.removeLast();
     }
     tree = null;
@@ -110,7 +110,7 @@ final class SwarmParents {
     }
     Candidate next = live.isEmpty() ? best(now) : standby(now);
     if (next != null) {
-      if (linked.size() >= MOST) {
+      if (linked.size() >= MAX) {
         Candidate oldest =
             linked.stream().filter(candidate -> candidate.idle).findFirst().orElseThrow();
         Objects.requireNonNull(oldest.link).close("it has nothing");

@@ -21,8 +21,8 @@ final class SwarmPeers {
   private static final int FIRST_DIALS = 6;
 
   private static final int WANTED = 12;
-  private static final int MOST = 16;
-  private static final int MOST_KNOWN = 48;
+  private static final int MAX = 16;
+  private static final int MAX_KNOWN = 48;
   private static final long DIAL_EVERY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long SETTLE_NANOS = Duration.ofMillis(150).toNanos();
   private static final Duration MEET_EVERY = Duration.ofSeconds(2);
@@ -73,7 +73,7 @@ final class SwarmPeers {
         known.add(node);
       }
     }
-    known.subList(0, Math.max(0, known.size() - MOST_KNOWN)).clear();
+    known.subList(0, Math.max(0, known.size() - MAX_KNOWN)).clear();
     meetAt = site.now() + site.env.jitter(MEET_EVERY).toNanos();
   }
 
@@ -89,7 +89,7 @@ final class SwarmPeers {
       }
       same.close("replaced");
     }
-    return peers.size() < MOST;
+    return peers.size() < MAX;
   }
 
   void add(Neighbour peer) {
@@ -166,13 +166,13 @@ final class SwarmPeers {
     }
     List<Neighbour> slow = peers.keySet().stream().filter(swarm.puller::isSlow).toList();
     long late = peers.keySet().stream().filter(Neighbour::isLateToJoin).count();
-    if (peers.size() - slow.size() - late >= WANTED || (peers.size() >= MOST && slow.isEmpty())) {
+    if (peers.size() - slow.size() - late >= WANTED || (peers.size() >= MAX && slow.isEmpty())) {
       return;
     }
     while (!known.isEmpty() && mayDial() && (due || peers.size() < FIRST_DIALS)) {
       Node node = known.removeLast();
       if (!includes(node) && !site.isBanned(node)) {
-        if (peers.size() >= MOST) {
+        if (peers.size() >= MAX) {
           Collections.max(slow, Comparator.comparingLong(peer -> peer.supply.blockNanos()))
               .close("too slow");
         }

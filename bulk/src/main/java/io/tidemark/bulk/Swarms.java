@@ -34,7 +34,7 @@ final class Swarms {
   /** How long an unneeded swarm goes on giving to its peers, and remembers its children. */
   private static final long LINGER_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private static final int MOST_FOR_OTHERS = 256;
+  private static final int MAX_FOR_OTHERS = 256;
 
   final SwarmHost site;
   private final Map<ChunkId, Swarm> swarms = new LinkedHashMap<>();
@@ -136,7 +136,7 @@ final class Swarms {
         swarms.values().stream()
             .filter(swarm -> !swarm.holdings.hasDownloads() && !prefetched.contains(swarm.id))
             .toList();
-    if (forOthers.size() < MOST_FOR_OTHERS) {
+    if (forOthers.size() < MAX_FOR_OTHERS) {
       return true;
     }
     Optional<Swarm> idle = forOthers.stream().filter(swarm -> !swarm.hasNeighbours()).findFirst();

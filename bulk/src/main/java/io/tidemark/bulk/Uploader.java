@@ -29,13 +29,13 @@ final class Uploader {
   private static final long OVERDUE_NANOS = Duration.ofMillis(160).toNanos();
 
   private static final long LEAD_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long MOST_LEAD_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_LEAD_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final Comparator<Job> BY_DUE_TIME =
       Comparator.comparingLong((Job job) -> job.dueAt).thenComparingLong(job -> job.order);
 
   private static final int LINK_QUEUE_BYTES = 1 << 20;
-  private static final int MOST_BYTES = 8 << 20;
+  private static final int MAX_BYTES = 8 << 20;
 
   /** A request, from its arrival until the receiver has confirmed the block. */
   private static final class Job {
@@ -106,7 +106,7 @@ final class Uploader {
       uncount(job);
     }
     int owed = account.waiting.size() + account.unconfirmed.size() + request.blocks().size();
-    Decoder.require(owed <= 4 * Supply.MOST_BLOCKS, "too many requests");
+    Decoder.require(owed <= 4 * Supply.MAX_BLOCKS, "too many requests");
     long dueAt = site.now() + handicapNanos(request.urgency()) + leadNanos(request, holdings);
     boolean siblingWaits =
         from.kind == Neighbour.Kind.PEER
@@ -153,7 +153,7 @@ final class Uploader {
       uncount(sent.remove());
     }
     while (!next().isEmpty()
-        && bytes < MOST_BYTES
+        && bytes < MAX_BYTES
         && budget.waitNanos(now) == 0
         && window.hasRoom(blocks, bytes, site.backoff.share(now), now)) {
       Job job = next().remove();
@@ -223,7 +223,7 @@ final class Uploader {
    */
   private static long leadNanos(Message.Request request, Holdings holdings) {
     double lead = (request.held() - holdings.stored().cardinality()) / (holdings.size() + 1.0);
-    return Math.clamp((long) (lead * LEAD_NANOS), -MOST_LEAD_NANOS, MOST_LEAD_NANOS);
+    return Math.clamp((long) (lead * LEAD_NANOS), -MAX_LEAD_NANOS, MAX_LEAD_NANOS);
   }
 
   /** Less urgent requests queue as if they had come later, so they yield but never starve. */

@@ -12,9 +12,9 @@ import java.util.List;
 /** The encoding of {@link Message}s: a format byte, a type byte, then the fields. */
 final class Wire {
   private static final int FORMAT = 2;
-  private static final int MOST_CHUNKS = 1 << 22;
-  private static final int MOST_SIBLINGS = 64;
-  private static final int MOST_NODE_CHARS = 2048;
+  private static final int MAX_CHUNKS = 1 << 22;
+  private static final int MAX_SIBLINGS = 64;
+  private static final int MAX_NODE_CHARS = 2048;
   private static final int BLOCK = 9;
 
   private Wire() {}
@@ -76,7 +76,7 @@ final class Wire {
               case 1 -> new Message.Welcome(in.bytes(), bits(in), siblings(in));
               case 2 -> new Message.Refuse(in.bool(), in.upTo(60_000), siblings(in));
               case 3 -> new Message.Have(bits(in), in.bool());
-              case 4 -> new Message.Lack(in.upTo(MOST_CHUNKS));
+              case 4 -> new Message.Lack(in.upTo(MAX_CHUNKS));
               case 5 ->
                   new Message.Ask(
                       bits(in), in.constant(Message.Need.values()), in.upTo(Integer.MAX_VALUE));
@@ -85,12 +85,12 @@ final class Wire {
               case 8 ->
                   new Message.Request(
                       in.constant(Chunks.Fetch.values()),
-                      in.upTo(MOST_CHUNKS),
+                      in.upTo(MAX_CHUNKS),
                       in.upTo(Integer.MAX_VALUE),
                       in.list(Wire::blockId));
               case BLOCK ->
                   new Message.Block(blockId(in), frame, in.skip(frame.length - in.offset()));
-              case 10 -> new Message.Cancel(in.upTo(MOST_CHUNKS));
+              case 10 -> new Message.Cancel(in.upTo(MAX_CHUNKS));
               case 11 -> new Message.Lane(node(in), ChunkId.decode(in));
               default -> throw new MalformedException("unknown bulk message");
             });
@@ -101,7 +101,7 @@ final class Wire {
   }
 
   private static Message.BlockId blockId(Decoder in) {
-    return new Message.BlockId(in.upTo(MOST_CHUNKS), in.upTo(Limits.CHUNK_BYTES / Blocks.BYTES));
+    return new Message.BlockId(in.upTo(MAX_CHUNKS), in.upTo(Limits.CHUNK_BYTES / Blocks.BYTES));
   }
 
   /** A list of members or a bitmap, whichever is shorter. */
@@ -120,21 +120,21 @@ final class Wire {
     }
     var set = new BitSet();
     for (int left = in.count(); left > 0; left--) {
-      set.set(in.upTo(MOST_CHUNKS));
+      set.set(in.upTo(MAX_CHUNKS));
     }
     return set;
   }
 
   private static List<Node> siblings(Decoder in) {
     List<Node> nodes = in.list(Wire::node);
-    Decoder.require(nodes.size() <= MOST_SIBLINGS, "too many siblings");
+    Decoder.require(nodes.size() <= MAX_SIBLINGS, "too many siblings");
     return nodes;
   }
 
   private static Node node(Decoder in) {
     int start = in.offset();
     Node node = Node.decode(in);
-    Decoder.require(in.offset() - start <= MOST_NODE_CHARS, "overlong node");
+    Decoder.require(in.offset() - start <= MAX_NODE_CHARS, "overlong node");
     return node;
   }
 }

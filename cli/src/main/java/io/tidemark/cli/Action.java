@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.transfer.Failure;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;

@@ -3,6 +3,8 @@ package io.tidemark.cli;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

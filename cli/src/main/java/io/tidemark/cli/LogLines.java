@@ -26,7 +26,7 @@ import org.slf4j.spi.SLF4JServiceProvider;
  * user or a peer chose can forge a line. TIDEMARK_LOG sets the level; libraries log one level less.
  */
 public final class LogLines implements SLF4JServiceProvider {
-  private static final int MOST_QUEUED_CHARS = 1 << 20;
+  private static final int MAX_QUEUED_CHARS = 1 << 20;
   private static final Duration FLUSH_LIMIT = Duration.ofSeconds(1);
 
   /** Its only error is a deserializer's refusal, which is how the connector ends a full poll. */
@@ -54,7 +54,7 @@ public final class LogLines implements SLF4JServiceProvider {
    */
   public static synchronized void detach() {
     if (queue == null) {
-      queue = LogQueue.start(line -> System.err.print(line), MOST_QUEUED_CHARS);
+      queue = LogQueue.start(line -> System.err.print(line), MAX_QUEUED_CHARS);
       Runtime.getRuntime().addShutdownHook(new Thread(LogLines::flush));
     }
   }

@@ -31,9 +31,10 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -143,7 +144,7 @@ public final class Main {
     }
     var line = new CommandLine(new Main());
     commands.forEach(line::addSubcommand);
-    line.getCommandSpec().version("tidemark " + Outfit.RELEASE);
+    line.getCommandSpec().version("tidemark " + NodeInfo.RELEASE);
     int code =
         line.setOut(out)
             .setErr(err)

@@ -33,6 +33,10 @@ class ArchitectureTest {
           "node",
           "sidecar",
           "server",
+          "transfer",
+          "kafka",
+          "load",
+          "follow",
           "cli");
   private static final String[] LIBRARY = packages(ORDER.subList(0, ORDER.indexOf("client") + 1));
   private static final String[] PROTOCOLS =

@@ -12,6 +12,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.formats.Json;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

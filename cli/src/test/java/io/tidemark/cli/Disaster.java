@@ -9,6 +9,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.api.erasure.Annals;
+import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.write.Confirmation;
@@ -14,7 +14,7 @@ import io.tidemark.api.write.Submission;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
@@ -200,8 +200,8 @@ class ErasedRestoreTest {
   }
 
   private static void awaitFold(OneOrigin origin) throws IOException {
-    int all = erasures(origin, origin.head()).annals().occasions().size();
-    await().until(() -> erasures(origin, 0).annals().occasions().size() == all);
+    int all = erasures(origin, origin.head()).erasureHistory().events().size();
+    await().until(() -> erasures(origin, 0).erasureHistory().events().size() == all);
   }
 
   private static ErasureList erasures(OneOrigin origin, long at) throws IOException {
@@ -309,7 +309,7 @@ class ErasedRestoreTest {
       try (var origins = new Origins(List.of(restored.url()), null)) {
         for (int tries = 0; tries < 2; tries++) {
           byte[] answer =
-              new Courier(origins)
+              new WriteSender(origins)
                   .deliver(call, System.nanoTime() + Duration.ofMinutes(1).toNanos(), () -> {});
           assertThat(Confirmation.fromBytes(answer).receipt().faults())
               .map(fault -> fault.part() + " " + fault.change() + " " + fault.code())
@@ -645,7 +645,8 @@ class ErasedRestoreTest {
     Path folder = list(former);
     ErasureList list = erasures(former, former.head());
     try (var out = Files.newOutputStream(dir.resolve("list/erasures.bin"))) {
-      list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(out); // As 0.2.0's is read.
+      list.with(ErasureHistory.from(list.position(), Withheld.NONE))
+          .writeTo(out); // As 0.2.0's is read.
     }
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", folder));
@@ -673,7 +674,8 @@ class ErasedRestoreTest {
     Path backup = backUp();
     ErasureList list = erasures(former, former.head());
     var old = new ByteArrayOutputStream();
-    list.with(Annals.from(list.position(), Withheld.NONE)).writeTo(old); // As 0.2.0's is read.
+    list.with(ErasureHistory.from(list.position(), Withheld.NONE))
+        .writeTo(old); // As 0.2.0's is read.
     Files.write(backup.resolve("erasures.bin"), old.toByteArray());
     String sum =
         HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(old.toByteArray()));

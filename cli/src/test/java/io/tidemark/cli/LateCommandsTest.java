@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

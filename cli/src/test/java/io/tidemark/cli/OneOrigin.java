@@ -11,6 +11,7 @@ import io.tidemark.net.Address;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

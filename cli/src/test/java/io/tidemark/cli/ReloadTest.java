@@ -12,6 +12,7 @@ import io.tidemark.api.write.Erased;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Saved;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
 import io.tidemark.client.write.Pipeline;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,7 +99,8 @@ class SlowUplinkTest {
     other.open();
     try (var origins =
         new Origins(List.of(one.before(origin.url()), other.before(origin.url())), null)) {
-      var pipeline = new Pipeline(Courier.loyal(origins, Courier.DEFAULT_LOADING), BYTES, timeout);
+      var pipeline =
+          new Pipeline(WriteSender.loyal(origins, WriteSender.DEFAULT_LOADING), BYTES, timeout);
       try {
         return pipeline
             .submit(List.of(Change.put("k", Map.of("t", "v".repeat(BYTES)))), BYTES)

@@ -26,7 +26,7 @@ class HungWorkersTest {
       try (var host = (FleetSubscriber) builder.start()) {
         host.awaitReady(LIMIT);
         for (int i = 0; i < 4 + Runtime.getRuntime().availableProcessors(); i++) {
-          host.lives()
+          host.supervisor()
               .shown()
               .transport
               .streamEnv()

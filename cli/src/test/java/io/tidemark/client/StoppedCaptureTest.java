@@ -45,7 +45,7 @@ class StoppedCaptureTest {
             }));
   }
 
-  private void captureAfter(Consumer<Life> failure) throws Exception {
+  private void captureAfter(Consumer<Incarnation> failure) throws Exception {
     var origin = new OneOrigin(dir);
     Path table =
         Files.writeString(dir.resolve("table.jsonl"), "{\"key\": \"a\", \"tags\": {\"v\": \"1\"}}");
@@ -56,7 +56,7 @@ class StoppedCaptureTest {
           var writer = Writer.connect(origin.url())) {
         host.awaitPosition(writer.write(Change.put("b", Map.of())).join().last(), LIMIT);
       }
-      Life life = host.lives().shown();
+      Incarnation life = host.supervisor().shown();
       failure.accept(life);
       await().atMost(LIMIT).until(life.transport::loopsHaveEnded);
 

@@ -59,7 +59,7 @@ class SubscriberFailureTest {
     origin.close();
   }
 
-  static Stream<Named<Consumer<Life>>> faults() {
+  static Stream<Named<Consumer<Incarnation>>> faults() {
     return Stream.of(
         Named.of("between two rows", life -> midway(life, 2, SubscriberFailureTest::noHeap)),
         Named.of("before listeners hear", life -> midway(life, 4, SubscriberFailureTest::noHeap)),
@@ -76,12 +76,12 @@ class SubscriberFailureTest {
 
   @ParameterizedTest
   @MethodSource("faults")
-  void itReloadsAndTellsItsListenerAndNoReadIsWrong(Consumer<Life> fault) throws Exception {
+  void itReloadsAndTellsItsListenerAndNoReadIsWrong(Consumer<Incarnation> fault) throws Exception {
     try (var subscriber = ready(builder());
         View kept = subscriber.view()) {
       for (int round = 0; round < 2; round++) {
         heard.clear();
-        Life failing = subscriber.lives().shown();
+        Incarnation failing = subscriber.supervisor().shown();
         fault.accept(failing);
         long head = addOneToEach();
         await()
@@ -93,7 +93,7 @@ class SubscriberFailureTest {
               assertRight(kept.reopen());
               assertThat(kept.position()).isGreaterThanOrEqualTo(before);
               assertThat(subscriber.isReady()).isTrue();
-              return !subscriber.lives().shown().equals(failing) && kept.position() == head;
+              return !subscriber.supervisor().shown().equals(failing) && kept.position() == head;
             });
         await().atMost(LIMIT).until(() -> heard.contains("gap"));
         long next = addOneToEach();
@@ -109,7 +109,7 @@ class SubscriberFailureTest {
       throws Exception {
     try (var subscriber = ready(builder());
         Scan scan = subscriber.scan()) {
-      Life failing = subscriber.lives().shown();
+      Incarnation failing = subscriber.supervisor().shown();
       long last = subscriber.status().health().position();
       var busy = new CompletableFuture<Void>();
       var slowDisk = new CompletableFuture<Void>();
@@ -150,7 +150,7 @@ class SubscriberFailureTest {
     }
     try (var subscriber = ready(builder().memoryCapBytes(oneTable * 18 / 10));
         View held = subscriber.view()) {
-      midway(subscriber.lives().shown(), 2, SubscriberFailureTest::noHeap);
+      midway(subscriber.supervisor().shown(), 2, SubscriberFailureTest::noHeap);
       subscriber.awaitPosition(addOneToEach(), LIMIT);
       assertThatThrownBy(() -> held.get("a")).isInstanceOf(ViewExpiredException.class);
       assertRight(held.reopen());
@@ -160,7 +160,7 @@ class SubscriberFailureTest {
   @Test
   void closingAfterAFailureFreesTheTableAndTheFolder() throws Exception {
     var subscriber = ready(builder());
-    Life failing = subscriber.lives().shown();
+    Incarnation failing = subscriber.supervisor().shown();
     failing.fuse.blow(new OutOfMemoryError("injected"));
     subscriber.close();
     assertThat(failing.table.memoryBytes()).isZero();
@@ -173,7 +173,7 @@ class SubscriberFailureTest {
   }
 
   /** Fails at this point of the next write: before one of its three rows, or after them. */
-  private static void midway(Life life, int point, Runnable fault) {
+  private static void midway(Incarnation life, int point, Runnable fault) {
     var passed = new AtomicInteger();
     Runnable once =
         () -> {

@@ -56,7 +56,7 @@ class SubscriberReloadTest {
     try (var host = ready(builder("host"))) {
       publish("2", "--wait");
       origin.close();
-      Life failed = fail(host, true);
+      Incarnation failed = fail(host, true);
       origin = origin.replacedBy(other);
 
       until(() -> isReplaced(host, failed) || reason(host).contains("no earlier one"));
@@ -80,7 +80,7 @@ class SubscriberReloadTest {
       host.awaitPosition(write("saved", 3), LIMIT);
       origin.close();
       hangDisk(host);
-      Life failed = fail(host, folderLost);
+      Incarnation failed = fail(host, folderLost);
       origin = origin.replacedBy(other);
       if (!oldCopy) {
         publish("1");
@@ -108,7 +108,7 @@ class SubscriberReloadTest {
       host.awaitPosition(saved, LIMIT);
       OneOrigin first = origin;
       first.close();
-      Life failed = fail(host, true);
+      Incarnation failed = fail(host, true);
       origin = new OneOrigin(next, Duration.ofSeconds(1));
       write("other", 5);
       // This renews Raft's journal, from which the restart would bring the log back.
@@ -152,7 +152,7 @@ class SubscriberReloadTest {
   @Test
   void soDoesOneThatOnlyTheNewLifeCalls() throws Exception {
     try (var host = ready(builder("host"))) {
-      host.lives().useDisk(hung(new FileDisk(dir.resolve("host"))));
+      host.supervisor().useDisk(hung(new FileDisk(dir.resolve("host"))));
       fail(host, false);
       host.awaitPosition(write("later", 1), LIMIT);
       until(() -> reason(host).contains("has not returned"));
@@ -179,7 +179,7 @@ class SubscriberReloadTest {
 
   private void hangDisk(FleetSubscriber host) {
     var busy = new CompletableFuture<Void>();
-    host.lives()
+    host.supervisor()
         .shown()
         .transport
         .bulkEnv()
@@ -191,8 +191,8 @@ class SubscriberReloadTest {
     busy.join();
   }
 
-  private Life fail(FleetSubscriber host, boolean folderLost) throws IOException {
-    Life life = host.lives().shown();
+  private Incarnation fail(FleetSubscriber host, boolean folderLost) throws IOException {
+    Incarnation life = host.supervisor().shown();
     if (folderLost) {
       Files.move(dir.resolve("host"), dir.resolve("lost"));
     }
@@ -200,8 +200,8 @@ class SubscriberReloadTest {
     return life;
   }
 
-  private static boolean isReplaced(FleetSubscriber host, Life failed) {
-    return !host.lives().shown().equals(failed);
+  private static boolean isReplaced(FleetSubscriber host, Incarnation failed) {
+    return !host.supervisor().shown().equals(failed);
   }
 
   private Path copyOfTheOrigin() throws IOException {

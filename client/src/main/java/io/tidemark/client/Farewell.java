@@ -19,9 +19,9 @@ final class Farewell {
 
   private Farewell() {}
 
-  /** Joins the tree with no table, port or disk. Gives up after {@link Lives#LEAVE_TIME}. */
+  /** Joins the tree with no table, port or disk. Gives up after {@link Supervisor#LEAVE_TIME}. */
   static void say(FleetSubscriber.Options options, Directory directory, Status last) {
-    long deadline = System.nanoTime() + Lives.LEAVE_TIME.toNanos();
+    long deadline = System.nanoTime() + Supervisor.LEAVE_TIME.toNanos();
     var failed = new CompletableFuture<Throwable>();
     var disk = new WithheldDisk(new FileDisk(options.directory()), () -> false);
     try (var transport = new Transport(null, options.credentials(), failed::complete)) {

@@ -1,6 +1,6 @@
 package io.tidemark.client;
 
-import static io.tidemark.client.Lives.LEAVE_TIME;
+import static io.tidemark.client.Supervisor.LEAVE_TIME;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The host's side of a subscriber: its folder, listeners and review, around its {@link Lives}. */
+/**
+ * The host's side of a subscriber: its folder, listeners and review, around its {@link Supervisor}.
+ */
 final class FleetSubscriber extends TableSubscriber {
   private static final Logger log = LoggerFactory.getLogger(FleetSubscriber.class);
 
@@ -59,7 +61,7 @@ final class FleetSubscriber extends TableSubscriber {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final List<ListenerThread> listeners = new ArrayList<>();
   private final @Nullable ReviewThreads reviews;
-  private final Lives lives;
+  private final Supervisor supervisor;
   private volatile boolean closed;
 
   FleetSubscriber(Options options, List<Listener> hearers, @Nullable Review review)
@@ -76,9 +78,9 @@ final class FleetSubscriber extends TableSubscriber {
         listeners.add(new ListenerThread(hearer));
         opened.push(listeners.getLast()::close);
       }
-      lives = new Lives(options, new Events());
-      opened.push(lives);
-      lives.start();
+      supervisor = new Supervisor(options, new Events());
+      opened.push(supervisor);
+      supervisor.start();
       var hook = new Thread(this::leaveTheCountIfSignalled, "tidemark-leave");
       Runtime.getRuntime().addShutdownHook(hook);
       opened.push(() -> unhook(hook));
@@ -93,7 +95,7 @@ final class FleetSubscriber extends TableSubscriber {
   /** It goes on serving, as the host's own hooks may still be finishing their bids. */
   private synchronized void leaveTheCountIfSignalled() {
     if (!closed && Shutdown.isBySignal()) {
-      lives.announceLeaving();
+      supervisor.announceLeaving();
     }
   }
 
@@ -118,11 +120,11 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   Table table() {
-    return lives.shown().table;
+    return supervisor.shown().table;
   }
 
-  Lives lives() {
-    return lives;
+  Supervisor supervisor() {
+    return supervisor;
   }
 
   @Override
@@ -132,12 +134,12 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   public boolean isReady() {
-    return !closed && lives.isReady();
+    return !closed && supervisor.isReady();
   }
 
   @Override
   boolean followedOriginsAt(long nanos) {
-    return lives.shown().replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+    return supervisor.shown().replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
   }
 
   @Override
@@ -155,7 +157,7 @@ final class FleetSubscriber extends TableSubscriber {
 
   private ExactState pinned() {
     requireReady();
-    Life life = lives.shown();
+    Incarnation life = supervisor.shown();
     if (life.fuse.isBlown()) {
       if (life.transport.loopsHaveEnded()) {
         return life.captureStopped();
@@ -173,7 +175,7 @@ final class FleetSubscriber extends TableSubscriber {
 
   @Override
   public Status status() {
-    return lives.status();
+    return supervisor.status();
   }
 
   @Override
@@ -192,7 +194,7 @@ final class FleetSubscriber extends TableSubscriber {
   }
 
   /** Takes the shown life's events off its loop. */
-  private final class Events implements Lives.Audience {
+  private final class Events implements Supervisor.Audience {
     @Override
     public Observer observer(BooleanSupplier shown) {
       return new LifeEvents(shown);

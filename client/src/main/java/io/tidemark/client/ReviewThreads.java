@@ -22,7 +22,7 @@ final class ReviewThreads implements AutoCloseable {
   /** A reason travels in every status report, and those have a bound. */
   private static final int REASON_CHARS = 500;
 
-  private static final int MOST_CAUSES = 20;
+  private static final int MAX_CAUSES = 20;
 
   private final Review review;
   private final Clock clock;
@@ -100,7 +100,7 @@ final class ReviewThreads implements AutoCloseable {
   private static boolean lackedMemory(Throwable thrown) {
     try {
       return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-          .limit(MOST_CAUSES)
+          .limit(MAX_CAUSES)
           .anyMatch(OutOfMemoryError.class::isInstance);
     } catch (Throwable e) {
       return e instanceof OutOfMemoryError;

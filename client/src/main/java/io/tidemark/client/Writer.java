@@ -3,8 +3,8 @@ package io.tidemark.client;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
 import io.tidemark.client.write.Pipeline;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
@@ -55,7 +55,7 @@ public final class Writer implements AutoCloseable {
     origins = new Origins(builder.origins, builder.credentials).onlyLog(builder.logId);
     pipeline =
         new Pipeline(
-            Courier.loyal(origins, builder.loading),
+            WriteSender.loyal(origins, builder.loading),
             builder.queueBytes,
             builder.timeout,
             builder.erased);
@@ -131,8 +131,8 @@ public final class Writer implements AutoCloseable {
     private List<String> origins = List.of();
     private @Nullable Credentials credentials;
     private @Nullable UUID logId;
-    private Duration timeout = Courier.DEFAULT_TIMEOUT;
-    private Duration loading = Courier.DEFAULT_LOADING;
+    private Duration timeout = WriteSender.DEFAULT_TIMEOUT;
+    private Duration loading = WriteSender.DEFAULT_LOADING;
     private long queueBytes = 16 << 20;
     private Erased erased = Erased.ASK;
 

@@ -25,7 +25,7 @@ class SicknessTest {
   private long seed = Long.getLong("seed", 1);
 
   @SuppressWarnings("ImmutableEnumChecker") // The lambdas hold nothing.
-  enum Sickness {
+  enum FailureDetector {
     FULL_DISK("disk refuses writes", origin -> origin.host.disk().full(true)),
     FAILING_DISK("disk refuses writes", origin -> origin.host.disk().broken(true)),
     SLOW_DISK("disk is slow", origin -> origin.syncTime = ofMillis(450)),
@@ -39,7 +39,7 @@ class SicknessTest {
     final String words;
     final Consumer<Origin> strike;
 
-    Sickness(String words, Consumer<Origin> strike) {
+    FailureDetector(String words, Consumer<Origin> strike) {
       this.words = words;
       this.strike = strike;
     }
@@ -62,7 +62,7 @@ class SicknessTest {
 
   @ParameterizedTest
   @EnumSource
-  void aSickLeaderIsReplacedAndNamed(Sickness sickness) {
+  void aSickLeaderIsReplacedAndNamed(FailureDetector sickness) {
     for (int size : new int[] {3, 5}) {
       var fleet = new Fleet(seed, size).settle();
       Origin sick = fleet.leader();
@@ -76,19 +76,19 @@ class SicknessTest {
   @Test
   void aLossyLeaderOfFiveIsReplacedThoughItsLossesComeSlowly() {
     var fleet = new Fleet(47, 5).settle();
-    endure(fleet, fleet.leader(), Sickness.LOSSY_LINK);
+    endure(fleet, fleet.leader(), FailureDetector.LOSSY_LINK);
   }
 
   @ParameterizedTest
   @EnumSource
-  void aSickFollowerIsNamedAndDeposesNobody(Sickness sickness) {
+  void aSickFollowerIsNamedAndDeposesNobody(FailureDetector sickness) {
     var fleet = new Fleet(seed, 3).settle();
     long term = fleet.term();
     endure(fleet, fleet.follower(), sickness);
     assertThat(fleet.term()).isEqualTo(term);
   }
 
-  private static void endure(Fleet fleet, Origin sick, Sickness sickness) {
+  private static void endure(Fleet fleet, Origin sick, FailureDetector sickness) {
     String who = (sick == fleet.leader() ? "leader of " : "follower of ") + fleet.names.size();
     sickness.strike.accept(sick);
     long first = fleet.worstMillisOver(ofSeconds(2));
@@ -103,7 +103,7 @@ class SicknessTest {
 
   @ParameterizedTest
   @EnumSource
-  void whenAllAreSickTheLeadDoesNotGoBackAndForth(Sickness sickness) {
+  void whenAllAreSickTheLeadDoesNotGoBackAndForth(FailureDetector sickness) {
     var fleet = new Fleet(seed, 3).settle();
     long term = fleet.term();
     IntSupplier leaders = fleet.countLeaders();
@@ -134,17 +134,17 @@ class SicknessTest {
 
   @ParameterizedTest
   @EnumSource(names = {"FAILING_DISK", "STALLING_DISK", "LOSSY_LINK"})
-  void aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp(Sickness sickness) {
+  void aSickLeaderIsReplacedEvenAfterChangesThatDidNotHelp(FailureDetector sickness) {
     strikeTheThirdLeader(seed, sickness);
   }
 
   @Test
   @ExpectedToFail("a third leader in a row whose link is choked keeps the lead for a minute")
   void soIsAChokedOne() {
-    strikeTheThirdLeader(1, Sickness.BADLY_CHOKED_LINK);
+    strikeTheThirdLeader(1, FailureDetector.BADLY_CHOKED_LINK);
   }
 
-  private static void strikeTheThirdLeader(long seed, Sickness sickness) {
+  private static void strikeTheThirdLeader(long seed, FailureDetector sickness) {
     var fleet = new Fleet(seed, 3).settle();
     for (int turn = 0; turn < 2; turn++) {
       Origin choked = fleet.leader();
@@ -239,7 +239,7 @@ class SicknessTest {
   void aLossyLeaderIsReplacedInTimeHoweverTheLossesFall() {
     for (int size : new int[] {3, 5}) {
       var fleet = new Fleet(174, size).settle();
-      endure(fleet, fleet.leader(), Sickness.LOSSY_LINK);
+      endure(fleet, fleet.leader(), FailureDetector.LOSSY_LINK);
     }
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.core;
 
 /** Appends fields of up to 56 bits to an array. It writes zeros over the word that follows them. */
 final class Bits {
-  private static final int MOST_BITS = 56;
+  private static final int MAX_BITS = 56;
 
   private final byte[] to;
   private int at;
@@ -29,8 +29,8 @@ final class Bits {
   }
 
   void copy(byte[] from, int start, int firstBit, int endBit) {
-    for (int bit = firstBit; bit < endBit; bit += MOST_BITS) {
-      int width = Math.min(MOST_BITS, endBit - bit);
+    for (int bit = firstBit; bit < endBit; bit += MAX_BITS) {
+      int width = Math.min(MAX_BITS, endBit - bit);
       add(read(from, start, bit, width), width);
     }
   }

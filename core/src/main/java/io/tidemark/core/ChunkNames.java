@@ -7,7 +7,7 @@ import java.util.Arrays;
  * order, so that each need only say how it differs from the one before.
  */
 final class ChunkNames {
-  private static final int MOST_TEXT_BYTES = 32 << 20;
+  private static final int MAX_TEXT_BYTES = 32 << 20;
 
   /** A sorting key holds this many bytes of a name, above its id. */
   private static final int KEY_BYTES = 5;
@@ -83,8 +83,8 @@ final class ChunkNames {
   private int idOf(byte[] name, int offset, int length, int hash) {
     int id = seen.find(name, offset, length, hash);
     if (id == 0
-        && seen.size() < NameTable.MOST_ID
-        && seen.textBytes() + length < MOST_TEXT_BYTES
+        && seen.size() < NameTable.MAX_ID
+        && seen.textBytes() + length < MAX_TEXT_BYTES
         && length <= Limits.TAG_NAME_BYTES) {
       id = seen.size() + 1;
       seen = seen.withRoomFor(id, length);
@@ -112,7 +112,7 @@ final class ChunkNames {
       onceBytes += counts[id] == 1 ? seen.length(id) + 1 : 0;
     }
     double names = seen.size() + once * once / (2 * (twice + 1));
-    return (int) (onceBytes * names / (names + NameTable.MOST_ID / 2.0));
+    return (int) (onceBytes * names / (names + NameTable.MAX_ID / 2.0));
   }
 
   /**
@@ -129,7 +129,7 @@ final class ChunkNames {
     int before = 0;
     int beforeEnd = 0;
     for (int i = 0; i < order.length; i++) {
-      int id = (int) order[i] & NameTable.MOST_ID;
+      int id = (int) order[i] & NameTable.MAX_ID;
       ranks[id] = i + 1;
       int start = seen.start(id);
       int end = start + seen.length(id);
@@ -153,7 +153,7 @@ final class ChunkNames {
   private void sort(long[] order, int from, int to, int depth) {
     boolean more = false;
     for (int i = from; i < to; i++) {
-      int id = (int) order[i] & NameTable.MOST_ID;
+      int id = (int) order[i] & NameTable.MAX_ID;
       int left = Math.clamp(seen.length(id) - depth, 0, KEY_BYTES);
       long word = left == 0 ? 0 : RowLayout.word(seen.text, seen.start(id) + depth);
       long key = Long.reverseBytes(word & RowLayout.mask(8 * left)) >>> (64 - 8 * KEY_BYTES);
@@ -174,8 +174,8 @@ final class ChunkNames {
 
   /** Reads a list into a table that can spell ids out, but not find them. */
   static NameTable read(Decoder in) {
-    int count = in.upTo(NameTable.MOST_ID);
-    int textBytes = in.upTo(MOST_TEXT_BYTES + 2);
+    int count = in.upTo(NameTable.MAX_ID);
+    int textBytes = in.upTo(MAX_TEXT_BYTES + 2);
     var kept = new Decoder(Compression.unpack(in, 2 * count));
     var added = new Decoder(Compression.unpack(in, 2 * count));
     var text = new Encoder(textBytes + Long.BYTES);

@@ -71,7 +71,7 @@ final class ChunkPacker {
     var tags = new TagCursor();
     try {
       for (var at = chunk.cursor(); at.next(); ) {
-        if (at.tagsLength() <= RowLayout.MOST_BYTES) {
+        if (at.tagsLength() <= RowLayout.MAX_BYTES) {
           names.collect(tags.reset(bytes, at.tagsOffset(), at.tagsLength()));
         }
       }

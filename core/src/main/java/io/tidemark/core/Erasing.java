@@ -11,14 +11,14 @@ import java.util.stream.Stream;
  * @param end the batch's last position
  */
 public record Erasing(long end, BatchId batch) {
-  private static final int MOST = 128;
+  private static final int MAX = 128;
 
   /** These and one more. All the latest are kept, and ever fewer of the older. */
   public static List<Erasing> append(List<Erasing> all, long end, BatchId batch) {
-    boolean full = all.size() >= MOST;
+    boolean full = all.size() >= MAX;
     Stream<Erasing> kept =
         IntStream.range(0, all.size())
-            .filter(i -> !full || i >= MOST / 2 || i % 2 == 0)
+            .filter(i -> !full || i >= MAX / 2 || i % 2 == 0)
             .mapToObj(all::get);
     return Stream.concat(kept, Stream.of(new Erasing(end, batch))).toList();
   }

@@ -6,13 +6,13 @@ public final class Footprint {
   private static final int ROW_OVERHEAD_BYTES = 48;
 
   /** The same, with the index full. */
-  private static final int LEAST_ROW_OVERHEAD_BYTES = 40;
+  private static final int MIN_ROW_OVERHEAD_BYTES = 40;
 
   /** The dictionary, spare pages, and the last slab of each size. */
   private static final long FIXED_BYTES = 128 << 20;
 
-  private static final long LEAST_DICTIONARY_BYTES = 1 << 20;
-  private static final long MOST_DICTIONARY_BYTES = 32 << 20;
+  private static final long MIN_DICTIONARY_BYTES = 1 << 20;
+  private static final long MAX_DICTIONARY_BYTES = 32 << 20;
 
   private Footprint() {}
 
@@ -33,7 +33,7 @@ public final class Footprint {
 
   /** The same if no byte were wasted. */
   public static long leastMemoryBytes(Manifest snapshot) {
-    return compactBytes(snapshot) + rows(snapshot) * LEAST_ROW_OVERHEAD_BYTES;
+    return compactBytes(snapshot) + rows(snapshot) * MIN_ROW_OVERHEAD_BYTES;
   }
 
   private static long rows(Manifest snapshot) {
@@ -46,6 +46,6 @@ public final class Footprint {
 
   /** How far the dictionary may grow beside rows of this size. */
   public static long dictionaryBytes(long tableBytes) {
-    return Math.clamp(tableBytes / 32, LEAST_DICTIONARY_BYTES, MOST_DICTIONARY_BYTES);
+    return Math.clamp(tableBytes / 32, MIN_DICTIONARY_BYTES, MAX_DICTIONARY_BYTES);
   }
 }

@@ -27,7 +27,7 @@ final class HeldRowsPacker {
 
   private final RowPacker packer = new RowPacker();
   private final TagCursor cursor = new TagCursor();
-  private final int[] fields = new int[RowLayout.MOST_TAGS + 1];
+  private final int[] fields = new int[RowLayout.MAX_TAGS + 1];
 
   /** Null if the entries get no smaller. */
   ChunkPacker.@Nullable Compact compact(HeldChunk chunk) {
@@ -68,7 +68,7 @@ final class HeldRowsPacker {
 
   private void collect(HeldRow row, ChunkNames names) {
     if (row.names == null) {
-      if (row.tagsLength() <= RowLayout.MOST_BYTES) {
+      if (row.tagsLength() <= RowLayout.MAX_BYTES) {
         names.collect(cursor.reset(row.tags, row.from, row.tagsLength()));
       }
       return;

@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  */
 public final class NameTable {
   public static final int ID_BITS = 20;
-  public static final int MOST_ID = (1 << ID_BITS) - 1;
+  public static final int MAX_ID = (1 << ID_BITS) - 1;
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
 
@@ -66,8 +66,8 @@ public final class NameTable {
       if (slot == 0) {
         return 0;
       }
-      if ((slot ^ hash) >>> ID_BITS == 0 && spells(slot & MOST_ID, name, offset, length)) {
-        return slot & MOST_ID;
+      if ((slot ^ hash) >>> ID_BITS == 0 && spells(slot & MAX_ID, name, offset, length)) {
+        return slot & MAX_ID;
       }
     }
   }
@@ -84,7 +84,7 @@ public final class NameTable {
       if (slot == 0) {
         return 0;
       }
-      int id = slot & MOST_ID;
+      int id = slot & MAX_ID;
       Decoder.require(has(id) && (slot ^ (int) hashes[id]) >>> ID_BITS == 0, "a name has rotted");
       if ((int) hashes[id] == hash && spells(id, name, offset, length)) {
         return id;
@@ -117,7 +117,7 @@ public final class NameTable {
     int first = (int) SLOTS.getAcquire(slots, hash & last);
     int second = (int) SLOTS.getAcquire(slots, (hash + 1) & last);
     int alike = (((first ^ hash) >>> ID_BITS) - 1) >> 31;
-    return ((first & alike) | (second & ~alike)) & MOST_ID & (offsets.length - 1);
+    return ((first & alike) | (second & ~alike)) & MAX_ID & (offsets.length - 1);
   }
 
   private boolean spells(int id, byte[] name, int offset, int length) {
@@ -226,7 +226,7 @@ public final class NameTable {
     while (slots[position] != 0) {
       position = (position + 1) & (slots.length - 1);
     }
-    SLOTS.setRelease(slots, position, (hash & ~MOST_ID) | id);
+    SLOTS.setRelease(slots, position, (hash & ~MAX_ID) | id);
   }
 
   /**

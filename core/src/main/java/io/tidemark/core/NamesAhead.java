@@ -3,17 +3,17 @@ package io.tidemark.core;
 /** Reads ahead in a dictionary, for names that are about to be looked up. Belongs to one thread. */
 public final class NamesAhead {
   /** Past this many, a step is long enough to keep the dictionary in the cache by itself. */
-  private static final int MOST_NAMES = 256;
+  private static final int MAX_NAMES = 256;
 
-  private final int[] hashes = new int[MOST_NAMES];
-  private final int[] scratch = new int[MOST_NAMES];
+  private final int[] hashes = new int[MAX_NAMES];
+  private final int[] scratch = new int[MAX_NAMES];
   private final TagCursor tag = new TagCursor();
   private int count;
 
   /** Notes the names of these tags. */
   public void add(Tags tags) {
     byte[] bytes = tags.encoded();
-    for (tag.reset(bytes, 0, bytes.length); count < MOST_NAMES && tag.next(); ) {
+    for (tag.reset(bytes, 0, bytes.length); count < MAX_NAMES && tag.next(); ) {
       hashes[count++] = NameTable.hash(bytes, tag.nameOffset(), tag.nameLength());
     }
   }

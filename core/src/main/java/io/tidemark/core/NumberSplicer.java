@@ -11,13 +11,13 @@ import java.util.List;
  */
 final class NumberSplicer {
   /** Touched tags are found by a plain search. */
-  private static final int MOST_TAGS = 24;
+  private static final int MAX_TAGS = 24;
 
   /** In place of a number: the row has no such tag. Its scale is one that no number has. */
   private static final long ABSENT = Long.MAX_VALUE;
 
   /** No {@linkplain Numerals number} has more digits. */
-  private static final long MOST_COUNT = 9_999_999_999_999_999L;
+  private static final long MAX_COUNT = 9_999_999_999_999_999L;
 
   /** A tag that the changes name. */
   private static final class Touched {
@@ -35,7 +35,7 @@ final class NumberSplicer {
   private final RowPatch patch = new RowPatch();
   private final TagList old = new TagList();
   private final TagCursor tag = new TagCursor();
-  private final Touched[] touched = new Touched[MOST_TAGS];
+  private final Touched[] touched = new Touched[MAX_TAGS];
   private final byte[] printed = new byte[Numerals.ROOM_BYTES];
   private int count;
   private int grownBytes;
@@ -47,7 +47,7 @@ final class NumberSplicer {
   /** Appends the new tags of a row that has no escapes, or declines. */
   boolean splice(
       byte[] row, int from, int end, List<Change> changes, NameTable names, Encoder out) {
-    patch.open(row, from, end, old, MOST_TAGS);
+    patch.open(row, from, end, old, MAX_TAGS);
     count = 0;
     for (int i = 0; i < changes.size(); i++) {
       if (!take(changes.get(i), names)) {
@@ -66,7 +66,7 @@ final class NumberSplicer {
       }
     }
     int canonicalBytes = RowLayout.canonicalBytes(RowLayout.word(row, from)) + grownBytes;
-    return canonicalBytes <= RowLayout.MOST_BYTES && patch.write(canonicalBytes, out);
+    return canonicalBytes <= RowLayout.MAX_BYTES && patch.write(canonicalBytes, out);
   }
 
   private boolean take(Change change, NameTable names) {
@@ -76,7 +76,7 @@ final class NumberSplicer {
     }
     byte[] tags = change.tags().encoded();
     for (tag.reset(tags, 0, tags.length); tag.next(); ) {
-      if (count == MOST_TAGS) {
+      if (count == MAX_TAGS) {
         return false;
       }
       Touched named = touch(names);
@@ -99,9 +99,7 @@ final class NumberSplicer {
   /** Terms that overflow together leave a sum that is far out of range. */
   private static long sum(long counter, long by) {
     long sum = (counter >> 4) + by;
-    return (counter & 15) == 0 && -MOST_COUNT <= sum && sum <= MOST_COUNT
-        ? sum << 4
-        : Numerals.NONE;
+    return (counter & 15) == 0 && -MAX_COUNT <= sum && sum <= MAX_COUNT ? sum << 4 : Numerals.NONE;
   }
 
   /** The entry for the name at the cursor. */

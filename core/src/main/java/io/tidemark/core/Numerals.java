@@ -21,9 +21,9 @@ public final class Numerals {
   public static final int ROOM_BYTES = 48;
 
   /** The most digits after the point. */
-  public static final int MOST_SCALE = 8;
+  public static final int MAX_SCALE = 8;
 
-  private static final int MOST_DIGITS = 16;
+  private static final int MAX_DIGITS = 16;
   private static final long EIGHT_DIGITS = 100_000_000;
   private static final long ZEROS = 0x3030303030303030L;
   private static final long PAST_NINE = 0x7676767676767676L;
@@ -70,12 +70,12 @@ public final class Numerals {
 
   /** The value's digits as a number, above four bits that count those after the point. */
   static long parse(byte[] text, int offset, int length) {
-    if (length == 0 || length > MOST_DIGITS + 2) {
+    if (length == 0 || length > MAX_DIGITS + 2) {
       return NONE;
     }
     int end = offset + length;
-    if (length > 8 && length <= MOST_DIGITS && text[offset] != '0') {
-      long upper = (word(text, offset) ^ ZEROS) << (8 * (MOST_DIGITS - length));
+    if (length > 8 && length <= MAX_DIGITS && text[offset] != '0') {
+      long upper = (word(text, offset) ^ ZEROS) << (8 * (MAX_DIGITS - length));
       long lower = word(text, end - 8) ^ ZEROS;
       if (((upper | (upper + PAST_NINE) | lower | (lower + PAST_NINE)) & HIGH_BITS) == 0) {
         return (gather(upper) * EIGHT_DIGITS + gather(lower)) << 4;
@@ -100,8 +100,8 @@ public final class Numerals {
     if (whole == 0
         || (whole > 1 && text[first] == '0')
         || (negative && digits == 0)
-        || scale > MOST_SCALE
-        || whole + scale > MOST_DIGITS) {
+        || scale > MAX_SCALE
+        || whole + scale > MAX_DIGITS) {
       return NONE;
     }
     return (negative ? -digits : digits) << 4 | scale;

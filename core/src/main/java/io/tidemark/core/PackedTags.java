@@ -18,7 +18,7 @@ final class PackedTags {
   /** The value of a tag in a column that is not there: text that lies outside any row. */
   private static final long NO_COLUMN = -1;
 
-  private static final int MOST_CODE_BITS = 56;
+  private static final int MAX_CODE_BITS = 56;
 
   int count;
   int columnBits;
@@ -40,13 +40,13 @@ final class PackedTags {
   private long widths;
 
   /** The value of a code of 0, by column. */
-  private final long[] bases = new long[RowLayout.MOST_COLUMNS];
+  private final long[] bases = new long[RowLayout.MAX_COLUMNS];
 
   /** Reads the tags in this range, which has {@link RowLayout#SLACK_BYTES} after it. */
   void read(byte[] row, int from, int end) {
     long header = word(row, from);
     require(RowLayout.form(header) >= RowLayout.NUMBERS_ONLY, "unknown form of row");
-    require(RowLayout.canonicalBytes(header) <= RowLayout.MOST_BYTES, "a packed row is too long");
+    require(RowLayout.canonicalBytes(header) <= RowLayout.MAX_BYTES, "a packed row is too long");
     require(RowLayout.idBits(header) <= NameTable.ID_BITS, "ids are too wide");
     count = RowLayout.tags(header);
     columnBits = RowLayout.columnBits(header);
@@ -70,8 +70,8 @@ final class PackedTags {
     for (int column = 0; column < used; column++) {
       int format = ofColumn(formats, column);
       boolean text = column == 0 && RowLayout.form(header) == RowLayout.WITH_TEXT;
-      require(ofColumn(own, column) <= MOST_CODE_BITS, "a column is too wide");
-      require(text || (format & 15) <= Numerals.MOST_SCALE, "too many digits after a point");
+      require(ofColumn(own, column) <= MAX_CODE_BITS, "a column is too wide");
+      require(text || (format & 15) <= Numerals.MAX_SCALE, "too many digits after a point");
       bases[column] = text ? TEXT : RowLayout.base(word(row, at), format) << 4 | (format & 15);
       at += format >>> 4 & 7;
     }

@@ -11,14 +11,14 @@ import java.util.stream.Stream;
  * @param process a number that the origin drew as it started
  */
 public record Restart(long after, long process) {
-  private static final int MOST = 256;
+  private static final int MAX = 256;
 
   /** The latest of these and those. */
   public static List<Restart> append(List<Restart> all, List<Restart> more) {
     return more.isEmpty()
         ? all
         : Stream.concat(all.stream(), more.stream())
-            .skip(Math.max(0, all.size() + more.size() - MOST))
+            .skip(Math.max(0, all.size() + more.size() - MAX))
             .toList();
   }
 
@@ -37,7 +37,7 @@ public record Restart(long after, long process) {
 
   /** Whether the last one before this position may have made way for later ones. */
   public static boolean isForgotten(List<Restart> all, long position) {
-    return all.size() >= MOST && all.getFirst().after >= position;
+    return all.size() >= MAX && all.getFirst().after >= position;
   }
 
   public void encode(Encoder out) {

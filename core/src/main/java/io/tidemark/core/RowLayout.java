@@ -37,10 +37,10 @@ public final class RowLayout {
   public static final int WITH_TEXT = 3;
 
   /** The most canonical bytes of tags that can be packed. */
-  public static final int MOST_BYTES = (16 << 10) - 1;
+  public static final int MAX_BYTES = (16 << 10) - 1;
 
   public static final int HEADER_BYTES = 7;
-  public static final int MOST_COLUMNS = 8;
+  public static final int MAX_COLUMNS = 8;
 
   /** Words are read and written whole, so buffers must have this much room past their content. */
   public static final int SLACK_BYTES = 64;
@@ -48,7 +48,7 @@ public final class RowLayout {
   /** Marks a row whose columns were chosen for earlier values: an equal row may differ in bytes. */
   public static final long PATCHED = 1L << 53;
 
-  static final int MOST_TAGS = (1 << 13) - 1;
+  static final int MAX_TAGS = (1 << 13) - 1;
 
   /** Multipliers that repeat one, two, four and eight bytes over a word. */
   private static final long[] REPEATS = {0x0101010101010101L, 0x1000100010001L, 0x100000001L, 1};
@@ -89,7 +89,7 @@ public final class RowLayout {
   }
 
   public static int tags(long header) {
-    return (int) header >>> 10 & MOST_TAGS;
+    return (int) header >>> 10 & MAX_TAGS;
   }
 
   /** The size of the tags in their canonical encoding. */
@@ -114,7 +114,7 @@ public final class RowLayout {
 
   /** Where a column's base starts, from the header. Past the last column, the fields do. */
   public static int baseOffset(long header, long formats, int column) {
-    long before = column == MOST_COLUMNS ? formats : formats & mask(column << 3);
+    long before = column == MAX_COLUMNS ? formats : formats & mask(column << 3);
     long sum = ((before >>> 4 & 0x0707070707070707L) * 0x0101010101010101L) >>> 56;
     return HEADER_BYTES + 2 * columns(header) + (int) sum;
   }

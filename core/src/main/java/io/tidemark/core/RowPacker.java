@@ -28,11 +28,11 @@ public final class RowPacker {
   private byte[] places = {};
 
   private final byte[] columnOfKind = new byte[64];
-  private final int[] scales = new int[RowLayout.MOST_COLUMNS];
-  private final int[] counts = new int[RowLayout.MOST_COLUMNS];
-  private final int[] widths = new int[RowLayout.MOST_COLUMNS];
-  private final long[] least = new long[RowLayout.MOST_COLUMNS];
-  private final long[] most = new long[RowLayout.MOST_COLUMNS];
+  private final int[] scales = new int[RowLayout.MAX_COLUMNS];
+  private final int[] counts = new int[RowLayout.MAX_COLUMNS];
+  private final int[] widths = new int[RowLayout.MAX_COLUMNS];
+  private final long[] least = new long[RowLayout.MAX_COLUMNS];
+  private final long[] most = new long[RowLayout.MAX_COLUMNS];
   private int numberColumns;
   private int textBytes;
 
@@ -55,9 +55,9 @@ public final class RowPacker {
       return;
     }
     int start = out.length();
-    if (end - from <= RowLayout.MOST_BYTES) {
+    if (end - from <= RowLayout.MAX_BYTES) {
       takeApart(row, from, end, ids, earlier);
-      if (tags.count <= RowLayout.MOST_TAGS) {
+      if (tags.count <= RowLayout.MAX_TAGS) {
         chooseColumns();
         write(end - from, out);
       }
@@ -67,7 +67,7 @@ public final class RowPacker {
 
   /** Appends {@linkplain RowUnpacker#outline outlined} tags; false if that needs all their text. */
   boolean packOutline(TagList outline, int canonicalBytes, Encoder out) {
-    if (outline.count == 0 || outline.count > RowLayout.MOST_TAGS || manyKinds(outline)) {
+    if (outline.count == 0 || outline.count > RowLayout.MAX_TAGS || manyKinds(outline)) {
       return false;
     }
     int start = out.length();
@@ -83,7 +83,7 @@ public final class RowPacker {
     for (int tag = 0; tag < tags.count; tag++) {
       kinds |= tags.numbers[tag] == Numerals.NONE ? 0 : 1L << kind(tags.numbers[tag]);
     }
-    return Long.bitCount(kinds) >= RowLayout.MOST_COLUMNS;
+    return Long.bitCount(kinds) >= RowLayout.MAX_COLUMNS;
   }
 
   private static void plainIfNoLarger(byte[] row, int from, int end, Encoder out, int start) {
@@ -182,7 +182,7 @@ public final class RowPacker {
 
   private int columnFor(long number) {
     int kind = kind(number);
-    if (columnOfKind[kind] == TEXT && numberColumns < RowLayout.MOST_COLUMNS - 1) {
+    if (columnOfKind[kind] == TEXT && numberColumns < RowLayout.MAX_COLUMNS - 1) {
       int column = ++numberColumns;
       columnOfKind[kind] = (byte) column;
       scales[column] = (int) number & 15;

@@ -124,7 +124,7 @@ final class RowPatch {
 
   /** Appends the edited tags, unless none are left or they would be smaller as text. */
   boolean write(int canonicalBytes, Encoder out) {
-    if (tags == 0 || tags > RowLayout.MOST_TAGS || canonicalBytes < 0) {
+    if (tags == 0 || tags > RowLayout.MAX_TAGS || canonicalBytes < 0) {
       return false;
     }
     int start = out.length();

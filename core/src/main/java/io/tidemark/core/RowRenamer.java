@@ -115,7 +115,7 @@ final class RowRenamer {
         known[old] = id;
       }
       if (id == 0) {
-        require(escapes.raw(text, at, bytes).length() <= RowLayout.MOST_BYTES, "a row is too long");
+        require(escapes.raw(text, at, bytes).length() <= RowLayout.MAX_BYTES, "a row is too long");
       }
       fields[tag] |= id << columnBits;
       all |= id;

@@ -64,7 +64,7 @@ public final class RowSplicer {
       Encoder out) {
     long header = RowLayout.word(row, from);
     // With every column taken, numbers may be among the text.
-    if (RowLayout.columns(header) >= RowLayout.MOST_COLUMNS - 1) {
+    if (RowLayout.columns(header) >= RowLayout.MAX_COLUMNS - 1) {
       return false;
     }
     escapes = RowLayout.escapeBytes(header) > 0;
@@ -82,7 +82,7 @@ public final class RowSplicer {
     for (Change change : changes) {
       anomalies += draft.apply(change, null) == Outcome.APPLIED ? 0 : 1;
       if (RowLayout.canonicalBytes(header) - before.length() + draft.tagsBytes()
-          > RowLayout.MOST_BYTES) {
+          > RowLayout.MAX_BYTES) {
         return false;
       }
     }

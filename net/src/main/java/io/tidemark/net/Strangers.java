@@ -9,16 +9,16 @@ import java.util.SequencedMap;
  */
 final class Strangers {
   /** More than are let in during the few rounds that a handshake takes. */
-  private static final int MOST_UNPROVED = 256;
+  private static final int MAX_UNPROVED = 256;
 
-  private static final int MOST_HOSTS = 10_000;
+  private static final int MAX_HOSTS = 10_000;
 
   /** How many of each host's callers have been let in since one last proved itself. */
   private final SequencedMap<String, Integer> unproved = new LinkedHashMap<>();
 
   void onAdmitted(String host) {
-    unproved.putLast(host, Math.min(MOST_UNPROVED, unproved.getOrDefault(host, 0) + 1));
-    if (unproved.size() > MOST_HOSTS) {
+    unproved.putLast(host, Math.min(MAX_UNPROVED, unproved.getOrDefault(host, 0) + 1));
+    if (unproved.size() > MAX_HOSTS) {
       unproved.pollFirstEntry();
     }
   }
@@ -28,6 +28,6 @@ final class Strangers {
   }
 
   boolean includes(String host) {
-    return unproved.getOrDefault(host, 0) == MOST_UNPROVED;
+    return unproved.getOrDefault(host, 0) == MAX_UNPROVED;
   }
 }

@@ -44,7 +44,7 @@ final class Turnstile {
   private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Handshakes lengthen rounds too, so this must have an end. */
-  private static final int MOST_CALLERS_A_ROUND = 48;
+  private static final int MAX_CALLERS_A_ROUND = 48;
 
   /** After a round this late, the next lets in one of the callers that can wait. */
   private static final long SPARE_LATE_NANOS = Duration.ofMillis(20).toNanos();
@@ -113,7 +113,7 @@ final class Turnstile {
     if (priority == Priority.SPARE ? lateNanos > SPARE_LATE_NANOS : helpersNanos > LATE_NANOS) {
       return 1;
     }
-    return Math.min(CALLERS_A_ROUND + lateNanos / CALLER_NANOS, MOST_CALLERS_A_ROUND);
+    return Math.min(CALLERS_A_ROUND + lateNanos / CALLER_NANOS, MAX_CALLERS_A_ROUND);
   }
 
   private void startRound() {

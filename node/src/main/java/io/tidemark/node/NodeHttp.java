@@ -1,6 +1,6 @@
 package io.tidemark.node;
 
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
@@ -54,7 +54,10 @@ public final class NodeHttp implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     metrics.gauge("node_info", "Always 1, with the role.", "role", () -> Map.of(role.word(), 1));
     metrics.gauge(
-        "release_info", "Always 1, with the release.", "release", () -> Map.of(Outfit.RELEASE, 1));
+        "release_info",
+        "Always 1, with the release.",
+        "release",
+        () -> Map.of(NodeInfo.RELEASE, 1));
     metrics.gauge("start_timestamp_seconds", "When this node started.", () -> startedSeconds);
     metrics.gauge(
         "heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
@@ -117,7 +120,7 @@ public final class NodeHttp implements AutoCloseable {
                   "zone",
                   options.zone(),
                   "release",
-                  Outfit.RELEASE,
+                  NodeInfo.RELEASE,
                   "certificate_expiry",
                   credentials == null ? null : credentials.validity().expiry().toString());
           fields.putAll(status.call());

@@ -8,7 +8,7 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Draft;
@@ -41,11 +41,11 @@ final class Application {
     unheard = new TreeSet<>(offsets == null ? Set.of() : offsets.keySet());
     unheard.removeAll(standing.keySet());
     for (String source : unheard) {
-      if (source.isEmpty() || source.getBytes(UTF_8).length > Claim.NAME_BYTES) {
+      if (source.isEmpty() || source.getBytes(UTF_8).length > IdempotencyKey.NAME_BYTES) {
         throw new RefusedException(
             "bad_source",
             "a source's name has 1 to %d bytes, so %s is none"
-                .formatted(Claim.NAME_BYTES, Seam.quote(source)));
+                .formatted(IdempotencyKey.NAME_BYTES, Seam.quote(source)));
       }
     }
     List<Hold> cuts =
@@ -111,7 +111,7 @@ final class Application {
         unheard,
         inThisLog,
         request.force(),
-        site.sources().awaitsSeed(),
+        site.sources().awaitsRestore(),
         request.followed(),
         Objects.requireNonNullElse(request.epochs(), Map.of()));
   }

@@ -18,11 +18,11 @@ import java.util.Set;
 
 /** Checks that a build is like the version that it follows: in size, keys and tag names. */
 record Likeness(Draft draft, long base) {
-  private static final double MOST_SHRINKAGE = 0.3;
-  private static final double MOST_GROWTH = 0.7;
+  private static final double MAX_SHRINKAGE = 0.3;
+  private static final double MAX_GROWTH = 0.7;
 
   /** A smaller table may well be replaced whole. */
-  private static final int LEAST_ROWS = 100;
+  private static final int MIN_ROWS = 100;
 
   private static final int SAMPLED_ROWS = 1_000;
 
@@ -32,15 +32,15 @@ record Likeness(Draft draft, long base) {
   }
 
   private void checkSize(String unit, long next, long old) {
-    boolean small = old - next > old * MOST_SHRINKAGE;
-    if (small || next - old > old * MOST_GROWTH) {
+    boolean small = old - next > old * MAX_SHRINKAGE;
+    if (small || next - old > old * MAX_GROWTH) {
       throw new RefusedException(
           "size_changed",
           "the size check failed: the table has %d %s, over %.0f%% %s version %d's %d. If that is right, add %s"
               .formatted(
                   next,
                   unit,
-                  100 * (small ? MOST_SHRINKAGE : MOST_GROWTH),
+                  100 * (small ? MAX_SHRINKAGE : MAX_GROWTH),
                   small ? "below" : "above",
                   base,
                   old,
@@ -53,7 +53,7 @@ record Likeness(Draft draft, long base) {
     long old = draft.totalsOf(base).rows();
     long shared = old - draft.differenceFrom(base).removed();
     long smaller = Math.min(old, draft.totals().rows());
-    if (smaller >= LEAST_ROWS && shared < smaller / 2) {
+    if (smaller >= MIN_ROWS && shared < smaller / 2) {
       throw another(
           "only %d of its %d keys are in version %d"
               .formatted(shared, draft.totals().rows(), base));
@@ -75,7 +75,7 @@ record Likeness(Draft draft, long base) {
                   names(new TagCursor().reset(row.array(), row.tagsOffset(), row.tagsLength()))));
     }
     LiveRows.State state = live.read(names.keySet(), 0, job);
-    if (state == null || state.rows().size() < LEAST_ROWS) {
+    if (state == null || state.rows().size() < MIN_ROWS) {
       return;
     }
     var liveNames = new HashSet<ByteBuffer>();

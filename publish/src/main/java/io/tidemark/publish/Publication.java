@@ -1,7 +1,7 @@
 package io.tidemark.publish;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Guess;
-import io.tidemark.api.publish.Prints;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
@@ -96,11 +96,11 @@ public final class Publication implements Closeable {
   }
 
   /**
-   * The encoded {@link Prints} of some partitions from this one on, or of none if none is ready in
-   * time. Safe on any thread.
+   * The encoded {@link Fingerprints} of some partitions from this one on, or of none if none is
+   * ready in time. Safe on any thread.
    */
   public byte[] prints(int partition, Duration patience) {
-    return Prints.encode(groundwork.prints(partition, patience));
+    return Fingerprints.encode(groundwork.prints(partition, patience));
   }
 
   /** Whether it has the rows of an earlier attempt. */

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.api.publish.Prints;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Change;
@@ -74,7 +74,7 @@ class KnownRowsTest {
   }
 
   /** Sends these keys' rows as lines 1 and on, and returns their digest. */
-  private static String send(Publication to, Prints known, Model table, List<String> keys)
+  private static String send(Publication to, Fingerprints known, Model table, List<String> keys)
       throws IOException {
     var block = new UploadBlock(known, TestOrigin.names(to));
     for (int i = 0; i < keys.size(); i++) {
@@ -156,7 +156,7 @@ class KnownRowsTest {
   @Test
   void aKnownRowThatIsGivenTwiceIsADuplicate() throws IOException {
     try (Publication publication = open(null)) {
-      Prints known = TestOrigin.prints(publication);
+      Fingerprints known = TestOrigin.prints(publication);
       String digest = send(publication, known, first, List.of("u1", "u2", "u1"));
       assertThatThrownBy(() -> publication.finish(3, digest))
           .isInstanceOf(RefusedException.class)
@@ -176,7 +176,7 @@ class KnownRowsTest {
 
   @Test
   void aPrintOfARowThatTheOriginLacksFailsTheAttempt() throws IOException {
-    Prints outdated;
+    Fingerprints outdated;
     try (Publication publication = open(null)) {
       outdated = TestOrigin.prints(publication);
     }
@@ -204,7 +204,7 @@ class KnownRowsTest {
       try (Publication cutShort = open(received)) {
         send(cutShort, TestOrigin.prints(cutShort), build, keys.subList(0, through));
         received = cutShort.interrupt();
-        assertThatThrownBy(() -> send(cutShort, new Prints(), build, keys))
+        assertThatThrownBy(() -> send(cutShort, new Fingerprints(), build, keys))
             .hasMessageContaining("has ended");
       }
     }

@@ -22,7 +22,7 @@ record MemorySources(Map<String, Long> standing) implements SourceLedger {
   }
 
   @Override
-  public boolean awaitsSeed() {
+  public boolean awaitsRestore() {
     return false;
   }
 }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.TestLedger;
 import io.tidemark.publish.build.Job;
@@ -48,13 +48,13 @@ class RetentionEdgeTest {
         offset += random.nextInt(1, 4);
         offsets.add(offset);
       }
-      Claim claim;
+      IdempotencyKey claim;
       if (source.isEmpty()) {
-        claim = new Claim.Numbered("w", ++seq, 0);
+        claim = new IdempotencyKey.Numbered("w", ++seq, 0);
         offsets.clear();
       } else {
         long through = offset + random.nextInt(3);
-        claim = new Claim.Offsets(source, after, through, 0, "");
+        claim = new IdempotencyKey.Offsets(source, after, through, 0, "");
         log.sources.put(source, through);
       }
       var save =
@@ -82,7 +82,7 @@ class RetentionEdgeTest {
     long seq = 0;
     for (Change change :
         List.of(Change.erase("a"), Change.delete("b"), Change.erase("c"), Change.unerase("c"))) {
-      var claim = new Claim.Numbered("w", ++seq, 0);
+      var claim = new IdempotencyKey.Numbered("w", ++seq, 0);
       var save = new Proposal.Save(claim, List.of(Write.of(List.of(change))), false, List.of());
       member.ledger.apply(seq, new Entry(new UUID(1, 2), 0, 5, List.of(save), 3));
     }

@@ -2,9 +2,9 @@ package io.tidemark.publish;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.api.publish.Prints;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadBlock;
@@ -165,8 +165,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   /** Waits for all of them, so that every row which can be left out is. */
-  static Prints prints(Publication publication) {
-    var prints = new Prints();
+  static Fingerprints prints(Publication publication) {
+    var prints = new Fingerprints();
     while (prints.partitions() < Partitions.COUNT) {
       prints.add(publication.prints(prints.partitions(), Duration.ofSeconds(1)));
     }

@@ -45,7 +45,7 @@ final class Checkpoints implements Keeper {
    * The folder's allowance has room for this multiple of that log. A rollout uses it all, as a
    * checkpoint would take its time from staging and soon be of no use.
    */
-  private static final double MOST_STAGGER = 1.5;
+  private static final double MAX_STAGGER = 1.5;
 
   private static final double CORES = 0.1;
 
@@ -283,7 +283,7 @@ final class Checkpoints implements Keeper {
     }
     long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile = foreign ? 0 : worthwhileBytes();
-    return obsolete || logBytes > worthwhile * (isBeingReplaced() ? MOST_STAGGER : stagger);
+    return obsolete || logBytes > worthwhile * (isBeingReplaced() ? MAX_STAGGER : stagger);
   }
 
   private long worthwhileBytes() {
@@ -293,7 +293,7 @@ final class Checkpoints implements Keeper {
   /** No checkpoint can shorten log that was never applied, and the parents still have it. */
   @Override
   public void stuck() {
-    parts.feed().shedLogAfter(table.position(), (long) (worthwhileBytes() * MOST_STAGGER));
+    parts.feed().shedLogAfter(table.position(), (long) (worthwhileBytes() * MAX_STAGGER));
   }
 
   private boolean isBeingReplaced() {
@@ -370,7 +370,7 @@ final class Checkpoints implements Keeper {
     long settleNanos = parts.env().jitter(SETTLE).toNanos();
     settledAtNanos = now + settleNanos;
     notBeforeNanos = now + settleNanos * times;
-    stagger = MOST_STAGGER - 1 + parts.env().random().nextDouble();
+    stagger = MAX_STAGGER - 1 + parts.env().random().nextDouble();
   }
 
   private void retain() {

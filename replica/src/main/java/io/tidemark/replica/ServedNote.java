@@ -26,10 +26,10 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
   private static final int FORMAT = 3;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
-  private static final int MOST_STEPS = 32;
+  private static final int MAX_STEPS = 32;
 
   /** Earlier ones have long left the catalog. */
-  private static final int MOST_VETOES = 64;
+  private static final int MAX_VETOES = 64;
 
   ServedNote {
     vetoes = vetoes.stream().filter(vetoed -> vetoed > version).distinct().toList();
@@ -49,7 +49,7 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
       return this;
     }
     var taken = new ArrayList<>(step.whole() ? List.of() : steps);
-    if (taken.size() < MOST_STEPS) {
+    if (taken.size() < MAX_STEPS) {
       taken.add(step);
     }
     // A catalog says what was undone only up to its live version.
@@ -78,7 +78,7 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
 
   ServedNote vetoing(long refused) {
     var all =
-        new ArrayList<>(vetoes.size() < MOST_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
+        new ArrayList<>(vetoes.size() < MAX_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
     all.add(refused);
     return new ServedNote(logId, version, oldestSound, steps, all);
   }

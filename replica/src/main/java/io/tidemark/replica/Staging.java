@@ -68,7 +68,7 @@ final class Staging {
   /** Code that runs once a night is many times slower at first, so a slice ends by the clock. */
   private static final long SLICE_NANOS = 400_000;
 
-  private static final int MOST_PIECES = 8;
+  private static final int MAX_PIECES = 8;
 
   private final ReplicaParts parts;
   private final Table table;
@@ -215,7 +215,7 @@ final class Staging {
   private boolean pieces(Manifest.Table to, ChunkUnpacker chunks) {
     long end = parts.env().clock().nanos() + SLICE_NANOS;
     for (int pieces = 1; advance(to, chunks) && !closed; pieces++) {
-      if (pieces == MOST_PIECES || parts.env().clock().nanos() > end) {
+      if (pieces == MAX_PIECES || parts.env().clock().nanos() > end) {
         return true;
       }
     }

@@ -11,7 +11,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
@@ -321,20 +321,21 @@ class TlsTest {
             return CompletableFuture.completedFuture(Response.json(Map.of()));
           }
         });
-    Function<Courier, CompletableFuture<byte[]>> write =
-        courier -> courier.send(Call.post("/"), System.nanoTime() + DAY.toNanos(), () -> {});
+    Function<WriteSender, CompletableFuture<byte[]>> write =
+        writeSender ->
+            writeSender.send(Call.post("/"), System.nanoTime() + DAY.toNanos(), () -> {});
 
     try (var reader = new Origins(List.of(server.url()), as(Grant.READ));
         var origins = new Origins(List.of(server.url()), Credentials.load(writer))) {
-      assertThatThrownBy(write.apply(new Courier(reader))::join)
+      assertThatThrownBy(write.apply(new WriteSender(reader))::join)
           .hasMessageContaining("these credentials have the role read");
-      var courier = new Courier(origins);
-      write.apply(courier).join();
+      var writeSender = new WriteSender(origins);
+      write.apply(writeSender).join();
 
       Files.writeString(own.resolve("ca.crt"), trusted);
       await()
           .untilAsserted(() ->
-              assertThatThrownBy(write.apply(courier)::join)
+              assertThatThrownBy(write.apply(writeSender)::join)
                   .hasMessageContaining("refused these credentials"));
     }
   }

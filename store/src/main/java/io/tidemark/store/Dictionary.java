@@ -112,7 +112,7 @@ final class Dictionary {
         return id;
       }
       id = taken.nextClearBit(firstFree);
-      if (id > NameTable.MOST_ID
+      if (id > NameTable.MAX_ID
           || names.textBytes() + length + (long) ENTRY_BYTES * names.size() > budgetBytes) {
         refused++;
         return 0;

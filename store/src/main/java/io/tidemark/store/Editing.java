@@ -74,7 +74,7 @@ final class Editing {
   /** A large edit gets no changes, as it might be over their limit. */
   private RowChanges asChanges(RowChunk.Cursor edit) {
     var row = new RowChanges(copy(edit.keyOffset(), edit.keyLength()));
-    if (edit.tagsLength() + edit.removedLength() <= RowLayout.MOST_BYTES) {
+    if (edit.tagsLength() + edit.removedLength() <= RowLayout.MAX_BYTES) {
       row.changes.add(
           change(Change.Op.REMOVE_TAGS, row, edit.removedOffset(), edit.removedLength()));
       row.changes.add(change(Change.Op.SET_TAGS, row, edit.tagsOffset(), edit.tagsLength()));

@@ -43,7 +43,7 @@ final class ImagePacker implements RowPacker.Ids {
     int from = RowLayout.tagsOffset(row, offset, length);
     int end = offset + length;
     out.raw(row, offset, from - offset);
-    if (end - from <= RowLayout.MOST_BYTES) {
+    if (end - from <= RowLayout.MAX_BYTES) {
       packer.packTags(row, from, end, this, earlier, out);
     } else {
       packPages(keyHash, row, from, end, null, out.u8(RowLayout.PAGED).varint(end - from));

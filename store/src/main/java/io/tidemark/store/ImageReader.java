@@ -82,7 +82,7 @@ final class ImageReader {
   private static Encoder copyPacked(long image, Encoder empty) {
     long body = Block.body(image);
     long end = Block.end(image);
-    Decoder.require(end - Block.tags(image) <= RowLayout.MOST_BYTES, "a packed row is too long");
+    Decoder.require(end - Block.tags(image) <= RowLayout.MAX_BYTES, "a packed row is too long");
     int length = (int) (end - body);
     Block.read(body, empty.reserve(length + RowLayout.SLACK_BYTES), 0, length);
     return empty.length(length);
@@ -139,7 +139,7 @@ final class ImageReader {
       }
       return Block.appendTo(out, tags + 1, end);
     }
-    Decoder.require(end - tags <= RowLayout.MOST_BYTES, "a packed row is too long");
+    Decoder.require(end - tags <= RowLayout.MAX_BYTES, "a packed row is too long");
     int length = (int) (end - tags);
     byte[] bytes = copy.reserve(length + RowLayout.SLACK_BYTES);
     Block.read(tags, bytes, 0, length);

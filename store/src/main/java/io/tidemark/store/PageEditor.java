@@ -59,7 +59,7 @@ final class PageEditor {
     anomalies = 0;
     row.changes.forEach(this::draft);
     // Written whole, a row that has thinned out gets full pages again.
-    return tagsBytes > RowLayout.MOST_BYTES
+    return tagsBytes > RowLayout.MAX_BYTES
         && Pages.count(list, end) <= 4 * tagsBytes / ImagePacker.PAGE_BYTES;
   }
 
@@ -89,7 +89,7 @@ final class PageEditor {
     int number = Pages.find(list, end, tag.array(), tag.nameOffset(), tag.nameLength());
     long page = Pages.page(list, number);
     int beside =
-        Block.length(page) > RowLayout.MOST_BYTES
+        Block.length(page) > RowLayout.MAX_BYTES
             ? Pages.compareFirst(page, tag.array(), tag.nameOffset(), tag.nameLength())
             : 0;
     return 2 * number + 1 - Integer.signum(beside);

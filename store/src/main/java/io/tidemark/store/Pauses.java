@@ -9,8 +9,8 @@ import java.time.Duration;
  * staleness is safe, and the next tick ends it. Safe on any thread.
  */
 final class Pauses {
-  private static final long LEAST_STEP_MILLIS = 1000;
-  private static final long MOST_MILLIS = Duration.ofDays(365).toMillis();
+  private static final long MIN_STEP_MILLIS = 1000;
+  private static final long MAX_MILLIS = Duration.ofDays(365).toMillis();
 
   /**
    * @param skewMillis by how much the wall clock leads
@@ -34,7 +34,7 @@ final class Pauses {
   /** The earliest time that a reading of the monotonic clock may stand for. */
   long earliest(long nanos) {
     Seen now = seen;
-    if (Math.abs(skewMillis() - now.skewMillis) >= LEAST_STEP_MILLIS) {
+    if (Math.abs(skewMillis() - now.skewMillis) >= MIN_STEP_MILLIS) {
       now = step(nanos);
     }
     return nanos == Table.UNKNOWN || nanos > now.noticedNanos
@@ -46,12 +46,11 @@ final class Pauses {
     Seen was = seen;
     long skew = skewMillis();
     long step = skew - was.skewMillis;
-    if (step >= LEAST_STEP_MILLIS) {
+    if (step >= MIN_STEP_MILLIS) {
       // Smaller steps back may have gone unnoticed, so it may be that much larger.
       long earlier = nanos > was.noticedNanos ? 0 : was.missedMillis;
-      seen =
-          new Seen(skew, clock.nanos(), Math.min(earlier + step + LEAST_STEP_MILLIS, MOST_MILLIS));
-    } else if (step <= -LEAST_STEP_MILLIS) {
+      seen = new Seen(skew, clock.nanos(), Math.min(earlier + step + MIN_STEP_MILLIS, MAX_MILLIS));
+    } else if (step <= -MIN_STEP_MILLIS) {
       seen = new Seen(skew, was.noticedNanos, was.missedMillis);
     }
     return seen;

@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class Renewal {
   /** Fewer new names than this are not worth a walk. */
-  private static final int LEAST_NEWS = 1024;
+  private static final int MIN_NEWS = 1024;
 
   private enum Phase {
     IDLE,
@@ -65,7 +65,7 @@ final class Renewal {
   /** The second condition bounds the walks' cost by that of the writes between them. */
   private boolean due() {
     long news = dictionary.learned() - learnedBefore + dictionary.refused() - refusedBefore;
-    return news > LEAST_NEWS + sizeBefore / 4 && writtenBytes > allocator.usedBytes() / 2;
+    return news > MIN_NEWS + sizeBefore / 4 && writtenBytes > allocator.usedBytes() / 2;
   }
 
   /** Returns the budget left. */

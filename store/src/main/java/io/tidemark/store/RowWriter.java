@@ -101,7 +101,7 @@ final class RowWriter {
     long tags = Block.tags(image);
     long length = Block.end(image) - tags;
     if (length <= 0
-        || length > RowLayout.MOST_BYTES
+        || length > RowLayout.MAX_BYTES
         || RowLayout.form(Block.u8(tags)) < RowLayout.NUMBERS_ONLY) {
       return false;
     }
@@ -184,7 +184,7 @@ final class RowWriter {
       long keyHash = Shards.hash(loaded.array(), RowLayout.prefixBytes(keyLength), keyLength);
       packer.pack(keyHash, loaded.array(), 0, loaded.length(), loadedParts, packed.length(0));
       if (packed.length() < Block.length(image)
-          && loaded.length() <= RowLayout.MOST_BYTES
+          && loaded.length() <= RowLayout.MAX_BYTES
           && Index.positionOf(shard.index(), Block.previous(image), image) >= 0) {
         shards.rewrite(shard, image, packed);
       }

@@ -137,7 +137,7 @@ final class TagFinder {
       require(text >= codes && text <= escapes, "text is out of place");
       value.text(text, (int) (code & mask(scale)) >>> 1, (code & 1) != 0);
     } else {
-      require(scale <= Numerals.MOST_SCALE, "too many digits after a point");
+      require(scale <= Numerals.MAX_SCALE, "too many digits after a point");
       long base = Block.near(start, RowLayout.baseOffset(header, formats, column));
       value.number(RowLayout.base(base, format) + code, scale);
     }
@@ -265,7 +265,7 @@ final class TagFinder {
     int fieldBits = RowLayout.fieldBits(header);
     for (int tag = 0; tag < RowLayout.tags(header); tag++) {
       long field = bitsAt(fields, tag * fieldBits) & mask(fieldBits);
-      used.set((int) (field >>> RowLayout.columnBits(header)) & NameTable.MOST_ID);
+      used.set((int) (field >>> RowLayout.columnBits(header)) & NameTable.MAX_ID);
     }
     return RowLayout.tags(header);
   }

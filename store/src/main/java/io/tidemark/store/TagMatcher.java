@@ -44,8 +44,8 @@ public final class TagMatcher {
   private int count;
 
   private TagMatcher(List<TagName> list) {
-    if (list.size() > NameTable.MOST_ID) {
-      throw new IllegalArgumentException("a matcher takes at most " + NameTable.MOST_ID + " names");
+    if (list.size() > NameTable.MAX_ID) {
+      throw new IllegalArgumentException("a matcher takes at most " + NameTable.MAX_ID + " names");
     }
     names = list.toArray(new TagName[0]);
     spelled = new NameTable(names.length, list.stream().mapToInt(it -> it.bytes.length + 2).sum());

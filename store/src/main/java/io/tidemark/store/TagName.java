@@ -40,7 +40,7 @@ public final class TagName {
   /** The id that rows found before this call have for it, or 0. */
   int id(Dictionary dictionary) {
     long known = resolved;
-    int id = (int) known & NameTable.MOST_ID;
+    int id = (int) known & NameTable.MAX_ID;
     if (known >>> NameTable.ID_BITS == (id == 0 ? dictionary.stamp() : dictionary.era())) {
       return id;
     }

@@ -4,7 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public record Report(
     long place,
     long incarnation,
     long sequence,
-    Outfit outfit,
+    NodeInfo nodeInfo,
     Health health,
     String upstream,
     int children,
@@ -42,7 +42,7 @@ public record Report(
         place,
         incarnation,
         sequence,
-        outfit,
+        nodeInfo,
         health.aged(millis),
         upstream,
         children,
@@ -52,12 +52,20 @@ public record Report(
   /** This report with more problems. */
   public Report with(List<Problem> more) {
     return new Report(
-        node, place, incarnation, sequence, outfit, health.with(more), upstream, children, leaving);
+        node,
+        place,
+        incarnation,
+        sequence,
+        nodeInfo,
+        health.with(more),
+        upstream,
+        children,
+        leaving);
   }
 
   public void encode(Encoder out) {
     node.encode(out);
-    outfit.encode(out.i64(place).varint(incarnation).varint(sequence));
+    nodeInfo.encode(out.i64(place).varint(incarnation).varint(sequence));
     health.encode(out);
     out.string(upstream).varint(children).bool(leaving);
   }
@@ -68,7 +76,7 @@ public record Report(
         in.i64(),
         in.varint(),
         in.varint(),
-        Outfit.decode(in),
+        NodeInfo.decode(in),
         Health.decode(in),
         in.string(),
         in.upTo(Integer.MAX_VALUE),

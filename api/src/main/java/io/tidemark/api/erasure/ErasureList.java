@@ -31,7 +31,7 @@ public final class ErasureList {
   public static final long NOT_ERASED = -1;
 
   /** As many as one array holds. */
-  public static final int MOST_KEYS = 700_000_000;
+  public static final int MAX_KEYS = 700_000_000;
 
   private static final int OLD_FORMAT = 1;
   private static final int FORMAT = 2;
@@ -61,7 +61,7 @@ public final class ErasureList {
   private final long position;
   private final byte[] secret;
   private final Followed followed;
-  private final Annals annals;
+  private final ErasureHistory erasureHistory;
 
   /** Three longs each, in the order of their hashes. A lifted one has its position's complement. */
   private final long[] entries;
@@ -75,12 +75,17 @@ public final class ErasureList {
   private final int[] starts;
 
   private ErasureList(
-      UUID logId, long position, byte[] secret, Followed followed, Annals annals, long[] entries) {
+      UUID logId,
+      long position,
+      byte[] secret,
+      Followed followed,
+      ErasureHistory erasureHistory,
+      long[] entries) {
     this.logId = logId;
     this.position = position;
     this.secret = secret;
     this.followed = followed;
-    this.annals = annals;
+    this.erasureHistory = erasureHistory;
     this.entries = entries;
     starts = new int[count() / 2 + 2];
     int lifted = 0;
@@ -98,7 +103,8 @@ public final class ErasureList {
   public static ErasureList empty(UUID logId) {
     var secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
-    return new ErasureList(logId, 0, secret, NO_LOG, Annals.from(0, Withheld.NONE), new long[0]);
+    return new ErasureList(
+        logId, 0, secret, NO_LOG, ErasureHistory.from(0, Withheld.NONE), new long[0]);
   }
 
   public UUID logId() {
@@ -115,20 +121,20 @@ public final class ErasureList {
 
   /** The same list, as that of a standby. */
   public ErasureList following(Followed other) {
-    return new ErasureList(logId, position, secret, other, annals, entries);
+    return new ErasureList(logId, position, secret, other, erasureHistory, entries);
   }
 
-  public Annals annals() {
-    return annals;
+  public ErasureHistory erasureHistory() {
+    return erasureHistory;
   }
 
   /** Only its secret, and what it withholds. */
   public ErasureList withoutKeys() {
     return new ErasureList(
-        logId, 0, secret, NO_LOG, Annals.from(0, annals.withheld()), new long[0]);
+        logId, 0, secret, NO_LOG, ErasureHistory.from(0, erasureHistory.withheld()), new long[0]);
   }
 
-  public ErasureList with(Annals other) {
+  public ErasureList with(ErasureHistory other) {
     return new ErasureList(logId, position, secret, followed, other, entries);
   }
 
@@ -197,7 +203,7 @@ public final class ErasureList {
   /** The list at a later position, after these updates in their order. */
   public ErasureList with(List<Entry> updates, long laterPosition) {
     if (updates.isEmpty()) {
-      return new ErasureList(logId, laterPosition, secret, followed, annals, entries);
+      return new ErasureList(logId, laterPosition, secret, followed, erasureHistory, entries);
     }
     var sorted = new ArrayList<>(updates);
     sorted.sort(Comparator.comparing(Entry::hash));
@@ -232,7 +238,7 @@ public final class ErasureList {
         laterPosition,
         secret,
         followed,
-        annals,
+        erasureHistory,
         length == merged.length ? merged : Arrays.copyOf(merged, length));
   }
 
@@ -243,7 +249,8 @@ public final class ErasureList {
       Entry entry = entry(i);
       carried[LONGS * i + 2] = stored(positions.applyAsLong(entry.position()), entry.lifted());
     }
-    return new ErasureList(otherLog, 0, secret, NO_LOG, Annals.from(0, annals.withheld()), carried);
+    return new ErasureList(
+        otherLog, 0, secret, NO_LOG, ErasureHistory.from(0, erasureHistory.withheld()), carried);
   }
 
   /**
@@ -261,7 +268,7 @@ public final class ErasureList {
       checked.write(buffer.array(), 0, Long.BYTES * count);
     }
     var rest = new Encoder();
-    annals.encode(rest);
+    erasureHistory.encode(rest);
     checked.write(new Encoder().i64(rest.length()).toBytes());
     checked.write(rest.array(), 0, rest.length());
     out.write(new Encoder().i64(checked.getChecksum().getValue()).toBytes());
@@ -281,7 +288,7 @@ public final class ErasureList {
     byte[] secret = header.raw(SECRET_BYTES);
     var followed = new Followed(header.uuid(), header.i64());
     long size = header.i64();
-    Decoder.require(size >= 0 && size <= MOST_KEYS, "a list of erasures has an impossible length");
+    Decoder.require(size >= 0 && size <= MAX_KEYS, "a list of erasures has an impossible length");
     // Grown as the bytes come, so that a false length takes no memory.
     var entries = new long[(int) Math.min(LONGS * size, 1 << 22)];
     var buffer = ByteBuffer.allocate(Long.BYTES * LONGS_AT_ONCE);
@@ -300,9 +307,11 @@ public final class ErasureList {
     byte[] rest = checked.readNBytes((int) restBytes);
     long sum = Decoder.whole(stream.readNBytes(Long.BYTES + 1), Decoder::i64);
     Decoder.require(sum == checked.getChecksum().getValue(), "a list of erasures is damaged");
-    Annals annals =
-        old ? Annals.from(position, Withheld.NONE) : Decoder.whole(rest, Annals::decode);
-    var list = new ErasureList(logId, position, secret, followed, annals, entries);
+    ErasureHistory erasureHistory =
+        old
+            ? ErasureHistory.from(position, Withheld.NONE)
+            : Decoder.whole(rest, ErasureHistory::decode);
+    var list = new ErasureList(logId, position, secret, followed, erasureHistory, entries);
     for (int i = 1; i < size; i++) {
       Decoder.require(
           list.hash(i - 1).compareTo(list.hash(i)) < 0, "a list of erasures is out of order");

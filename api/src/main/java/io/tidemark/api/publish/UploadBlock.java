@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class UploadBlock {
   private final Block block = new Block();
-  private final Prints known;
+  private final Fingerprints known;
   private final UploadNames names;
   private final UploadNames.Finder finder;
   private final RowPacker packer = new RowPacker();
@@ -25,10 +25,10 @@ public final class UploadBlock {
 
   /** Sends every row whole, with its names spelled out. */
   public UploadBlock() {
-    this(new Prints(), UploadNames.none());
+    this(new Fingerprints(), UploadNames.none());
   }
 
-  public UploadBlock(Prints known, UploadNames names) {
+  public UploadBlock(Fingerprints known, UploadNames names) {
     this.names = names;
     this.known = known;
     finder = names.new Finder();
@@ -39,13 +39,13 @@ public final class UploadBlock {
     var in = new Decoder(row, 0, length);
     int keyLength = in.count();
     int partition = Partitions.of(Shards.hash(row, in.offset(), keyLength));
-    Digest hash = Prints.hash(row, 0, length);
+    Digest hash = Fingerprints.hash(row, 0, length);
     digest = digest.plus(hash);
     Encoder records = block.records(partition);
     int before = records.length();
     records.varint(file).varint(line);
-    if (known.contains(partition, Prints.of(hash))) {
-      records.varint(0).i64(Prints.of(hash));
+    if (known.contains(partition, Fingerprints.of(hash))) {
+      records.varint(0).i64(Fingerprints.of(hash));
     } else {
       RowPacker.Ids ids = finder.start(row, in.offset() + keyLength, length);
       packer.pack(row, 0, length, ids, null, compact.length(0));

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 public final class UploadNames {
   /** The commonest names are met first, and wider ids would cost every tag. */
-  private static final int MOST_NAMES = (1 << 17) - 1;
+  private static final int MAX_NAMES = (1 << 17) - 1;
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -67,7 +67,7 @@ public final class UploadNames {
 
   /** Names that are all spelled out. */
   public static UploadNames none() {
-    return new UploadNames(NameTable.MOST_ID, _ -> {});
+    return new UploadNames(NameTable.MAX_ID, _ -> {});
   }
 
   /** One thread's way to the ids. It looks a row's names up together, so cache misses overlap. */
@@ -83,13 +83,13 @@ public final class UploadNames {
     /** Prepares to be asked for the names of these tags, in their order. */
     Finder start(byte[] tags, int from, int end) {
       int names = 0;
-      for (tag.reset(tags, from, end - from <= RowLayout.MOST_BYTES ? end - from : 0);
+      for (tag.reset(tags, from, end - from <= RowLayout.MAX_BYTES ? end - from : 0);
           tag.next(); ) {
         if (names == hashes.length) {
           hashes = Arrays.copyOf(hashes, 2 * names);
         }
         hashes[names++] =
-            hasher.hashBytesToLong(tags, tag.nameOffset(), tag.nameLength()) & ~(long) MOST_NAMES;
+            hasher.hashBytesToLong(tags, tag.nameOffset(), tag.nameLength()) & ~(long) MAX_NAMES;
       }
       long[] table = slots;
       long sum = 0;
@@ -114,8 +114,8 @@ public final class UploadNames {
     long[] table = slots;
     for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
       long slot = (long) SLOTS.getAcquire(table, at);
-      if (slot == 0 || (slot & ~(long) MOST_NAMES) == hash) {
-        return (int) slot & MOST_NAMES;
+      if (slot == 0 || (slot & ~(long) MAX_NAMES) == hash) {
+        return (int) slot & MAX_NAMES;
       }
     }
   }
@@ -127,7 +127,7 @@ public final class UploadNames {
   private synchronized int add(byte[] name, int offset, int length, long hash) {
     int id = find(hash);
     full |=
-        count == Math.min(MOST_NAMES, NameTable.MOST_ID - taken)
+        count == Math.min(MAX_NAMES, NameTable.MAX_ID - taken)
             || text.length() + length + 2 > TEXT_BYTES;
     if (id == 0 && !full) {
       id = ++count;

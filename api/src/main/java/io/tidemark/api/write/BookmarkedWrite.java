@@ -56,7 +56,7 @@ public record BookmarkedWrite(
         bytes,
         in -> {
           int format =
-              in.allowing(WriteSize.MOST_ITEMS).format("bookmarked write", OLD_FORMAT, FORMAT);
+              in.allowing(WriteSize.MAX_ITEMS).format("bookmarked write", OLD_FORMAT, FORMAT);
           String name = in.string();
           long seq = in.varint();
           Follows follows = format == OLD_FORMAT ? null : new Follows(in.i64());

@@ -110,7 +110,7 @@ public record Copy(
         bytes,
         in ->
             new Copy(
-                in.allowing(WriteSize.MOST_ITEMS).format("copy", FORMAT).uuid(),
+                in.allowing(WriteSize.MAX_ITEMS).format("copy", FORMAT).uuid(),
                 in.varint(),
                 in.varint(),
                 in.string(),

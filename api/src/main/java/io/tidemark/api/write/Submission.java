@@ -53,7 +53,7 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
     return Decoder.whole(
         bytes,
         in -> {
-          String writer = in.allowing(WriteSize.MOST_ITEMS).format("write", FORMAT).string();
+          String writer = in.allowing(WriteSize.MAX_ITEMS).format("write", FORMAT).string();
           long seq = in.varint();
           int erased = Math.max(0, in.u8() - FIRST_ERASED);
           Decoder.require(erased < Erased.values().length, "unknown choice for erased keys");

@@ -12,7 +12,7 @@ public final class WriteSize {
   /**
    * More than the lists of any binary write hold: its changes, a part for each, and its sources.
    */
-  public static final int MOST_ITEMS = 5 * Limits.WRITE_CHANGES / 2;
+  public static final int MAX_ITEMS = 5 * Limits.WRITE_CHANGES / 2;
 
   private long changes;
   private long bytes;

@@ -1,6 +1,2 @@
-/**
- * Backups, and seeding an empty cluster with a state of a former log.
- *
- * <p>A table is only ever taken or put back together with its cursors at exactly its position.
- */
+/** The {@code backup} and {@code restore} commands. */
 package io.tidemark.cli.backup;

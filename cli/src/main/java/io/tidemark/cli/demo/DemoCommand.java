@@ -1,7 +1,6 @@
 package io.tidemark.cli.demo;
 
 import io.tidemark.cli.Action;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Main;
 import io.tidemark.cli.local.Layout;
 import io.tidemark.cli.local.LocalCluster;
@@ -11,6 +10,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
 import io.tidemark.net.FileTrees;
+import io.tidemark.transfer.Failure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;

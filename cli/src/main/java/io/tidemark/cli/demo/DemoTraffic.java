@@ -1,9 +1,9 @@
 package io.tidemark.cli.demo;
 
-import io.tidemark.cli.Replies;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -2,12 +2,12 @@ package io.tidemark.cli.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Replies;
 import io.tidemark.cli.local.LocalNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

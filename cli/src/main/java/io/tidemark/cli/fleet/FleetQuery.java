@@ -1,9 +1,9 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Ticket;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;

@@ -1,12 +1,12 @@
 package io.tidemark.cli.fleet;
 
 import io.tidemark.api.status.RolloutStatus;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

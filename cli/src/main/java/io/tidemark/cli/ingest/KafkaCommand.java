@@ -2,12 +2,24 @@ package io.tidemark.cli.ingest;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.cli.Text;
 import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.formats.Json;
+import io.tidemark.kafka.Bootstrap;
+import io.tidemark.kafka.Brokers;
+import io.tidemark.kafka.ClientSetup;
+import io.tidemark.kafka.Connector;
+import io.tidemark.kafka.Goal;
+import io.tidemark.kafka.Isolation;
+import io.tidemark.kafka.Locator;
+import io.tidemark.kafka.Outage;
+import io.tidemark.kafka.Overlap;
+import io.tidemark.kafka.Tally;
+import io.tidemark.kafka.Topic;
+import io.tidemark.kafka.TopicFeed;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,9 +55,9 @@ public final class KafkaCommand extends Action {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(5);
 
   @Mixin ClusterOptions cluster;
-  @Mixin ClientSetup client;
-  @Mixin Tombstones tombstones;
-  @Mixin Placing placing;
+  @Mixin ClientOptions client;
+  @Mixin TombstoneOption tombstones;
+  @Mixin StartOptions start;
 
   @Option(
       names = "--topic",
@@ -87,10 +99,10 @@ public final class KafkaCommand extends Action {
 
   @Override
   public Integer call() throws IOException {
-    if (placing.start != null && placing.file != null) {
+    if (start.at != null && start.file != null) {
       throw usage("give --start-at or --start-after, not both");
     }
-    Properties properties = client.prepare(topic);
+    Properties properties = client.setup().prepare(topic);
     String groupId = properties.getProperty(ConsumerConfig.GROUP_ID_CONFIG);
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
@@ -102,11 +114,13 @@ public final class KafkaCommand extends Action {
                 Objects.requireNonNullElse(source, topic),
                 patiently(() -> Topic.find(admin, brokers, topic)),
                 origins,
-                new Courier(origins),
-                tombstones,
+                new WriteSender(origins),
+                tombstones.value(),
                 skipExpired,
                 tally);
-        return placing.given() ? place(feed, groupId) : ingest(feed, groupId, properties, finished);
+        return start.placing().given()
+            ? place(feed, groupId)
+            : ingest(feed, groupId, properties, finished);
       } finally {
         admin.close(Duration.ZERO); // Questions to a dead broker are not worth waiting for.
       }
@@ -119,7 +133,7 @@ public final class KafkaCommand extends Action {
 
   /** An operator who places sources is there to be told at once. */
   private <T> T patiently(Supplier<T> work) {
-    return placing.given() ? work.get() : Outage.outlast(startLimit(), work);
+    return start.placing().given() ? work.get() : Outage.outlast(startLimit(), work);
   }
 
   /** A connector is supervised by its feed's lag, but a job that never ends tells nobody. */
@@ -128,7 +142,7 @@ public final class KafkaCommand extends Action {
   }
 
   private int place(TopicFeed feed, String groupId) throws IOException {
-    Map<String, Long> placed = placing.place(feed, groupId);
+    Map<String, Long> placed = start.placing().place(feed, groupId);
     if (placed.isEmpty()) {
       throw new Failure(
           "every source of %s already has its place, so nothing was changed. Run the command without --start-at or --start-after"

@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Replies;
 import io.tidemark.cli.Text;
-import io.tidemark.cli.Ticket;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -17,6 +14,11 @@ import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.kafka.Parsed;
+import io.tidemark.kafka.UnusableRecord;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +120,7 @@ public final class SetAsideCommand extends Action {
         "  tidemark set-aside replay 17 --value corrected.json"
       })
   static final class Replay extends OnRecords {
-    @Mixin Tombstones tombstones;
+    @Mixin TombstoneOption tombstones;
 
     @Option(names = "--value", paramLabel = "FILE", description = "One record's corrected value.")
     @Nullable Path valueFile;
@@ -163,7 +165,7 @@ public final class SetAsideCommand extends Action {
         var body = new ByteArrayOutputStream();
         try (var out = JsonStreams.generator(body)) {
           out.writeStartObject().writeArrayPropertyStart("changes");
-          Parsed.of(bytes(record.get("key")), value, tombstones)
+          Parsed.of(bytes(record.get("key")), value, tombstones.value())
               .changes()
               .forEach(change -> ChangeJson.write(out, change));
           out.writeEndArray().writeEndObject();

@@ -1,6 +1,2 @@
-/**
- * The Kafka connector. The origins' log, not Kafka, remembers how far each partition has come, and
- * takes a write only from there. So no crash, rebalance or second connector can save a record
- * twice.
- */
+/** The commands for feeds: {@code ingest}, {@code sources} and {@code set-aside}. */
 package io.tidemark.cli.ingest;

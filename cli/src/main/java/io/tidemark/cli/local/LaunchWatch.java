@@ -1,11 +1,11 @@
 package io.tidemark.cli.local;
 
-import io.tidemark.cli.Failure;
-import io.tidemark.cli.Replies;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.local;
 
-import io.tidemark.cli.Failure;
 import io.tidemark.core.Role;
+import io.tidemark.transfer.Failure;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;

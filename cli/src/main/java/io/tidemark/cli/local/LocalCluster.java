@@ -3,13 +3,13 @@ package io.tidemark.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tidemark.cli.Failure;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.node.authority.Authority;
+import io.tidemark.transfer.Failure;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;

@@ -1,13 +1,13 @@
 package io.tidemark.cli.node;
 
 import io.tidemark.cli.Action;
-import io.tidemark.cli.Failure;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.NodeNames;
 import io.tidemark.net.tls.Pem;
 import io.tidemark.node.authority.Authority;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.tidemark.cli.pipeline;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.http.Call;
+import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,16 +4,26 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.cli.Failure;
 import io.tidemark.client.Saved;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.Lines;
+import io.tidemark.load.FeedProof;
+import io.tidemark.load.FileFollower;
+import io.tidemark.load.Followed;
+import io.tidemark.load.Marker;
+import io.tidemark.load.Openings;
+import io.tidemark.load.Recording;
+import io.tidemark.load.Run;
+import io.tidemark.load.RunIndex;
+import io.tidemark.load.Sender;
+import io.tidemark.load.Spool;
+import io.tidemark.transfer.Failure;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -137,7 +147,7 @@ public final class WriteCommand extends Action {
 
   private void followFile(Path real) throws IOException, InterruptedException {
     try (Origins origins = cluster.connect()) {
-      RunIndex runs = index(courier(origins), index -> index.ofFollower(real));
+      RunIndex runs = index(writeSender(origins), index -> index.ofFollower(real));
       if (!runs.name().equals(name)) {
         throw usage(
             "TIDEMARK_NAME is set, and may be a node's. Say whose file this is: --name NAME if each machine has its own at this path, or --name '' if not");
@@ -154,8 +164,9 @@ public final class WriteCommand extends Action {
    * TIDEMARK_NAME also names nodes, and so differs from pod to pod. It counts only for an input
    * that has a bookmark under it.
    */
-  private RunIndex index(Courier courier, Function<RunIndex, String> own) {
-    Function<String, Marker> markers = bookmark -> new Marker(courier, timeout(), bookmark, erased);
+  private RunIndex index(WriteSender writeSender, Function<RunIndex, String> own) {
+    Function<String, Marker> markers =
+        bookmark -> new Marker(writeSender, timeout(), bookmark, erased);
     var named = new RunIndex(name, markers);
     return name.isEmpty()
             || isGiven("--name")
@@ -181,9 +192,9 @@ public final class WriteCommand extends Action {
         }
       } else {
         try (Origins origins = cluster.connect()) {
-          var courier = courier(origins);
+          var writeSender = writeSender(origins);
           byte[] bytes = digest.digest();
-          RunIndex runs = index(courier, index -> index.ofRun(bytes));
+          RunIndex runs = index(writeSender, index -> index.ofRun(bytes));
           // A script that pipes in an increment means it each time. A file is a load, to save once.
           boolean command = path == null && spool.fitsOneWrite();
           boolean meant = again || command;
@@ -197,7 +208,7 @@ public final class WriteCommand extends Action {
                   command || !spool.hasIncrements() ? null : runs.earlier(spool, path),
                   repeat,
                   this::progress);
-          courier.onNewLog(run::onNewLog);
+          writeSender.onNewLog(run::onNewLog);
           run.save(
               () -> {
                 if (spool.hasIncrements() && !again) {
@@ -226,7 +237,7 @@ public final class WriteCommand extends Action {
     try (pipe) {
       if (!again && first.stream().anyMatch(change -> change.op() == Change.Op.INCREMENT)) {
         try (Origins origins = cluster.connect()) {
-          requireUnfollowed(pipe, null, index(courier(origins), _ -> Bookmark.OF_RUN), false);
+          requireUnfollowed(pipe, null, index(writeSender(origins), _ -> Bookmark.OF_RUN), false);
         }
       }
     } catch (IOException e) {
@@ -235,11 +246,12 @@ public final class WriteCommand extends Action {
   }
 
   private Duration timeout() {
-    return timeout == null ? Courier.DEFAULT_TIMEOUT : timeout;
+    return timeout == null ? WriteSender.DEFAULT_TIMEOUT : timeout;
   }
 
-  private Courier courier(Origins origins) {
-    return Courier.loyal(origins, timeout == null ? Courier.DEFAULT_LOADING : Duration.ZERO);
+  private WriteSender writeSender(Origins origins) {
+    return WriteSender.loyal(
+        origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
   }
 
   private Writer writer() {

@@ -1,2 +1,2 @@
-/** The {@code write} command: changes from JSON Lines, saved once even if it is run again. */
+/** The {@code write} command. */
 package io.tidemark.cli.write;

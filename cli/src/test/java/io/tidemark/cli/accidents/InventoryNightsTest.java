@@ -7,7 +7,7 @@ import io.tidemark.cli.Outcome;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.simkit.Ports;
 import java.nio.charset.StandardCharsets;
@@ -67,25 +67,25 @@ class InventoryNightsTest {
           var origins = new Origins(List.of(url), Credentials.load(pki("operator")))) {
         awaitCheck(
             "WARNING: 1 node needs a new certificate: that of bidder expires at %s (release %s on 3 nodes)"
-                .formatted(ofBidder, Outfit.RELEASE));
+                .formatted(ofBidder, NodeInfo.RELEASE));
         JsonNode fleet = run("status", "--json").json();
         Map.of("origins", ofOrigin, "relays", ofRelay, "subscribers", ofBidder)
             .forEach((role, expiry) -> {
               JsonNode node = fleet.get(role).get(0);
               assertThat(node.get("region").asString()).isEqualTo("eu");
-              assertThat(node.get("release").asString()).isEqualTo(Outfit.RELEASE);
+              assertThat(node.get("release").asString()).isEqualTo(NodeInfo.RELEASE);
               assertThat(node.get("certificate_expiry").asString()).isEqualTo(expiry.toString());
             });
-        assertThat(get(origins, "/v1/status")).contains(Outfit.RELEASE, ofOrigin.toString());
+        assertThat(get(origins, "/v1/status")).contains(NodeInfo.RELEASE, ofOrigin.toString());
         assertThat(get(origins, "/metrics"))
             .contains(
                 "tidemark_fleet_expiring_certificates 1",
-                "tidemark_fleet_nodes{release=\"%s\"} 3".formatted(Outfit.RELEASE));
+                "tidemark_fleet_nodes{release=\"%s\"} 3".formatted(NodeInfo.RELEASE));
 
         issue("bidder", "subscriber", "365d");
         awaitCheck(
             "OK: 1 subscribers live on version 1 (release %s on 3 nodes, certificates valid until %s)"
-                .formatted(Outfit.RELEASE, ofRelay));
+                .formatted(NodeInfo.RELEASE, ofRelay));
         assertThat(run("status").out()).contains(ofRelay + ", when relay-1's ends");
       }
     }

@@ -2,7 +2,7 @@ package io.tidemark.cli.accidents;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -60,7 +60,7 @@ final class PretendRelay implements AutoCloseable {
           .filter(name -> group.getKey() || !gone.contains(name))
           .map(name -> new Node(name, Role.SUBSCRIBER, "z1", "", ""))
           .map(node ->
-              new Report(node, 0, 1, sequence, Outfit.own(null), health, "", 0, group.getKey()))
+              new Report(node, 0, 1, sequence, NodeInfo.own(null), health, "", 0, group.getKey()))
           .gather(Gatherers.windowFixed(500))
           .forEach(reports -> link.send(new Up.Reports(reports).toBytes()));
     }

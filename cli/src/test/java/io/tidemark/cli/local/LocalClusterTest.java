@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.cli.Failure;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -24,9 +24,9 @@ final class Outbox {
   private static final int REQUEST_BYTES = 256 << 10;
 
   /** Enough to keep the leader busy. More would only be more to resend after a fault. */
-  private static final int MOST_IN_FLIGHT = 8;
+  private static final int MAX_IN_FLIGHT = 8;
 
-  private static final int MOST_LATE_WAITS = 5;
+  private static final int MAX_LATE_WAITS = 5;
 
   /**
    * Half of the leader's beat. More requests would each wake the leader, only to wait there: see
@@ -141,7 +141,7 @@ final class Outbox {
     if (inFlight.stream().anyMatch(Flight::expired)) {
       return 0;
     }
-    if (queue.isEmpty() || inFlight.size() == MOST_IN_FLIGHT) {
+    if (queue.isEmpty() || inFlight.size() == MAX_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
     if (inFlight.isEmpty() || queuedBytes >= REQUEST_BYTES) {
@@ -228,7 +228,7 @@ final class Outbox {
         try {
           if (!hasRoom.await(1, TimeUnit.SECONDS)
               && clock.getAsLong() - deadlineNanos > 0
-              && ++lateWaits == MOST_LATE_WAITS) {
+              && ++lateWaits == MAX_LATE_WAITS) {
             return false;
           }
         } catch (InterruptedException e) {

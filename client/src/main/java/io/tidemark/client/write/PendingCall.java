@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** One call, from its first attempt to its outcome. For the {@link Courier}'s loop. */
+/** One call, from its first attempt to its outcome. For the {@link WriteSender}'s loop. */
 final class PendingCall {
   /** How long a refusal waits for the other attempts, any of which may yet be saved. */
   private static final long SETTLE_NANOS = Duration.ofMillis(300).toNanos();
@@ -21,7 +21,7 @@ final class PendingCall {
   final CompletableFuture<byte[]> result = new CompletableFuture<>();
 
   /** The lines on which an attempt awaits its answer, one on each at most. */
-  final List<Line> asked = new ArrayList<>(1);
+  final List<OriginConnection> asked = new ArrayList<>(1);
 
   /** How many attempts have been started. */
   int tries;
@@ -37,7 +37,7 @@ final class PendingCall {
     this.onDoubt = onDoubt;
   }
 
-  boolean isDueOn(Line line, long nowNanos) {
+  boolean isDueOn(OriginConnection line, long nowNanos) {
     return !result.isDone()
         && refusal == null
         && nowNanos - waitUntilNanos >= 0

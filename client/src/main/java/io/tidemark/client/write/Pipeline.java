@@ -14,8 +14,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the outbox's requests, whose callers a {@link Teller} then answers. Nothing that is thrown
- * ends the thread of either.
+ * Sends the outbox's requests, whose callers a {@link CallbackRunner} then answers. Nothing that is
+ * thrown ends the thread of either.
  */
 public final class Pipeline {
   /** What a write costs in memory beyond its changes. */
@@ -32,7 +32,7 @@ public final class Pipeline {
   private final Erased erased;
   private final UnheardFailures unheard = new UnheardFailures();
   private final Losses losses = new Losses();
-  private final Teller teller;
+  private final CallbackRunner callbacks;
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-writer").daemon().unstarted(this::run);
   private @Nullable Session session;
@@ -57,9 +57,9 @@ public final class Pipeline {
     this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
-    teller = new Teller(outbox, losses, unheard, threads);
+    callbacks = new CallbackRunner(outbox, losses, unheard, threads);
     try {
-      teller.start();
+      callbacks.start();
       thread.start();
     } catch (OutOfMemoryError noThread) {
       outbox.close();
@@ -131,13 +131,13 @@ public final class Pipeline {
       used = session(flight.deadlineNanos());
       CompletableFuture<Confirmation> receipt = used.send(flight.writes, erased);
       flight.sent(used, before, receipt);
-      receipt.whenComplete((_, _) -> teller.wake());
+      receipt.whenComplete((_, _) -> callbacks.wake());
     } catch (Throwable e) {
       if (used != null) {
         used.end();
       }
       flight.failedToSend(e);
-      teller.wake();
+      callbacks.wake();
     }
   }
 
@@ -181,7 +181,7 @@ public final class Pipeline {
       throw new UnavailableException(
           "some writes have had no answer within the timeout, and may or may not be saved", null);
     }
-    teller.awaitTold();
+    callbacks.awaitTold();
     unheard.throwIfAny();
     RefusedException loss = losses.take();
     if (loss != null) {

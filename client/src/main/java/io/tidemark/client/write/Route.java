@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which line to write on: the leader's, unless it is late or has just failed us. Any other origin
- * passes writes on to the leader, or holds them until there is one. For the {@link Courier}'s loop.
+ * passes writes on to the leader, or holds them until there is one. For the {@link WriteSender}'s
+ * loop.
  */
 final class Route {
   private static final long AVOID_NANOS = Duration.ofSeconds(1).toNanos();
@@ -30,18 +31,18 @@ final class Route {
 
   private record Failure(RefusedException error, long term, long atNanos, boolean own) {}
 
-  private final List<Line> lines;
-  private final Allegiance allegiance;
-  private final Map<Line, Failure> failures = new HashMap<>();
-  private @Nullable Line current;
+  private final List<OriginConnection> lines;
+  private final LogPin logPin;
+  private final Map<OriginConnection, Failure> failures = new HashMap<>();
+  private @Nullable OriginConnection current;
 
-  Route(List<Line> lines, Allegiance allegiance) {
+  Route(List<OriginConnection> lines, LogPin logPin) {
     this.lines = lines;
-    this.allegiance = allegiance;
+    this.logPin = logPin;
   }
 
   /** The latest choice. */
-  @Nullable Line current() {
+  @Nullable OriginConnection current() {
     return current;
   }
 
@@ -50,16 +51,16 @@ final class Route {
    *
    * @param own whether another origin might do better
    */
-  void failed(Line line, RefusedException error, long nowNanos, boolean own) {
+  void failed(OriginConnection line, RefusedException error, long nowNanos, boolean own) {
     failures.put(line, new Failure(error, standing(line).term(), nowNanos, own));
   }
 
   /** Null if no line is open to the right log. */
-  @Nullable Line choose(long nowNanos) {
-    var open = new ArrayList<Line>(lines.size());
+  @Nullable OriginConnection choose(long nowNanos) {
+    var open = new ArrayList<OriginConnection>(lines.size());
     var logs = new ArrayList<LineMessage.Standing>(lines.size());
     int failed = 0;
-    for (Line line : lines) {
+    for (OriginConnection line : lines) {
       if (line.standing() != null) {
         open.add(line);
         logs.add(standing(line));
@@ -67,21 +68,22 @@ final class Route {
         failed++;
       }
     }
-    allegiance.review(logs, failed, nowNanos);
-    open.removeIf(line -> !standing(line).logId().equals(allegiance.log()));
+    logPin.review(logs, failed, nowNanos);
+    open.removeIf(line -> !standing(line).logId().equals(logPin.log()));
     long term = 0;
-    for (Line line : open) {
+    for (OriginConnection line : open) {
       term = Math.max(term, standing(line).term());
     }
-    Line best = null;
-    for (Line line : open) {
+    OriginConnection best = null;
+    for (OriginConnection line : open) {
       best = best == null || isBetter(line, best, term, nowNanos) ? line : best;
     }
     current = best;
     return best;
   }
 
-  private boolean isBetter(Line line, Line other, long term, long nowNanos) {
+  private boolean isBetter(
+      OriginConnection line, OriginConnection other, long term, long nowNanos) {
     Rank rank = rank(line, term, nowNanos);
     int order = rank.compareTo(rank(other, term, nowNanos));
     return (order == 0 && rank == Rank.FAILED)
@@ -89,11 +91,11 @@ final class Route {
         : order < 0;
   }
 
-  private long failedNanos(Line line) {
+  private long failedNanos(OriginConnection line) {
     return Objects.requireNonNull(failures.get(line)).atNanos;
   }
 
-  private Rank rank(Line line, long term, long nowNanos) {
+  private Rank rank(OriginConnection line, long term, long nowNanos) {
     LineMessage.Standing standing = standing(line);
     boolean leads = standing.leads() && standing.term() == term;
     if (line.isOverdue()) {
@@ -110,26 +112,26 @@ final class Route {
   }
 
   /** Whether the origin is known to hold another log than the one that is written to. */
-  boolean isForeign(Line line) {
+  boolean isForeign(OriginConnection line) {
     return line.standing() != null
-        && allegiance.log() != null
-        && !standing(line).logId().equals(allegiance.log());
+        && logPin.log() != null
+        && !standing(line).logId().equals(logPin.log());
   }
 
   /** What keeps this origin from confirming writes, in words. */
-  String trouble(Line line, long nowNanos) {
+  String trouble(OriginConnection line, long nowNanos) {
     Throwable problem = line.problem();
     if (line.standing() == null) {
       return problem == null ? "no answer" : String.valueOf(problem.getMessage());
     }
     UUID log = standing(line).logId();
-    if (allegiance.log() == null) {
+    if (logPin.log() == null) {
       return "it holds log %s, and the other addresses are silent or disagree: list only one cluster's"
           .formatted(log);
     }
     if (isForeign(line)) {
       return "it belongs to another cluster, with log %s, and this client writes to log %s"
-          .formatted(log, allegiance.log());
+          .formatted(log, logPin.log());
     }
     Failure failure = failures.get(line);
     return failure != null && nowNanos - failure.atNanos < 10 * AVOID_NANOS
@@ -138,12 +140,12 @@ final class Route {
   }
 
   /** The latest error from this origin, if there was one. */
-  @Nullable Throwable cause(Line line) {
+  @Nullable Throwable cause(OriginConnection line) {
     Failure failure = failures.get(line);
     return line.problem() != null || failure == null ? line.problem() : failure.error;
   }
 
-  private static LineMessage.Standing standing(Line line) {
+  private static LineMessage.Standing standing(OriginConnection line) {
     return Objects.requireNonNull(line.standing());
   }
 }

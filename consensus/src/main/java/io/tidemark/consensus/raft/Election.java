@@ -17,7 +17,7 @@ final class Election {
   private static final long TERM_TIME = 100 * MS;
 
   private static final long HEAD_START = 30 * MS;
-  private static final int MOST_DOUBLINGS = 4;
+  private static final int MAX_DOUBLINGS = 4;
   private static final long SICK_HANDICAP = 300 * MS;
   private static final long POLL_LASTS = 2 * SECOND;
   private static final long YIELD_EVERY = SECOND;
@@ -27,7 +27,7 @@ final class Election {
 
   private final Self self;
   private final SafeStart start;
-  private final Sickness health;
+  private final FailureDetector health;
   private final Time time;
 
   /** The members, one bit each, that granted this poll; 0 if there is no poll. */
@@ -46,7 +46,7 @@ final class Election {
   private long yieldedAt = Time.LONG_AGO;
   private int vainTerms;
 
-  Election(Self self, SafeStart start, Sickness health) {
+  Election(Self self, SafeStart start, FailureDetector health) {
     this.self = self;
     this.start = start;
     this.health = health;
@@ -62,7 +62,7 @@ final class Election {
 
   void onNewTerm() {
     withdraw();
-    vainTerms = Math.min(vainTerms + 1, MOST_DOUBLINGS + 1);
+    vainTerms = Math.min(vainTerms + 1, MAX_DOUBLINGS + 1);
   }
 
   /** A majority has told that candidate to stand, so even one who refuses it gives it a moment. */

@@ -37,7 +37,7 @@ final class Follower implements Role {
 
   final int leader;
   private final Self self;
-  private final Sickness health;
+  private final FailureDetector health;
   private final Log log;
   private final Time time;
   private long round;
@@ -65,7 +65,7 @@ final class Follower implements Role {
   private long heldAt;
   private long grantedAt;
 
-  Follower(Self self, Sickness health, int leader) {
+  Follower(Self self, FailureDetector health, int leader) {
     this.self = self;
     this.health = health;
     this.leader = leader;

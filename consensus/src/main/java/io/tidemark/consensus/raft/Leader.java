@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Leads one term. Its own disk is one among the others: any majority of them commits. */
 final class Leader implements Role {
-  static final long LEAST_QUORUM_WAIT = 500 * MS;
+  static final long MIN_QUORUM_WAIT = 500 * MS;
   private static final long HAND_OVER_WITHIN = 400 * MS;
   private static final long HEIR_STANDS_WITHIN = 30 * MS;
   private static final long HEIR_HEARD_WITHIN = 300 * MS;
   private static final long BETWEEN_HAND_OVERS = 5 * SECOND;
 
   private final Self self;
-  private final Sickness health;
+  private final FailureDetector health;
   private final Log log;
   private final List<Progress> followers = new ArrayList<>();
 
@@ -32,7 +32,7 @@ final class Leader implements Role {
   private boolean heirTold;
   private long handOverAt = Time.LONG_AGO;
 
-  Leader(Self self, Sickness health) {
+  Leader(Self self, FailureDetector health) {
     this.self = self;
     this.health = health;
     this.log = self.log;
@@ -149,7 +149,7 @@ final class Leader implements Role {
   boolean hasQuorum() {
     int heard = 1;
     for (Progress follower : followers) {
-      long wait = Math.max(LEAST_QUORUM_WAIT, 2 * health.patience(follower.peer));
+      long wait = Math.max(MIN_QUORUM_WAIT, 2 * health.patience(follower.peer));
       heard += follower.silence() < wait ? 1 : 0;
     }
     return heard >= self.majority;

@@ -11,8 +11,8 @@ final class PeerWatch {
   /** The grade of a link whose pulses are all very late. */
   static final int CHOKED = 8;
 
-  private static final long LEAST_PATIENCE = 100 * MS;
-  private static final long MOST_PATIENCE = SECOND;
+  private static final long MIN_PATIENCE = 100 * MS;
+  private static final long MAX_PATIENCE = SECOND;
 
   /** A process that has just started is slow. */
   private static final long FIRST_PATIENCE = 400 * MS;
@@ -90,7 +90,7 @@ final class PeerWatch {
       hiccupCount = (hiccupCount + 1) % hiccups.length;
     }
     lateness = late;
-    veryLate = late > LEAST_PATIENCE ? Math.min(veryLate + 1, CHOKED_PULSES) : 0;
+    veryLate = late > MIN_PATIENCE ? Math.min(veryLate + 1, CHOKED_PULSES) : 0;
     if (veryLate == CHOKED_PULSES) {
       // They are explained, and must not count against the link once its queue has gone.
       Arrays.fill(hiccups, Time.LONG_AGO);
@@ -99,9 +99,9 @@ final class PeerWatch {
 
   /** A silence past the most patience was an outage, and says nothing of the next. */
   private double learn(double limit, long pause) {
-    double faded = limit > LEAST_PATIENCE ? limit * Math.pow(0.5, silence() / HALF_LIFE) : limit;
-    double earned = pause < MOST_PATIENCE ? MARGIN * pause : 0;
-    return Math.clamp(Math.max(faded, earned), LEAST_PATIENCE, MOST_PATIENCE);
+    double faded = limit > MIN_PATIENCE ? limit * Math.pow(0.5, silence() / HALF_LIFE) : limit;
+    double earned = pause < MAX_PATIENCE ? MARGIN * pause : 0;
+    return Math.clamp(Math.max(faded, earned), MIN_PATIENCE, MAX_PATIENCE);
   }
 
   /** How late it may be as leader. Its own stalls raise this, and a poor link does not. */
@@ -130,7 +130,9 @@ final class PeerWatch {
    * stalled may have done so again, so it is given the benefit of the doubt.
    */
   long overdue() {
-    return last.unbroken() < STEADY ? 0 : Math.max(0, suspected + silence() - Sickness.PULSE_EVERY);
+    return last.unbroken() < STEADY
+        ? 0
+        : Math.max(0, suspected + silence() - FailureDetector.PULSE_EVERY);
   }
 
   /** The link's recent hiccups, from 0 to {@link #CHOKED}. */

@@ -42,7 +42,7 @@ public final class Raft {
 
   private final Self self;
   private final SafeStart start;
-  private final Sickness health;
+  private final FailureDetector health;
   private final Election election;
   private final Salvage salvage;
   private @Nullable Role role;
@@ -51,7 +51,7 @@ public final class Raft {
   public Raft(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     self = new Self(settings, stored, clock, random, out);
     start = new SafeStart(self);
-    health = new Sickness(self);
+    health = new FailureDetector(self);
     election = new Election(self, start, health);
     salvage = new Salvage(self);
   }

@@ -243,7 +243,7 @@ final class SafeStart {
   }
 
   /** The peers that keep this member from starting. */
-  String awaited(Sickness health) {
+  String awaited(FailureDetector health) {
     var parts = new ArrayList<String>();
     for (int peer : self.peers) {
       Answer answer = answers[peer];

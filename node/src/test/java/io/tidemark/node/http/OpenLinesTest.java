@@ -12,7 +12,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Permission;
 import java.io.IOException;
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A {@link Courier} on real lines, to origins whose answers the test decides. */
+/** A {@link WriteSender} on real lines, to origins whose answers the test decides. */
 class OpenLinesTest {
   private static final UUID LOG = UUID.randomUUID();
   private static final Duration LONG = Duration.ofSeconds(30);
@@ -42,7 +42,7 @@ class OpenLinesTest {
   private final CompletableFuture<Integer> thaw = new CompletableFuture<>();
   private final AtomicBoolean doubt = new AtomicBoolean();
   private Origins origins;
-  private Courier courier;
+  private WriteSender writeSender;
 
   @Test
   void aFrozenLeaderIsPassedByAndNotAskedAgainAlthoughItStillClaimsToLead() throws Exception {
@@ -103,7 +103,7 @@ class OpenLinesTest {
         };
     // The timer runs this at the deadline, as the call has had no answer.
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-    var answer = courier.send(Call.post("/").json(new byte[1]), deadlineNanos, noHeapOnce);
+    var answer = writeSender.send(Call.post("/").json(new byte[1]), deadlineNanos, noHeapOnce);
     assertThatThrownBy(() -> answer.get(30, TimeUnit.SECONDS))
         .hasCauseInstanceOf(UnavailableException.class);
     assertThat(thrown).isTrue();
@@ -148,7 +148,7 @@ class OpenLinesTest {
     try (var old = new HttpServer()) {
       old.start();
       origins = new Origins(List.of(old.url()), null);
-      courier = new Courier(origins);
+      writeSender = new WriteSender(origins);
       assertThatThrownBy(() -> deliver("a", LONG))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("upgrade the origins first");
@@ -166,13 +166,13 @@ class OpenLinesTest {
 
   private CompletableFuture<byte[]> send(byte[] body, Duration limit) {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
-    return courier.send(Call.post("/").json(body), deadlineNanos, () -> doubt.set(true));
+    return writeSender.send(Call.post("/").json(body), deadlineNanos, () -> doubt.set(true));
   }
 
   private String deliver(String body, Duration limit) {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     Call call = Call.post("/").json(body.getBytes(UTF_8));
-    return new String(courier.deliver(call, deadlineNanos, () -> doubt.set(true)), UTF_8);
+    return new String(writeSender.deliver(call, deadlineNanos, () -> doubt.set(true)), UTF_8);
   }
 
   /** Each origin answers with its number, under a status of its own. The first leads. */
@@ -183,7 +183,7 @@ class OpenLinesTest {
     }
     fakes.getFirst().lead(1);
     origins = new Origins(fakes.stream().map(fake -> fake.server.url()).toList(), null);
-    courier = new Courier(origins);
+    writeSender = new WriteSender(origins);
     send(new byte[0], Duration.ZERO);
     await().until(() -> fakes.stream().allMatch(fake -> fake.greeted));
   }

@@ -13,15 +13,15 @@ import io.tidemark.core.Standing;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Feeds;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Ledger;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
@@ -62,7 +62,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final Map<String, Heard> members = new ConcurrentHashMap<>();
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
-  private volatile @Nullable Seed seed;
+  private volatile @Nullable RestorePoint seed;
   private volatile Summary summary = new Summary(-1, null, 0, 0, List.of(), List.of());
 
   /** The latest time on this member's clock as of which a followed cluster's log is copied. */
@@ -277,19 +277,19 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   }
 
   @Override
-  public synchronized boolean isSpent(Claim claim) {
+  public synchronized boolean isSpent(IdempotencyKey claim) {
     return switch (claim) {
-      case Claim.Numbered numbered -> numbered.seq() <= ledger.lastSeq(numbered.writer());
-      case Claim.Offsets offsets ->
+      case IdempotencyKey.Numbered numbered -> numbered.seq() <= ledger.lastSeq(numbered.writer());
+      case IdempotencyKey.Offsets offsets ->
           ledger.sources().stream()
               .anyMatch(at -> at.name().equals(offsets.source()) && at.offset() > offsets.after());
-      case Claim.Marked marked -> marked.seq() <= ledger.bookmarkSeq(marked.name());
-      case Claim.Resolve _, Claim.Copied _ -> false;
+      case IdempotencyKey.Marked marked -> marked.seq() <= ledger.bookmarkSeq(marked.name());
+      case IdempotencyKey.Resolve _, IdempotencyKey.Copied _ -> false;
     };
   }
 
   @Override
-  public synchronized boolean isNext(Claim claim) {
+  public synchronized boolean isNext(IdempotencyKey claim) {
     return ledger.wouldTake(claim);
   }
 
@@ -321,7 +321,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.bookmarks(finishedToo);
   }
 
-  @Nullable Seed seed() {
+  @Nullable RestorePoint seed() {
     return seed;
   }
 

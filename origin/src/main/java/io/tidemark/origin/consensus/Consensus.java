@@ -17,7 +17,7 @@ import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.writes.LeaderClock;
 import io.tidemark.origin.writes.TableChecks;
@@ -65,7 +65,7 @@ public final class Consensus {
   private final DiskRoom room;
   private final WriterQueues queues;
   private final Succession succession;
-  private final Convalescence convalescence;
+  private final HealthGate healthGate;
   private final Router router;
   private final Proofs proofs;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
@@ -133,7 +133,7 @@ public final class Consensus {
     succession =
         new Succession(
             options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
-    convalescence = new Convalescence(options.self().name(), others.size() + 1);
+    healthGate = new HealthGate(options.self().name(), others.size() + 1);
     router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
     proofs =
         new Proofs(
@@ -205,7 +205,7 @@ public final class Consensus {
       replication.raiseMark();
       wallClocks.askIfDue();
       long lastTick = applier.lastTickNanos(options.self().name());
-      catchUp.holdBack(convalescence.review(sick(), lastTick, env.clock().nanos()));
+      catchUp.holdBack(healthGate.review(sick(), lastTick, env.clock().nanos()));
     }
   }
 
@@ -407,7 +407,7 @@ public final class Consensus {
   }
 
   /** Null unless the log starts from a state of another. */
-  public @Nullable Seed seed() {
+  public @Nullable RestorePoint seed() {
     return applier.seed();
   }
 

@@ -9,7 +9,7 @@ import io.tidemark.api.seed.AdoptionCost.Group;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.stream.Report;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +34,8 @@ public final class Adoption {
 
   private Adoption() {}
 
-  public static AdoptionCost cost(Survey survey, UUID logId, @Nullable Seed sown) {
-    Seed seed = Seed.ofRestore(sown);
+  public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown) {
+    RestorePoint seed = RestorePoint.ofRestore(sown);
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
@@ -56,7 +56,7 @@ public final class Adoption {
         logId, waiting.size(), known ? newer : null, onNewerVersion, choose(groups), groups);
   }
 
-  private static boolean allSeeded(List<Group> groups, Seed seed) {
+  private static boolean allSeeded(List<Group> groups, RestorePoint seed) {
     return groups.stream().allMatch(group -> seed.formerLog().equals(group.logId()));
   }
 

@@ -26,12 +26,12 @@ import java.util.stream.IntStream;
  */
 final class EarlyStaging implements Decider {
   /** The share of a wave that may go silent or restart, once it stages, before that means harm. */
-  private static final double MOST_LOST = 0.1;
+  private static final double MAX_LOST = 0.1;
 
   /** One run of a subscriber's process. */
-  private record Life(String name, long incarnation) {
-    static Life of(Report report) {
-      return new Life(report.node().name(), report.incarnation());
+  private record Incarnation(String name, long incarnation) {
+    static Incarnation of(Report report) {
+      return new Incarnation(report.node().name(), report.incarnation());
     }
   }
 
@@ -43,7 +43,7 @@ final class EarlyStaging implements Decider {
   /**
    * Those that were heard while they were to stage, with their places in the order of the waves.
    */
-  private final Map<Life, Double> stagers = new HashMap<>();
+  private final Map<Incarnation, Double> stagers = new HashMap<>();
 
   private long version;
   private boolean harmed;
@@ -99,7 +99,8 @@ final class EarlyStaging implements Decider {
 
   /** Whether the first wave has lost too many, or the first two, and so on. */
   private boolean harmed(Rollout rollout, Roster roster, Audience audience) {
-    Set<Life> living = audience.members().stream().map(Life::of).collect(Collectors.toSet());
+    Set<Incarnation> living =
+        audience.members().stream().map(Incarnation::of).collect(Collectors.toSet());
     living.stream()
         .filter(life -> !stagers.containsKey(life) && rollout.stages(life.name()))
         .forEach(life -> stagers.put(life, rollout.place(life.name())));
@@ -109,7 +110,7 @@ final class EarlyStaging implements Decider {
         stagers.keySet().stream().filter(life -> !living.contains(life)).map(stagers::get).toList();
     return !lost.isEmpty()
         && IntStream.rangeClosed(1, Wave.LAST_STEP)
-            .anyMatch(step -> within(step, lost) > MOST_LOST * within(step, stagers.values()));
+            .anyMatch(step -> within(step, lost) > MAX_LOST * within(step, stagers.values()));
   }
 
   private static long within(int step, Collection<Double> places) {

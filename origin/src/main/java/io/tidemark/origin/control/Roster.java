@@ -23,7 +23,7 @@ public record Roster(Map<String, Node> nodes, Set<String> benched) {
   public static final int MAX_NODES = 100_000;
 
   /** Keeps one Raft entry small enough not to delay the writes behind it. */
-  public static final int MOST_PER_ENTRY = 2_000;
+  public static final int MAX_PER_ENTRY = 2_000;
 
   static final Roster EMPTY = new Roster(Map.of(), Set.of());
 

@@ -30,13 +30,13 @@ final class RosterKeeper implements Decider {
                 !node.equals(roster.nodes().get(node.name()))
                     || roster.benched().contains(node.name()))
             .filter(roster::admits)
-            .limit(Roster.MOST_PER_ENTRY)
+            .limit(Roster.MAX_PER_ENTRY)
             .toList();
     List<String> left =
         roster.nodes().values().stream()
             .filter(node -> node.role() != Role.ORIGIN && gone(node.name(), roster, survey))
             .map(Node::name)
-            .limit(Roster.MOST_PER_ENTRY)
+            .limit(Roster.MAX_PER_ENTRY)
             .toList();
     // When no relay at all is heard, it is more likely the origins that are cut off, and once the
     // first is heard again the rest get the usual time to follow.

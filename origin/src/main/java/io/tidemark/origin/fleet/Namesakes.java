@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Namesakes {
   private static final String TWIN = "~twin";
-  private static final int MOST = 16;
+  private static final int MAX = 16;
 
   /** Less than lies between two reports, and more than a backlog takes to arrive. */
   private static final long GOES_ON_NANOS = Duration.ofMillis(700).toNanos();
@@ -94,7 +94,7 @@ public final class Namesakes {
   private void replace(Sighting old) {
     counted.remove(old);
     replaced.put(old.report().incarnation(), new Replaced(old.report().sequence(), null));
-    if (replaced.size() > MOST) {
+    if (replaced.size() > MAX) {
       replaced.pollFirstEntry();
     }
   }
@@ -117,7 +117,7 @@ public final class Namesakes {
   }
 
   private void add(Sighting next) {
-    if (counted.size() < MOST) {
+    if (counted.size() < MAX) {
       counted.add(next);
     }
   }

@@ -6,7 +6,7 @@ import io.tidemark.bulk.Lack;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,7 +21,7 @@ import java.util.Set;
  * @param cutBytes what its disk has for a fresh snapshot
  */
 public record OriginStanding(
-    Outfit outfit,
+    NodeInfo nodeInfo,
     boolean leader,
     boolean ready,
     long head,
@@ -33,7 +33,7 @@ public record OriginStanding(
     long spareBytes,
     long cutBytes) {
   void encode(Encoder out) {
-    outfit.encode(out);
+    nodeInfo.encode(out);
     out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
     out.list(sick.entrySet(), (each, to) -> to.string(each.getKey()).string(each.getValue()));
     out.list(stored, ChunkId::encode);
@@ -48,7 +48,7 @@ public record OriginStanding(
 
   static OriginStanding decode(Decoder in) {
     return new OriginStanding(
-        Outfit.decode(in),
+        NodeInfo.decode(in),
         in.bool(),
         in.bool(),
         in.varint(),

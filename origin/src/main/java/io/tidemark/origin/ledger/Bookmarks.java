@@ -35,7 +35,7 @@ final class Bookmarks {
    * @param copied the note that another log last had for it; null once the file is handed over to
    *     that log, and if release 0.2.0 kept the bookmark
    */
-  private record Kept(Claim.Marked last, Receipt receipt, @Nullable Follows copied) {
+  private record Kept(IdempotencyKey.Marked last, Receipt receipt, @Nullable Follows copied) {
     /** The other log is about to get this note, and a copy may still bring its older one. */
     boolean isHandedOver() {
       return copied == null && receipt.count() == 0;
@@ -53,7 +53,7 @@ final class Bookmarks {
    * Null if this is the bookmark's next write. Otherwise the receipt for a retry, or an answer that
    * holds the {@link Bookmark}.
    */
-  @Nullable Outcome settle(Claim.Marked claim, long index) {
+  @Nullable Outcome settle(IdempotencyKey.Marked claim, long index) {
     Kept kept = unfinished.getOrDefault(claim.name(), finished.get(claim.name()));
     long seq = claim.seq();
     long after = kept == null ? highestForgotten : kept.last.seq();
@@ -78,22 +78,23 @@ final class Bookmarks {
   }
 
   /** Records a write that {@link #settle} let through. Returns a name forgotten for it. */
-  Optional<String> move(Claim.Marked claim, Receipt receipt) {
+  Optional<String> move(IdempotencyKey.Marked claim, Receipt receipt) {
     Kept kept = unfinished.get(claim.name());
     Follows copied = kept == null ? Follows.of(null) : kept.copied;
     return move(claim, receipt, handsOver(claim) ? null : copied);
   }
 
   /** The same for an entry of release 0.2.0, whose snapshots say nothing of copies. */
-  Optional<String> moveEarlier(Claim.Marked claim, Receipt receipt) {
+  Optional<String> moveEarlier(IdempotencyKey.Marked claim, Receipt receipt) {
     return move(claim, receipt, null);
   }
 
-  private static boolean handsOver(Claim.Marked claim) {
+  private static boolean handsOver(IdempotencyKey.Marked claim) {
     return Follows.HANDOVER.equals(claim.follows());
   }
 
-  private Optional<String> move(Claim.Marked claim, Receipt receipt, @Nullable Follows copied) {
+  private Optional<String> move(
+      IdempotencyKey.Marked claim, Receipt receipt, @Nullable Follows copied) {
     unfinished.remove(claim.name());
     finished.remove(claim.name());
     boolean ends = claim.note().equals(Bookmark.FINISHED);
@@ -104,7 +105,7 @@ final class Bookmarks {
     if (own.size() <= (ends ? finishedCap : UNFINISHED_CAP)) {
       return Optional.empty();
     }
-    Claim.Marked idlest = own.pollFirstEntry().getValue().last;
+    IdempotencyKey.Marked idlest = own.pollFirstEntry().getValue().last;
     highestForgotten = Math.max(highestForgotten, idlest.seq());
     return Optional.of(idlest.name());
   }
@@ -128,7 +129,7 @@ final class Bookmarks {
   }
 
   /** Refuses a copy that moves a file which has gone on here too, as it repeats those lines. */
-  @Nullable Outcome settle(Claim.Copied claim) {
+  @Nullable Outcome settle(IdempotencyKey.Copied claim) {
     for (Cursors.Bookmark cursor : claim.bookmarks()) {
       if (!claim.allowsDoubles() && Copy.isOfFile(cursor) && hasForked(cursor)) {
         return new Outcome.Refused(
@@ -190,7 +191,7 @@ final class Bookmarks {
 
   Optional<String> seed(Cursors.Bookmark cursor) {
     return move(
-        new Claim.Marked(cursor.name(), cursor.seq(), cursor.note(), SEEDED, null),
+        new IdempotencyKey.Marked(cursor.name(), cursor.seq(), cursor.note(), SEEDED, null),
         new Receipt(0, 0, List.of()),
         Follows.of(Bookmark.lastSure(cursor.note())));
   }
@@ -216,7 +217,7 @@ final class Bookmarks {
       for (int left = in.count(); left > 0; left--) {
         var kept =
             new Kept(
-                Claim.Marked.decodeFields(in, old),
+                IdempotencyKey.Marked.decodeFields(in, old),
                 Receipt.decode(in),
                 old ? null : in.optional(from -> new Follows(from.i64())));
         each.put(kept.last.name(), kept);

@@ -20,7 +20,7 @@ record Copies(Sources sources) {
   private static final String DOUBTED = "replayed_there";
 
   /** A refusal, or null if the copy goes on from where the last one ended. */
-  @Nullable Outcome settle(Claim.Copied claim) {
+  @Nullable Outcome settle(IdempotencyKey.Copied claim) {
     Outcome refusal = sources.settle(claim.own());
     for (Copy.Reach reach : claim.sources()) {
       if (refusal == null) {
@@ -49,7 +49,7 @@ record Copies(Sources sources) {
    * A refusal, or null. A write that reaches past a source's lost tail is not marked as a rewind,
    * and a connector here may have read its records.
    */
-  @Nullable Outcome settle(Claim.Copied claim, List<Write> writes) {
+  @Nullable Outcome settle(IdempotencyKey.Copied claim, List<Write> writes) {
     return writes.stream()
         .filter(write -> !sources.earlier())
         .filter(write -> mayHaveBeenRead(write, claim) || willBeRead(write, claim))
@@ -58,7 +58,7 @@ record Copies(Sources sources) {
         .orElse(null);
   }
 
-  private boolean mayHaveBeenRead(Write write, Claim.Copied claim) {
+  private boolean mayHaveBeenRead(Write write, IdempotencyKey.Copied claim) {
     return isRepeated(write)
         && !isReplay(write, claim)
         && !isRewound(write, claim)
@@ -66,7 +66,7 @@ record Copies(Sources sources) {
   }
 
   /** Whether a connector here stays in a lost tail with no change, and has yet to go back. */
-  private boolean willBeRead(Write write, Claim.Copied claim) {
+  private boolean willBeRead(Write write, IdempotencyKey.Copied claim) {
     String name = write.source();
     return sources.isMarked(name)
         && !isRepeated(write)
@@ -78,12 +78,12 @@ record Copies(Sources sources) {
                     || reach.past().generation() > sources.generation(name));
   }
 
-  private static Stream<Copy.Reach> reaches(Claim.Copied claim, String source) {
+  private static Stream<Copy.Reach> reaches(IdempotencyKey.Copied claim, String source) {
     return claim.sources().stream().filter(reach -> reach.source().equals(source));
   }
 
   /** An earlier release does not say which offsets it has reused, or which it has replayed. */
-  private static boolean isReusedThere(Claim.Copied claim, String source, long offset) {
+  private static boolean isReusedThere(IdempotencyKey.Copied claim, String source, long offset) {
     return claim.startsBy() == 0
         && reaches(claim, source)
             .flatMap(reach -> reach.past().reused().stream())
@@ -91,7 +91,7 @@ record Copies(Sources sources) {
   }
 
   /** The changes of a copy that are to be saved, which the caller then must do. */
-  List<Write> take(Claim.Copied claim, List<Write> writes, long head) {
+  List<Write> take(IdempotencyKey.Copied claim, List<Write> writes, long head) {
     var taken = new ArrayList<Write>();
     for (Write write : writes) {
       if (sources.earlier() || write.offsets().isEmpty()) {
@@ -145,14 +145,14 @@ record Copies(Sources sources) {
   }
 
   /** Whether a repeated write is one record's, and not the first after its source went back. */
-  private boolean isReplay(Write write, Claim.Copied claim) {
+  private boolean isReplay(Write write, IdempotencyKey.Copied claim) {
     return write.offsets().getFirst().equals(write.offsets().getLast())
         && !sources.isReused(write.source(), write.offsets().getFirst())
         && !isReusedThere(claim, write.source(), write.offsets().getFirst())
         && !isRewound(write, claim);
   }
 
-  private static boolean isRewound(Write write, Claim.Copied claim) {
+  private static boolean isRewound(Write write, IdempotencyKey.Copied claim) {
     return reaches(claim, write.source()).anyMatch(Copy.Reach::rewound);
   }
 
@@ -192,7 +192,7 @@ record Copies(Sources sources) {
   }
 
   /** Notes the offsets that this copy moves its sources past with no change. */
-  private void noteHoles(Claim.Copied claim, List<Write> writes) {
+  private void noteHoles(IdempotencyKey.Copied claim, List<Write> writes) {
     for (Copy.Reach reach : claim.sources()) {
       Coverage coverage = sources.coverage(reach.source());
       long at = sources.offset(reach.source());
@@ -210,7 +210,7 @@ record Copies(Sources sources) {
     }
   }
 
-  void advance(Claim.Copied claim, List<Write> writes, long head, long nowMillis) {
+  void advance(IdempotencyKey.Copied claim, List<Write> writes, long head, long nowMillis) {
     // Earlier releases cleared what a connector here had set aside only for a marked replay.
     writes.stream()
         .filter(write -> sources.earlier() && write.gap() < 0 && !write.offsets().isEmpty())
@@ -230,13 +230,14 @@ record Copies(Sources sources) {
     }
   }
 
-  private Claim.Offsets moving(Copy.Reach reach) {
+  private IdempotencyKey.Offsets moving(Copy.Reach reach) {
     long at = sources.offset(reach.source());
     boolean keeps =
         (reach.mark().isEmpty() && !sources.isAdrift(reach.source()))
             || (at == reach.offset() && sources.isMarked(reach.source()));
     var notes =
         new FeedNotes(null, keeps ? null : reach.mark(), false, FieldCounts.NONE, List.of());
-    return new Claim.Offsets(reach.source(), at, reach.offset(), 0, reach.identity(), notes);
+    return new IdempotencyKey.Offsets(
+        reach.source(), at, reach.offset(), 0, reach.identity(), notes);
   }
 }

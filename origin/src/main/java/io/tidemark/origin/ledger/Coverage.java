@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * job has read, so these are what keeps a record from counting twice or not at all.
  */
 final class Coverage {
-  private static final int MOST_HOLES = 64;
+  private static final int MAX_HOLES = 64;
 
   /** The highest offset that the log passed unread, so that only a build can bring its record. */
   private long floor = -1;
@@ -186,7 +186,7 @@ final class Coverage {
   void copyPassed(long from, long through) {
     if (from <= through) {
       holes.add(new Span(from, through));
-      if (holes.size() > MOST_HOLES) {
+      if (holes.size() > MAX_HOLES) {
         holes.removeFirst();
       }
     }

@@ -140,7 +140,7 @@ final class Handover {
       coverage.passedUnread(there.floor());
       coverage.startedBy(sources.firstSince(there.startedBy()));
       if (coverage.restore(sources.build(), sources.version())) {
-        mark(name, Admission.rolledBack(there.floor()), sources);
+        mark(name, LedgerGate.rolledBack(there.floor()), sources);
       }
     }
   }
@@ -152,7 +152,7 @@ final class Handover {
             .filter(kept -> kept.record().error().equals(gap.error()))
             .map(SetAside.Kept::id)
             .toList();
-    sources.resolve(new Claim.Resolve(name, earlier));
+    sources.resolve(new IdempotencyKey.Resolve(name, earlier));
     sources.setAside(name, gap);
   }
 

@@ -61,8 +61,8 @@ public final class Ledger {
   private Writers writers = new Writers();
   private Refusals refusals = new Refusals();
   private Sources sources = new Sources();
-  private Herald herald = new Herald();
-  private @Nullable Seed seed;
+  private CursorDeltas cursorDeltas = new CursorDeltas();
+  private @Nullable RestorePoint seed;
   private Feeds feeds = new Feeds();
   private Handover handover = new Handover();
   private Restarts restarts = new Restarts();
@@ -90,8 +90,8 @@ public final class Ledger {
     writers.beginEntry(wallMillis, entry.format() <= Entry.FORMAT_3);
     boolean upgrades = sources.beginEntry(entry.format(), seed != null, control);
     if (upgrades) {
-      feeds.list().forEach(feed -> herald.declared(feed.name()));
-      sources.list().forEach(source -> herald.described(source.name()));
+      feeds.list().forEach(feed -> cursorDeltas.declared(feed.name()));
+      sources.list().forEach(source -> cursorDeltas.described(source.name()));
     }
     if (upgrades && seed != null) {
       // Earlier releases did not note which changes were copied, so any may be direct.
@@ -113,16 +113,16 @@ public final class Ledger {
       if (proposals.get(i) instanceof Proposal.Save save) {
         Outcome settled = settle(save.claim(), entry);
         if (settled == null && save.unscreened() && seed != null) {
-          settled = Seed.UNFINISHED;
-        } else if (settled == null && save.claim() instanceof Claim.Resolve resolve) {
+          settled = RestorePoint.UNFINISHED;
+        } else if (settled == null && save.claim() instanceof IdempotencyKey.Resolve resolve) {
           settled = new Replays(sources).settle(resolve, save.parts());
-        } else if (settled == null && save.claim() instanceof Claim.Copied copied) {
+        } else if (settled == null && save.claim() instanceof IdempotencyKey.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
         }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
-          herald.saved(save.claim(), head > before, senders());
+          cursorDeltas.saved(save.claim(), head > before, senders());
         }
       } else if (proposals.get(i) instanceof Proposal.Decline decline) {
         outcomes[i] = decline(decline, entry);
@@ -135,7 +135,7 @@ public final class Ledger {
                   after,
                   chain,
                   wallMillis,
-                  restarts.state(herald.contents(saved, head, senders()), after))
+                  restarts.state(cursorDeltas.contents(saved, head, senders()), after))
               : Batch.of(after, chain, wallMillis, saved);
       chain = batch.chain();
       if (Write.anyErasure(saved)) {
@@ -158,8 +158,8 @@ public final class Ledger {
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());
             case Proposal.OnlyErasures only -> discount(only);
-            case Proposal.Sow sow -> sow(sow);
-            case Proposal.FinishSeed finish -> finishSeed(finish.id());
+            case Proposal.StartRestore startRestore -> startRestore(startRestore);
+            case Proposal.FinishRestore finish -> finishRestore(finish.id());
             case Proposal.Proof proof -> prove(proof);
             case Proposal.Level level -> level(level);
             case Proposal.Beat beat -> beat(beat);
@@ -170,7 +170,7 @@ public final class Ledger {
           };
     }
     if (sources.version() != version) {
-      handover.startedByBuilds().forEach(herald::stands);
+      handover.startedByBuilds().forEach(cursorDeltas::stands);
     }
     return List.of(outcomes);
   }
@@ -186,33 +186,33 @@ public final class Ledger {
   private Gate gate() {
     return sources.earlier()
         ? Gate.OPEN
-        : new Admission(sources, seed, head, wallMillis, herald::described);
+        : new LedgerGate(sources, seed, head, wallMillis, cursorDeltas::described);
   }
 
   /** Whether a write with this claim would be saved if it came next. It changes nothing. */
-  public boolean wouldTake(Claim claim) {
+  public boolean wouldTake(IdempotencyKey claim) {
     return settle(claim, new Entry(logId, wallMillis, namedWriters, List.of())) == null;
   }
 
-  private @Nullable Outcome settle(Claim claim, Entry entry) {
+  private @Nullable Outcome settle(IdempotencyKey claim, Entry entry) {
     if (seed != null && !seed.finished()) {
-      return Seed.UNFINISHED;
+      return RestorePoint.UNFINISHED;
     }
     Outcome settled = settleTurn(claim, entry);
     return settled != null ? settled : refusals.earlier(claim);
   }
 
-  private @Nullable Outcome settleTurn(Claim claim, Entry entry) {
+  private @Nullable Outcome settleTurn(IdempotencyKey claim, Entry entry) {
     return switch (claim) {
-      case Claim.Numbered numbered ->
+      case IdempotencyKey.Numbered numbered ->
           writers.settle(numbered, entry.namedWriters(), logId, sources.has(Copy.SOURCE));
-      case Claim.Offsets offsets -> sources.settle(offsets);
-      case Claim.Marked marked -> bookmarks.settle(marked, index);
-      case Claim.Copied copied -> {
+      case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
+      case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
+      case IdempotencyKey.Copied copied -> {
         Outcome settled = new Copies(sources).settle(copied);
         yield settled != null ? settled : bookmarks.settle(copied);
       }
-      case Claim.Resolve resolve -> sources.settle(resolve);
+      case IdempotencyKey.Resolve resolve -> sources.settle(resolve);
     };
   }
 
@@ -227,9 +227,9 @@ public final class Ledger {
   private Outcome save(Proposal.Save save, Entry entry, List<Write> saved) {
     refusals.saved(save.claim());
     long after = head;
-    boolean copy = save.claim() instanceof Claim.Copied;
+    boolean copy = save.claim() instanceof IdempotencyKey.Copied;
     List<Write> parts =
-        save.claim() instanceof Claim.Copied copied
+        save.claim() instanceof IdempotencyKey.Copied copied
             ? new Copies(sources).take(copied, save.parts(), head)
             : save.parts();
     for (Write part : parts) {
@@ -243,24 +243,24 @@ public final class Ledger {
     }
     var receipt = new Receipt(after, (int) (head - after), save.faults());
     switch (save.claim()) {
-      case Claim.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
-      case Claim.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
-      case Claim.Marked marked ->
+      case IdempotencyKey.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
+      case IdempotencyKey.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
+      case IdempotencyKey.Marked marked ->
           (sources.earlier()
                   ? bookmarks.moveEarlier(marked, receipt)
                   : bookmarks.move(marked, receipt))
-              .ifPresent(herald::forgot);
-      case Claim.Copied copied -> {
+              .ifPresent(cursorDeltas::forgot);
+      case IdempotencyKey.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
-        copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(herald::forgot));
+        copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(cursorDeltas::forgot));
         List<Standing> standings = copied.standings();
         if (standings != null) {
-          handover.revive(standings, sources, herald::described);
-          handover.replace(standings).forEach(herald::stands);
+          handover.revive(standings, sources, cursorDeltas::described);
+          handover.replace(standings).forEach(cursorDeltas::stands);
         }
-        handover.retire(copied.retired(), sources, feeds, herald::described);
+        handover.retire(copied.retired(), sources, feeds, cursorDeltas::described);
       }
-      case Claim.Resolve resolve -> new Replays(sources).resolve(resolve, parts, head);
+      case IdempotencyKey.Resolve resolve -> new Replays(sources).resolve(resolve, parts, head);
     }
     return new Outcome.Saved(receipt);
   }
@@ -270,7 +270,7 @@ public final class Ledger {
     var context = new ReplicatedState.Context(id, index, head, wallMillis, gate());
     byte[] answer = control.apply(command.bytes(), context);
     if (!sources.earlier() && control.liveBuild() != live) {
-      sources.withPassedReplays().forEach(herald::described);
+      sources.withPassedReplays().forEach(cursorDeltas::described);
     }
     return new Outcome.Answered(index, answer);
   }
@@ -280,9 +280,9 @@ public final class Ledger {
     List<DeclaredFeed> before = news ? feeds.cursors() : List.of();
     Outcome refusal = sources.earlier() ? feeds.takeEarlier(proof) : feeds.take(proof);
     if (news) {
-      heraldFeedsSince(before);
+      stateFeedsSince(before);
     }
-    proof.newSources().stream().filter(sources::has).forEach(herald::described);
+    proof.newSources().stream().filter(sources::has).forEach(cursorDeltas::described);
     return Objects.requireNonNullElse(refusal, new Outcome.Answered(index, new byte[0]));
   }
 
@@ -294,16 +294,16 @@ public final class Ledger {
   }
 
   /** An earlier release's batches state no feeds. */
-  private void heraldFeedsSince(List<DeclaredFeed> before) {
+  private void stateFeedsSince(List<DeclaredFeed> before) {
     if (!sources.earlier()) {
       Set<DeclaredFeed> old = Set.copyOf(before);
       feeds.cursors().stream()
           .filter(feed -> !old.contains(feed))
-          .forEach(feed -> herald.declared(feed.name()));
+          .forEach(feed -> cursorDeltas.declared(feed.name()));
       before.stream()
           .map(DeclaredFeed::name)
           .filter(name -> !feeds.has(name))
-          .forEach(herald::declared);
+          .forEach(cursorDeltas::declared);
     }
   }
 
@@ -319,14 +319,14 @@ public final class Ledger {
     }
     names.add(name);
     if (name.equals(Copy.SOURCE)) {
-      new Unnoted(sources).takeOver(herald::described);
-      handover.takeOver(sources, feeds, herald::described);
-      handover.replace(List.of()).forEach(herald::stands);
+      new Unnoted(sources).takeOver(cursorDeltas::described);
+      handover.takeOver(sources, feeds, cursorDeltas::described);
+      handover.replace(List.of()).forEach(cursorDeltas::stands);
     }
-    heraldFeedsSince(before);
+    stateFeedsSince(before);
     for (String source : names) {
       if (sources.retire(source)) {
-        herald.described(source);
+        cursorDeltas.described(source);
       }
     }
     return new Outcome.Answered(index, new byte[0]);
@@ -342,25 +342,25 @@ public final class Ledger {
     return new Outcome.Answered(index, new byte[0]);
   }
 
-  private Outcome sow(Proposal.Sow sow) {
+  private Outcome startRestore(Proposal.StartRestore startRestore) {
     if (seed == null && !sources.earlier() && control.hasVersions()) {
       return new Outcome.Refused(
-          Outcome.Reason.NOT_EMPTY, Seed.notEmpty("a table has been published"));
+          Outcome.Reason.NOT_EMPTY, RestorePoint.notEmpty("a table has been published"));
     } else if (seed == null && head == 0) {
-      seed = Seed.of(sow);
+      seed = RestorePoint.of(startRestore);
     }
-    if (seed == null || !seed.id().equals(sow.id())) {
-      return Seed.notEmpty(seed, head);
+    if (seed == null || !seed.id().equals(startRestore.id())) {
+      return RestorePoint.notEmpty(seed, head);
     }
     if (!seed.finished()) {
-      senders().seed(sow.cursors(), sow.version(), wallMillis);
+      senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
   }
 
-  private Outcome finishSeed(String id) {
+  private Outcome finishRestore(String id) {
     if (seed == null || !seed.id().equals(id)) {
-      return Seed.notEmpty(seed, head);
+      return RestorePoint.notEmpty(seed, head);
     }
     seed = seed.finish();
     return new Outcome.Answered(index, new byte[0]);
@@ -471,7 +471,7 @@ public final class Ledger {
   }
 
   /** Null unless the log starts from a state of another. */
-  public @Nullable Seed seed() {
+  public @Nullable RestorePoint seed() {
     return seed;
   }
 
@@ -488,7 +488,7 @@ public final class Ledger {
     out.varint(head).i64(chain).varint(wallMillis).list(marks, (mark, to) -> to.varint(mark));
     writers.encode(rope);
     sources.encode(out);
-    herald.encode(out.optional(seed, Seed::encode));
+    cursorDeltas.encode(out.optional(seed, RestorePoint::encode));
     feeds.encode(out);
     bookmarks.encode(out);
     handover.encode(out.list(erasings, Erasing::encode));
@@ -516,8 +516,8 @@ public final class Ledger {
       writers = Writers.decode(in, format <= Entry.FORMAT_3);
       sources = Sources.decode(in, format);
       if (format > OLD_FORMAT) {
-        seed = in.optional(each -> Seed.decode(each, format <= Entry.FORMAT_3));
-        herald = Herald.decode(in, format <= Entry.FORMAT_3);
+        seed = in.optional(each -> RestorePoint.decode(each, format <= Entry.FORMAT_3));
+        cursorDeltas = CursorDeltas.decode(in, format <= Entry.FORMAT_3);
         feeds = Feeds.decode(in);
         bookmarks = Bookmarks.decode(in, format <= Entry.FORMAT_3);
       }

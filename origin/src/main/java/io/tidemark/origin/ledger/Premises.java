@@ -28,7 +28,7 @@ public record Premises(
     Set<String> unheard,
     boolean inThisLog,
     Set<Guess> forced,
-    boolean awaitsSeed,
+    boolean awaitsRestore,
     @Nullable Long followed,
     Map<String, Integer> epochs) {
   /** With a stamp that names no epochs. */
@@ -38,9 +38,9 @@ public record Premises(
       Set<String> unheard,
       boolean inThisLog,
       Set<Guess> forced,
-      boolean awaitsSeed,
+      boolean awaitsRestore,
       @Nullable Long followed) {
-    this(position, read, unheard, inThisLog, forced, awaitsSeed, followed, Map.of());
+    this(position, read, unheard, inThisLog, forced, awaitsRestore, followed, Map.of());
   }
 
   boolean forces(Guess guess) {
@@ -50,7 +50,7 @@ public record Premises(
   public void encode(Encoder out) {
     out.varint(position).varint(read).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
     out.bool(inThisLog).list(new TreeSet<>(forced), (guess, to) -> to.constant(guess));
-    out.bool(awaitsSeed).optional(followed, (version, to) -> to.varint(version));
+    out.bool(awaitsRestore).optional(followed, (version, to) -> to.varint(version));
     out.list(
         new TreeMap<>(epochs).entrySet(),
         (each, to) -> to.string(each.getKey()).varint(each.getValue()));

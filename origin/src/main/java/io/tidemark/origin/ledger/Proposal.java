@@ -26,7 +26,7 @@ public sealed interface Proposal {
    * @param erased a generated writer's choice. Only its origin needs that, so it is not encoded
    */
   record Save(
-      Claim claim,
+      IdempotencyKey claim,
       List<Write> parts,
       boolean separate,
       List<Receipt.Fault> faults,
@@ -34,7 +34,7 @@ public sealed interface Proposal {
       Erased erased)
       implements Proposal {
     public Save(
-        Claim claim,
+        IdempotencyKey claim,
         List<Write> parts,
         boolean separate,
         List<Receipt.Fault> faults,
@@ -42,7 +42,8 @@ public sealed interface Proposal {
       this(claim, parts, separate, faults, unscreened, Erased.ASK);
     }
 
-    public Save(Claim claim, List<Write> parts, boolean separate, List<Receipt.Fault> faults) {
+    public Save(
+        IdempotencyKey claim, List<Write> parts, boolean separate, List<Receipt.Fault> faults) {
       this(claim, parts, separate, faults, false);
     }
 
@@ -71,11 +72,11 @@ public sealed interface Proposal {
    * A write that the leader turned down. It still goes through the ledger, which alone knows
    * whether it is a retry of a saved one.
    */
-  record Decline(Claim claim, Outcome.Refused refusal) implements Proposal {
+  record Decline(IdempotencyKey claim, Outcome.Refused refusal) implements Proposal {
     public Decline {
-      if (claim instanceof Claim.Offsets c) {
+      if (claim instanceof IdempotencyKey.Offsets c) {
         claim =
-            new Claim.Offsets(
+            new IdempotencyKey.Offsets(
                 c.source(), c.after(), c.through(), c.setAside(), c.identity(), c.notes().bare());
       }
     }
@@ -122,16 +123,17 @@ public sealed interface Proposal {
    */
   record OnlyErasures(long after, long through) implements Proposal {}
 
-  /** Starts a {@link Seed} in an empty log, or adds more of its cursors. */
-  record Sow(String id, UUID formerLog, Cursors cursors, long version) implements Proposal {
+  /** Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. */
+  record StartRestore(String id, UUID formerLog, Cursors cursors, long version)
+      implements Proposal {
     /** With rows of an unknown version. */
-    public Sow(String id, UUID formerLog, Cursors cursors) {
+    public StartRestore(String id, UUID formerLog, Cursors cursors) {
       this(id, formerLog, cursors, 0);
     }
   }
 
   /** Opens the log to writes, once its seed's cursors and table are all there. */
-  record FinishSeed(String id) implements Proposal {}
+  record FinishRestore(String id) implements Proposal {}
 
   /** A command for the replicated state. */
   record Command(byte[] bytes) implements Proposal {}
@@ -148,10 +150,10 @@ public sealed interface Proposal {
   default int weight() {
     int bytes = this instanceof Ticketed ticketed ? 64 + ticketed.proposal.weight() : 64;
     if (this instanceof Proof proof) {
-      bytes += 128 + proof.newSources.size() * Claim.NAME_BYTES;
+      bytes += 128 + proof.newSources.size() * IdempotencyKey.NAME_BYTES;
     }
     if (this instanceof Save save) {
-      bytes += save.claim instanceof Claim.Offsets offsets ? offsets.notes().weight() : 0;
+      bytes += save.claim instanceof IdempotencyKey.Offsets offsets ? offsets.notes().weight() : 0;
       for (Write part : save.parts) {
         bytes += 14 + 10 * part.offsets().size();
         for (Change change : part.changes()) {
@@ -162,9 +164,9 @@ public sealed interface Proposal {
     if (this instanceof Decline decline) {
       bytes += 8 * decline.refusal.faults().size();
     }
-    if (this instanceof Sow sow) {
+    if (this instanceof StartRestore startRestore) {
       var out = new Encoder();
-      sow.cursors.encode(out);
+      startRestore.cursors.encode(out);
       bytes += out.length();
     }
     return this instanceof Command command ? bytes + command.bytes.length : bytes;
@@ -194,11 +196,11 @@ public sealed interface Proposal {
       case Retire p -> out.u8(5).string(p.source);
       case Redact p -> out.u8(70).list(p.ids, (id, to) -> to.varint(id));
       case OnlyErasures p -> out.u8(71).varint(p.after).varint(p.through);
-      case Sow p -> {
+      case StartRestore p -> {
         p.cursors.encode(out.u8(32).string(p.id).uuid(p.formerLog));
         out.varint(p.version);
       }
-      case FinishSeed p -> out.u8(31).string(p.id);
+      case FinishRestore p -> out.u8(31).string(p.id);
       case Ticketed p -> p.proposal.encode(out.u8(60).string(p.ticket));
       case Command p -> out.u8(4).bytes(p.bytes);
     }
@@ -209,13 +211,13 @@ public sealed interface Proposal {
     return switch (kind) {
       case 0, 91 ->
           new Save(
-              Claim.decode(in),
+              IdempotencyKey.decode(in),
               in.list(Write::decode),
               in.bool(),
               in.list(Receipt.Fault::decode),
               kind == 91);
-      case 1 -> new Decline(Claim.decode(in), Outcome.Refused.decodeWithoutFaults(in));
-      case 90 -> new Decline(Claim.decode(in), Outcome.Refused.decodeFields(in));
+      case 1 -> new Decline(IdempotencyKey.decode(in), Outcome.Refused.decodeWithoutFaults(in));
+      case 90 -> new Decline(IdempotencyKey.decode(in), Outcome.Refused.decodeFields(in));
       case 2 -> new OpenWriter(0);
       case 52 -> new OpenWriter(in.i64());
       case 3 ->
@@ -225,9 +227,9 @@ public sealed interface Proposal {
       case 5 -> new Retire(in.string());
       case 70 -> new Redact(in.list(Decoder::varint));
       case 71 -> new OnlyErasures(in.varint(), in.varint());
-      case 30 -> new Sow(in.string(), in.uuid(), Cursors.decode(in));
-      case 32 -> new Sow(in.string(), in.uuid(), Cursors.decode(in), in.varint());
-      case 31 -> new FinishSeed(in.string());
+      case 30 -> new StartRestore(in.string(), in.uuid(), Cursors.decode(in));
+      case 32 -> new StartRestore(in.string(), in.uuid(), Cursors.decode(in), in.varint());
+      case 31 -> new FinishRestore(in.string());
       case 20 -> new Proof(in.string(), in.list(Decoder::string), Moment.decode(in));
       case 21 -> new Level(in.varint(), Moment.decode(in));
       default -> throw new MalformedException("unknown kind of proposal");

@@ -23,11 +23,11 @@ final class Refusals {
       Set.of(Reason.NOT_A_NUMBER, Reason.OVERFLOW, Reason.ROW_TOO_LARGE, Reason.KEY_ERASED);
 
   private record Sent(String sender, long fingerprint) {
-    static @Nullable Sent of(Claim claim) {
+    static @Nullable Sent of(IdempotencyKey claim) {
       return switch (claim) {
-        case Claim.Numbered c -> new Sent("writer " + c.writer(), c.fingerprint());
-        case Claim.Marked c -> new Sent("bookmark " + c.name(), c.fingerprint());
-        case Claim.Offsets _, Claim.Copied _, Claim.Resolve _ -> null;
+        case IdempotencyKey.Numbered c -> new Sent("writer " + c.writer(), c.fingerprint());
+        case IdempotencyKey.Marked c -> new Sent("bookmark " + c.name(), c.fingerprint());
+        case IdempotencyKey.Offsets _, IdempotencyKey.Copied _, IdempotencyKey.Resolve _ -> null;
       };
     }
   }
@@ -38,11 +38,11 @@ final class Refusals {
   private int count;
 
   /** For a claim that is its sender's next. */
-  Outcome.@Nullable Refused earlier(Claim claim) {
+  Outcome.@Nullable Refused earlier(IdempotencyKey claim) {
     Sent sent = count == 0 ? null : Sent.of(claim);
     Outcome.Refused refusal =
         sent == null ? null : bySender.getOrDefault(sent.sender, Map.of()).get(sent.fingerprint);
-    return refusal == null || !(claim instanceof Claim.Numbered)
+    return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
         ? refusal
         : new Outcome.Refused(
             refusal.reason(),
@@ -52,7 +52,7 @@ final class Refusals {
   }
 
   /** For a claim that is its sender's next, and has no earlier refusal. */
-  void add(Claim claim, Outcome.Refused refusal) {
+  void add(IdempotencyKey claim, Outcome.Refused refusal) {
     Sent sent = Sent.of(claim);
     if (sent != null && FINAL.contains(refusal.reason())) {
       put(sent, refusal);
@@ -69,7 +69,7 @@ final class Refusals {
   }
 
   /** The sender has moved on, which by itself keeps its late copies out. */
-  void saved(Claim claim) {
+  void saved(IdempotencyKey claim) {
     Sent sent = count == 0 ? null : Sent.of(claim);
     var own = sent == null ? null : bySender.remove(sent.sender);
     count -= own == null ? 0 : own.size();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Replays(Sources sources) {
   /** A refusal, or null. The claim has been settled. */
-  @Nullable Outcome settle(Claim.Resolve claim, List<Write> parts) {
+  @Nullable Outcome settle(IdempotencyKey.Resolve claim, List<Write> parts) {
     if (sources.earlier() || parts.stream().allMatch(part -> part.changes().isEmpty())) {
       return null;
     }
@@ -26,7 +26,7 @@ record Replays(Sources sources) {
   }
 
   /** A dismissal has no parts. */
-  void resolve(Claim.Resolve claim, List<Write> parts, long head) {
+  void resolve(IdempotencyKey.Resolve claim, List<Write> parts, long head) {
     List<Unusable> records = records(claim);
     sources.resolve(claim);
     if (sources.earlier() || parts.isEmpty()) {
@@ -43,7 +43,7 @@ record Replays(Sources sources) {
     }
   }
 
-  private List<Unusable> records(Claim.Resolve claim) {
+  private List<Unusable> records(IdempotencyKey.Resolve claim) {
     return sources.kept(claim.source()).stream()
         .filter(kept -> claim.ids().contains(kept.id()))
         .map(SetAside.Kept::record)

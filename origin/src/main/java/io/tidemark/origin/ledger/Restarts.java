@@ -35,8 +35,8 @@ final class Restarts {
   }
 
   /** Tells a generated id which history has saved its write. */
-  Outcome stamp(Claim claim, Outcome outcome) {
-    if (claim instanceof Claim.Numbered numbered
+  Outcome stamp(IdempotencyKey claim, Outcome outcome) {
+    if (claim instanceof IdempotencyKey.Numbered numbered
         && numbered.isGenerated()
         && outcome instanceof Outcome.Saved saved) {
       Receipt receipt = saved.receipt();

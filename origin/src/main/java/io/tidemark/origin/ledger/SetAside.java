@@ -16,8 +16,8 @@ import java.util.function.Predicate;
  * origins' memory nor stop the good records behind it.
  */
 public final class SetAside {
-  public static final int MOST_RECORDS = 10_000;
-  public static final long MOST_BYTES = 16 << 20;
+  public static final int MAX_RECORDS = 10_000;
+  public static final long MAX_BYTES = 16 << 20;
   public static final Outcome.Refused GONE =
       new Outcome.Refused(
           Outcome.Reason.NOT_SET_ASIDE,
@@ -67,7 +67,7 @@ public final class SetAside {
     var uncopied = new ArrayList<Unusable>();
     var gaps = new ArrayList<Unusable>();
     for (Unusable record : added) {
-      boolean fits = count < MOST_RECORDS && bytes + record.weight() <= MOST_BYTES;
+      boolean fits = count < MAX_RECORDS && bytes + record.weight() <= MAX_BYTES;
       if (record.compacted()) {
         gaps.add(record);
       } else if (fits && !record.error().equals(Unusable.NOT_KEPT)) {

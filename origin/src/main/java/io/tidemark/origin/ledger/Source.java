@@ -12,7 +12,7 @@ import java.util.List;
  * @param position the head just after its latest write
  * @param contactMillis the ledger's time at its latest write, even an empty one
  * @param setAside how many of its records the feed has ever been unable to use
- * @param identity the first {@link Claim.Offsets#identity} that it was given, or empty
+ * @param identity the first {@link IdempotencyKey.Offsets#identity} that it was given, or empty
  * @param retired whether an operator has said, since its latest write, that no more are expected
  * @param kept what is set aside and waits for an operator, oldest first
  */

@@ -141,14 +141,14 @@ final class Sources {
   }
 
   /** A refusal, or null if the source stands where the claim says. */
-  @Nullable Outcome settle(Claim.Offsets claim) {
+  @Nullable Outcome settle(IdempotencyKey.Offsets claim) {
     Source source = byName.get(claim.source());
     Outcome refusal = source == null ? settleNew(claim) : settle(claim, source);
     boolean joins = source == null || source.retired();
     return refusal == null && joins && claim.notes().exclusive() ? rival(claim) : refusal;
   }
 
-  private static @Nullable Outcome settle(Claim.Offsets claim, Source source) {
+  private static @Nullable Outcome settle(IdempotencyKey.Offsets claim, Source source) {
     if (!claim.identity().isEmpty()
         && !source.identity().isEmpty()
         && !claim.identity().equals(source.identity())) {
@@ -175,7 +175,7 @@ final class Sources {
             source.offset());
   }
 
-  private @Nullable Outcome settleNew(Claim.Offsets claim) {
+  private @Nullable Outcome settleNew(IdempotencyKey.Offsets claim) {
     if (byName.size() >= CAP) {
       return new Outcome.Refused(
           Reason.TOO_MANY_SOURCES, "the cap of " + CAP + " sources is reached");
@@ -199,7 +199,7 @@ final class Sources {
   }
 
   /** A refusal if the same feed is already read under another name. */
-  private @Nullable Outcome rival(Claim.Offsets claim) {
+  private @Nullable Outcome rival(IdempotencyKey.Offsets claim) {
     for (Source other : byName.values()) {
       if (!other.retired()
           && !claim.identity().isEmpty()
@@ -222,7 +222,7 @@ final class Sources {
   }
 
   /** Moves a source as its own feed asks. */
-  void feed(Claim.Offsets claim, boolean changed, long head, long nowMillis) {
+  void feed(IdempotencyKey.Offsets claim, boolean changed, long head, long nowMillis) {
     if (!earlier && claim.through() > claim.after()) {
       Coverage coverage = coverage(claim.source());
       boolean placing = !has(claim.source()) || isAdrift(claim.source());
@@ -249,7 +249,7 @@ final class Sources {
     byName.computeIfPresent(name, (_, source) -> source.marked(mark));
   }
 
-  void advance(Claim.Offsets claim, long head, long nowMillis) {
+  void advance(IdempotencyKey.Offsets claim, long head, long nowMillis) {
     Source old = byName.getOrDefault(claim.source(), Source.unused(claim.source()));
     FeedNotes notes = claim.notes();
     Timeline timeline = old.timeline();
@@ -288,7 +288,7 @@ final class Sources {
   }
 
   /** A refusal, or null if any of the records is still set aside. */
-  @Nullable Outcome settle(Claim.Resolve claim) {
+  @Nullable Outcome settle(IdempotencyKey.Resolve claim) {
     Source source = byName.get(claim.source());
     Set<Long> ids = Set.copyOf(claim.ids());
     return source != null && source.kept().stream().anyMatch(kept -> ids.contains(kept.id()))
@@ -296,7 +296,7 @@ final class Sources {
         : SetAside.GONE;
   }
 
-  void resolve(Claim.Resolve claim) {
+  void resolve(IdempotencyKey.Resolve claim) {
     byName.computeIfPresent(
         claim.source(),
         (_, source) -> source.keeping(setAside.without(source.kept(), Set.copyOf(claim.ids()))));
@@ -332,7 +332,7 @@ final class Sources {
               .filter(kept -> !kept.record().error().equals(Unusable.TRUNCATED))
               .map(SetAside.Kept::id)
               .toList();
-      resolve(new Claim.Resolve(name, ids));
+      resolve(new IdempotencyKey.Resolve(name, ids));
     }
   }
 

@@ -59,7 +59,7 @@ record Unnoted(Sources sources) {
    * For the sources that a copy brings for the first time. A build there may have started one just
    * before its first change, and no table that is here yet would then hold the earlier records.
    */
-  void copy(Claim.Copied claim, List<Write> writes) {
+  void copy(IdempotencyKey.Copied claim, List<Write> writes) {
     for (Copy.Reach reach : claim.sources()) {
       if (claim.startsBy() > 0 && !sources.has(reach.source())) {
         long passed =
@@ -87,10 +87,10 @@ record Unnoted(Sources sources) {
   void takeOver(Consumer<String> moved) {
     for (Source source : sources.list()) {
       Coverage coverage = coverage(source);
-      if (sources.startsBy() > 0 && coverage.lacksStart() && !Admission.isMarked(source)) {
+      if (sources.startsBy() > 0 && coverage.lacksStart() && !LedgerGate.isMarked(source)) {
         if (sources.startsBy() > sources.followedVersion()
             || sources.lastChange(source.name()) < 0) {
-          sources.setAside(source.name(), Admission.rolledBack(coverage.floor()));
+          sources.setAside(source.name(), LedgerGate.rolledBack(coverage.floor()));
         } else {
           coverage.heldByAll();
         }
@@ -140,7 +140,7 @@ record Unnoted(Sources sources) {
       named |= each.names(source.name());
     }
     if (lacking) {
-      sources.setAside(source.name(), Admission.rolledBack(coverage.floor()));
+      sources.setAside(source.name(), LedgerGate.rolledBack(coverage.floor()));
     }
   }
 

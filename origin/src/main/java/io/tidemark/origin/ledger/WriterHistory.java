@@ -66,7 +66,7 @@ final class WriterHistory {
   }
 
   /** The outcome that the number alone settles, or null if it is the next one. */
-  @Nullable Outcome settle(Claim.Numbered claim) {
+  @Nullable Outcome settle(IdempotencyKey.Numbered claim) {
     long seq = claim.seq();
     if (seq == lastSeq + 1) {
       return null;

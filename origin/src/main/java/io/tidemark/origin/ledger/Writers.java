@@ -94,7 +94,7 @@ final class Writers {
    * @param copied whether the table may hold another cluster's writes, whose numbers are not known
    */
   @Nullable Outcome settle(
-      Claim.Numbered claim, int namedCap, @Nullable UUID logId, boolean copied) {
+      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean copied) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
@@ -124,7 +124,7 @@ final class Writers {
   }
 
   /** Records a write that {@link #settle} let through. */
-  void add(Claim.Numbered claim, Receipt receipt, long nowMillis) {
+  void add(IdempotencyKey.Numbered claim, Receipt receipt, long nowMillis) {
     WriterHistory history = generated.get(claim.writer());
     if (history != null) {
       generated.putLast(claim.writer(), history);

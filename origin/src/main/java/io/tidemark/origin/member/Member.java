@@ -4,7 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
@@ -146,7 +146,7 @@ public final class Member implements Peers.Local {
   @Override
   public OriginStanding standing() {
     return new OriginStanding(
-        Outfit.own(env.network().certificate()),
+        NodeInfo.own(env.network().certificate()),
         consensus.isLeader(),
         whyNotReady() == null,
         consensus.head(),

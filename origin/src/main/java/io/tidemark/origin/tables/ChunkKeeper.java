@@ -30,7 +30,7 @@ public final class ChunkKeeper {
 
   private final Env env;
   private final Bulk chunks;
-  private final Headstarts headstarts;
+  private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
   private final Map<ChunkId, Version> snapshots = new HashMap<>();
@@ -39,7 +39,7 @@ public final class ChunkKeeper {
   public ChunkKeeper(Env env, Bulk chunks) {
     this.env = env;
     this.chunks = chunks;
-    headstarts = new Headstarts(chunks, env.loop(), this::fetch);
+    prefetch = new SnapshotPrefetch(chunks, env.loop(), this::fetch);
   }
 
   /**
@@ -48,7 +48,7 @@ public final class ChunkKeeper {
    */
   public void keep(Control control) {
     Set<ChunkId> manifests = control.retainedManifests();
-    headstarts.follow(control.holds());
+    prefetch.follow(control.holds());
     // An open download mends the copy, or keeps it known as damaged.
     for (ChunkId manifest : manifests) {
       if (chunks.isIncomplete(manifest) && stored.remove(manifest)) {
@@ -73,7 +73,7 @@ public final class ChunkKeeper {
   private void fetch(ChunkId manifest) {
     if (wanted == null
         || !wanted.contains(manifest)
-        || headstarts.claims(manifest)
+        || prefetch.claims(manifest)
         || stored.contains(manifest)
         || fetching.containsKey(manifest)) {
       return;

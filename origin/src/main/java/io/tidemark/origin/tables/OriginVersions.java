@@ -50,7 +50,7 @@ public record OriginVersions(
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
 
   private static final Duration CONFIRMATION = Duration.ofMillis(200);
-  private static final int MOST_WAITS = 15;
+  private static final int MAX_WAITS = 15;
 
   /** The longest that a commit waits for the first table to load: well inside its chunks' hold. */
   private static final Duration FIRST_LOAD = REPLICATION_LIFETIME.dividedBy(2);
@@ -156,7 +156,7 @@ public record OriginVersions(
           }
           Scan scan = exact.get().scan();
           var digest = new StateDigest(version, scan.position(), scan.digest());
-          int waits = Math.min(attempts.incrementAndGet(), MOST_WAITS);
+          int waits = Math.min(attempts.incrementAndGet(), MAX_WAITS);
           return peers
               .confirm(digest, quorum, CONFIRMATION.multipliedBy(waits))
               .thenApply(confirmed -> {

@@ -20,7 +20,7 @@ final class RecentWrites {
   private static final Duration OLDEST = Duration.ofSeconds(10);
 
   /** Of the heap, roughly. */
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** A parsed change and its place in the checks, besides its bytes. */
   static final int HEAP_BYTES_PER_CHANGE = 400;
@@ -112,7 +112,7 @@ final class RecentWrites {
       Entry first = entries.getFirst();
       boolean saved = first.through >= 0;
       long through = saved ? first.through : after + first.count;
-      boolean overdue = heapBytes > MOST_BYTES || nowNanos - first.atNanos > OLDEST.toNanos();
+      boolean overdue = heapBytes > MAX_BYTES || nowNanos - first.atNanos > OLDEST.toNanos();
       if (through > position && !(saved && overdue)) {
         break;
       }

@@ -7,7 +7,7 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.RowDraft;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.TagCursor;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -135,7 +135,7 @@ final class RowCheck implements AutoCloseable {
     var trials = HashMap.<RowWrite, Trial>newHashMap(risks.size());
     risks.forEach(risk -> trials.put(risk.own, trial(risk)));
     var undo = new ArrayDeque<Runnable>();
-    if (save.claim() instanceof Claim.Offsets) {
+    if (save.claim() instanceof IdempotencyKey.Offsets) {
       return judgeRecords(trials, undo);
     }
     int first = 0;

@@ -3,7 +3,7 @@ package io.tidemark.origin.writes;
 import io.tidemark.core.Change;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Clock;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -25,7 +25,7 @@ final class Vetting {
   private static final Duration REMEMBERED = Duration.ofMillis(250);
 
   /** A survey whose sizes may be further off than this is made again. */
-  private static final long MOST_SLACK_BYTES = 64 << 10;
+  private static final long MAX_SLACK_BYTES = 64 << 10;
 
   private static final Outcome.Refused TABLE_BEHIND =
       new Outcome.Refused(
@@ -40,7 +40,7 @@ final class Vetting {
   record Check(Proposal.Save save, RowCheck rows, boolean blind) {
     /** Whether it can only turn the write down, for want of the table. */
     boolean isFutile() {
-      return blind && !(save.claim() instanceof Claim.Copied) && needsRows(save);
+      return blind && !(save.claim() instanceof IdempotencyKey.Copied) && needsRows(save);
     }
   }
 
@@ -86,7 +86,7 @@ final class Vetting {
           TableView view = open();
           try {
             WriteSurvey survey =
-                (ahead != null && ahead.slackBytes(recent) <= MOST_SLACK_BYTES)
+                (ahead != null && ahead.slackBytes(recent) <= MAX_SLACK_BYTES)
                     ? ahead
                     : WriteSurvey.of(save, view, recent);
             return new Check(save, new RowCheck(survey, view, recent), false);
@@ -122,7 +122,7 @@ final class Vetting {
   /** The write as it is to be proposed, which may be without its changes. Any thread. */
   Proposal run(Check check) {
     try (RowCheck rows = check.rows) {
-      if (check.save.claim() instanceof Claim.Copied) {
+      if (check.save.claim() instanceof IdempotencyKey.Copied) {
         return check.save;
       }
       return check.isFutile()

@@ -6,7 +6,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.origin.consensus.peers.Router;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -69,9 +69,9 @@ public final class WriterQueues {
   private static final int HEAP_DIVISOR = 12;
 
   /** Room for the largest write. */
-  private static final long LEAST_HEAP_BYTES = 84L << 20;
+  private static final long MIN_HEAP_BYTES = 84L << 20;
 
-  private static final long MOST_HEAP_BYTES = 192L << 20;
+  private static final long MAX_HEAP_BYTES = 192L << 20;
 
   private static final int HEAP_BYTES_PER_WRITE = 1 << 10;
 
@@ -105,10 +105,10 @@ public final class WriterQueues {
     long head();
 
     /** Whether the ledger has passed the claim's place, so that it can save nothing. */
-    boolean isSpent(Claim claim);
+    boolean isSpent(IdempotencyKey claim);
 
     /** Whether the ledger would take the claim, if nothing came before it. */
-    boolean isNext(Claim claim);
+    boolean isNext(IdempotencyKey claim);
 
     /** Whether {@link #isSpent} may wait for a large entry, which a caller's thread must not. */
     default boolean isBusy() {
@@ -145,7 +145,7 @@ public final class WriterQueues {
   private static final class Queue {
     final String writer;
     final Deque<Waiting> waiting = new ArrayDeque<>();
-    final LinkedHashSet<Claim> proposed = new LinkedHashSet<>();
+    final LinkedHashSet<IdempotencyKey> proposed = new LinkedHashSet<>();
     long bytes;
     boolean checking;
 
@@ -208,7 +208,7 @@ public final class WriterQueues {
       Function<Proposal, CompletableFuture<Outcome>> proposer,
       long heapBytes) {
     this.memory =
-        new MemoryBudget(Math.clamp(heapBytes / HEAP_DIVISOR, LEAST_HEAP_BYTES, MOST_HEAP_BYTES));
+        new MemoryBudget(Math.clamp(heapBytes / HEAP_DIVISOR, MIN_HEAP_BYTES, MAX_HEAP_BYTES));
     this.clock = clock;
     this.loop = loop;
     this.workers = workers;
@@ -294,13 +294,13 @@ public final class WriterQueues {
     advance(queue);
   }
 
-  private static String writer(Claim claim) {
+  private static String writer(IdempotencyKey claim) {
     return switch (claim) {
-      case Claim.Numbered numbered -> "writer " + numbered.writer();
-      case Claim.Offsets offsets -> "source " + offsets.source();
-      case Claim.Marked marked -> "bookmark " + marked.name();
-      case Claim.Copied copied -> writer(copied.own());
-      case Claim.Resolve resolve -> "source " + resolve.source();
+      case IdempotencyKey.Numbered numbered -> "writer " + numbered.writer();
+      case IdempotencyKey.Offsets offsets -> "source " + offsets.source();
+      case IdempotencyKey.Marked marked -> "bookmark " + marked.name();
+      case IdempotencyKey.Copied copied -> writer(copied.own());
+      case IdempotencyKey.Resolve resolve -> "source " + resolve.source();
     };
   }
 
@@ -325,7 +325,7 @@ public final class WriterQueues {
 
   /** Deals with a queue's first write, or returns false if that must wait. */
   private boolean start(Queue queue, Waiting first) {
-    Claim claim = first.save.claim();
+    IdempotencyKey claim = first.save.claim();
     if (queue.proposed.contains(claim)) {
       // A retry of a write that is under way: that one's outcome decides whether to check it.
       lookAgain(queue);
@@ -371,7 +371,7 @@ public final class WriterQueues {
             .anyMatch(change -> rowsInCheck.contains(new RowWrite(change.key())));
   }
 
-  private boolean isInTurn(Queue queue, Claim claim) {
+  private boolean isInTurn(Queue queue, IdempotencyKey claim) {
     if (queue.proposed.isEmpty()) {
       return applied.isNext(claim);
     }
@@ -417,9 +417,9 @@ public final class WriterQueues {
    * would undo this one. The ledger itself refuses a replay while it follows.
    */
   private boolean wouldOvertakeCopy(Waiting write) {
-    Claim claim = write.save.claim();
-    if (claim instanceof Claim.Copied
-        || claim instanceof Claim.Resolve
+    IdempotencyKey claim = write.save.claim();
+    if (claim instanceof IdempotencyKey.Copied
+        || claim instanceof IdempotencyKey.Resolve
         || !applied.isCopyBehind(write.atNanos)
         || Write.count(write.save.parts()) == 0) {
       return false;

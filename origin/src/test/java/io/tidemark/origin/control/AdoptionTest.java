@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ class AdoptionTest {
   private static final UUID LOST = new UUID(0, 2);
   private static final UUID NEW = new UUID(0, 3);
 
-  private static final Outfit OUTFIT = Outfit.own(new Validity(1, 2));
+  private static final NodeInfo NODE_INFO = NodeInfo.own(new Validity(1, 2));
 
   private final Map<String, Sighting> fleet = new HashMap<>();
 
@@ -44,10 +44,10 @@ class AdoptionTest {
             "",
             Health.NONE);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
-    fleet.put(name, new Sighting(new Report(node, 0, 1, 1, OUTFIT, health, "", 0, false), 0));
+    fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }
 
-  private AdoptionCost cost(Seed seed) {
+  private AdoptionCost cost(RestorePoint seed) {
     return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, seed);
   }
 
@@ -95,10 +95,11 @@ class AdoptionTest {
   void aBuildThatIsNewerThanTheBackupsIsCountedAsGivenUp() {
     heard("a", LOST, 2, 100, 9_000, false);
     heard("b", LOST, 2, 100, 9_000, false);
-    assertThat(cost(new Seed("id", LOST, 100, 1, true, 0, 0)).onNewerVersion()).isEqualTo(2);
-    assertThat(cost(new Seed("id", LOST, 90, 2, true, 0, 0)))
+    assertThat(cost(new RestorePoint("id", LOST, 100, 1, true, 0, 0)).onNewerVersion())
+        .isEqualTo(2);
+    assertThat(cost(new RestorePoint("id", LOST, 90, 2, true, 0, 0)))
         .extracting(AdoptionCost::onNewerVersion, AdoptionCost::changesGivenUp)
         .containsExactly(0, 10L);
-    assertThat(cost(new Seed("follow", LOST, 90, 1, true, 0, 0)).changesGivenUp()).isNull();
+    assertThat(cost(new RestorePoint("follow", LOST, 90, 1, true, 0, 0)).changesGivenUp()).isNull();
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -29,7 +29,7 @@ class ControlLinksTest {
                   0,
                   1,
                   1,
-                  Outfit.own(null),
+                  NodeInfo.own(null),
                   new Health(Health.State.LIVE, null, 1, 5, 20, 5, false, 1, -1, "", -1),
                   "",
                   0,

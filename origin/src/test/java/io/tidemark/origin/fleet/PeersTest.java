@@ -8,7 +8,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Validity;
@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PeersTest {
-  private static final Outfit OUTFIT = Outfit.own(new Validity(1, 2));
+  private static final NodeInfo NODE_INFO = NodeInfo.own(new Validity(1, 2));
   private static final long SEED = 7;
   private static final Duration SOON = Duration.ofSeconds(15);
   private static final ChunkId TABLE = new ChunkId(1, 2, 3, 4);
@@ -66,7 +66,7 @@ class PeersTest {
     @Override
     public OriginStanding standing() {
       return new OriginStanding(
-          OUTFIT,
+          NODE_INFO,
           equals(c),
           true,
           50,
@@ -89,7 +89,7 @@ class PeersTest {
     var health =
         new Health(Health.State.LIVE, null, 1, 50, 20, 50, false, 1, Health.NONE, "", Health.NONE);
     return new Report(
-        new Node(name, Role.SUBSCRIBER, "z1", "", ""), 0, 1, 1, OUTFIT, health, "", 0, false);
+        new Node(name, Role.SUBSCRIBER, "z1", "", ""), 0, 1, 1, NODE_INFO, health, "", 0, false);
   }
 
   @Test
@@ -179,7 +179,7 @@ class PeersTest {
             new Gossip.Reports(List.of(report("x"), report("y"))),
             new Gossip.Stands(
                 new OriginStanding(
-                    OUTFIT,
+                    NODE_INFO,
                     true,
                     true,
                     5,

@@ -116,7 +116,7 @@ class AdmissionTest {
 
   private Proposal move(long after, long through, List<Write> parts, Unusable... unusable) {
     var notes = new FeedNotes(null, null, false, FieldCounts.NONE, List.of(unusable));
-    var claim = new Claim.Offsets("t", after, through, unusable.length, "", notes);
+    var claim = new IdempotencyKey.Offsets("t", after, through, unusable.length, "", notes);
     return new Proposal.Save(claim, parts, false, List.of());
   }
 
@@ -126,7 +126,7 @@ class AdmissionTest {
   }
 
   private void direct(Change change) {
-    var claim = new Claim.Numbered("w", ++seq, 0);
+    var claim = new IdempotencyKey.Numbered("w", ++seq, 0);
     apply(new Proposal.Save(claim, List.of(Write.of(List.of(change))), false, List.of()));
   }
 
@@ -140,22 +140,24 @@ class AdmissionTest {
 
   private Proposal replay() {
     SetAside.Kept first = kept().getFirst();
-    var claim = new Claim.Resolve("t", List.of(first.id()));
+    var claim = new IdempotencyKey.Resolve("t", List.of(first.id()));
     return new Proposal.Save(claim, List.of(change(first.record().offset())), false, List.of());
   }
 
-  private void sow(String id, Cursors cursors) {
+  private void startRestore(String id, Cursors cursors) {
     var out = new Encoder();
     cursors.encode(out);
     empty();
-    var sow = new Proposal.Sow(id, new UUID(7, 7), Decoder.whole(out.toBytes(), Cursors::decode));
-    assertThat(refusal(sow)).isNull();
+    var startRestore =
+        new Proposal.StartRestore(
+            id, new UUID(7, 7), Decoder.whole(out.toBytes(), Cursors::decode));
+    assertThat(refusal(startRestore)).isNull();
   }
 
   private void restore(Cursors cursors) {
-    sow("restore", cursors);
+    startRestore("restore", cursors);
     assertThat(publish(terms("restore", null), premises(Guess.values()))).isEqualTo(TAKEN);
-    apply(new Proposal.FinishSeed("restore"));
+    apply(new Proposal.FinishRestore("restore"));
   }
 
   @Test
@@ -229,9 +231,9 @@ class AdmissionTest {
   @Test
   void aClusterThatTheFormerReleaseRestoredIsAskedAboutDirectWritesToo() {
     format = Entry.FORMAT_3;
-    sow("restore", Cursors.none(5));
+    startRestore("restore", Cursors.none(5));
     command(new Command.Commit(draft(terms("restore", null), true)));
-    apply(new Proposal.FinishSeed("restore"));
+    apply(new Proposal.FinishRestore("restore"));
     format = 4;
     assertThat(publish(0)).isEqualTo("former_changes");
   }
@@ -248,8 +250,8 @@ class AdmissionTest {
   @Test
   void aWriteThatTheFormerReleaseSavedAtAStandbyMayBeDirect() {
     format = Entry.FORMAT_3;
-    sow("follow", Cursors.none(5));
-    apply(new Proposal.FinishSeed("follow"));
+    startRestore("follow", Cursors.none(5));
+    apply(new Proposal.FinishRestore("follow"));
     direct(Change.increment("k", "n", 1));
     format = 4;
     feed(0);
@@ -261,14 +263,14 @@ class AdmissionTest {
     for (long startedBy : List.of(2L, 3L)) {
       empty();
       format = Entry.FORMAT_3;
-      sow("follow", Cursors.none(5));
-      apply(new Proposal.FinishSeed("follow"));
+      startRestore("follow", Cursors.none(5));
+      apply(new Proposal.FinishRestore("follow"));
       command(new Command.Commit(draft(terms("follow-v2-at-5", null), true)));
       format = 4;
-      var own = new Claim.Offsets(Copy.SOURCE, -1, 5, 0, "log");
+      var own = new IdempotencyKey.Offsets(Copy.SOURCE, -1, 5, 0, "log");
       var reaches = List.of(new Copy.Reach("t", "", 9, false));
       var standings = List.of(new Standing("t", "", 0, startedBy, 9));
-      var claim = new Claim.Copied(own, reaches, List.of(), false, standings, 0);
+      var claim = new IdempotencyKey.Copied(own, reaches, List.of(), false, standings, 0);
       apply(new Proposal.Save(claim, List.of(), false, List.of()));
       apply(new Proposal.Retire(Copy.SOURCE));
       assertThat(kept()).hasSize(startedBy == 2 ? 0 : 1);
@@ -401,8 +403,8 @@ class AdmissionTest {
 
   private void followTheFormerRelease(Write first, long offset, long itsStartsBy) {
     empty();
-    sow("follow", Cursors.none(0));
-    apply(new Proposal.FinishSeed("follow"));
+    startRestore("follow", Cursors.none(0));
+    apply(new Proposal.FinishRestore("follow"));
     follow("a", 1);
     startsBy = itsStartsBy;
     copy(first, offset);
@@ -463,7 +465,7 @@ class AdmissionTest {
       empty();
       format = Entry.FORMAT_3;
       var notes = new FeedNotes(null, "mark", false, FieldCounts.NONE, List.of());
-      var claim = new Claim.Offsets("t", -1, 19, 0, "", notes);
+      var claim = new IdempotencyKey.Offsets("t", -1, 19, 0, "", notes);
       apply(new Proposal.Save(claim, List.of(change(19)), false, List.of()));
       publishUnderTheFormerRelease(Map.of("t", stamp));
       format = 4;
@@ -494,9 +496,9 @@ class AdmissionTest {
   void aClusterThatTheFormerReleaseRestoredDoesNotKnowWhatItsBuildsHadPassed() {
     format = Entry.FORMAT_3;
     feed(2, junk(1));
-    sow("restore", ledger.cursors(1));
+    startRestore("restore", ledger.cursors(1));
     command(new Command.Commit(draft(terms("restore", null), true)));
-    apply(new Proposal.FinishSeed("restore"));
+    apply(new Proposal.FinishRestore("restore"));
     format = 4;
     assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
   }
@@ -589,8 +591,8 @@ class AdmissionTest {
     for (boolean restored : List.of(false, true)) {
       empty();
       apply(move(-1, 99, List.of()));
-      sow("follow", ledger.cursors(0));
-      apply(new Proposal.FinishSeed("follow"));
+      startRestore("follow", ledger.cursors(0));
+      apply(new Proposal.FinishRestore("follow"));
       follow("a", 1);
       follow("b", 2);
       apply(new Proposal.Retire(Copy.SOURCE));
@@ -643,25 +645,25 @@ class AdmissionTest {
   void nothingButItsOwnTableIsPublishedBeforeARestoreHasFinished() {
     var awaiting = new Premises(0, live(), Set.of(), false, Set.of(Guess.values()), true, null);
     assertThat(publish(terms("night", null), awaiting)).isEqualTo("seeding");
-    sow("restore", Cursors.none(5));
+    startRestore("restore", Cursors.none(5));
     assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
     assertThat(publish(terms("restore", null), awaiting)).isEqualTo(TAKEN);
     assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
-    apply(new Proposal.FinishSeed("restore"));
+    apply(new Proposal.FinishRestore("restore"));
     assertThat(publish(terms("night", null), awaiting)).isEqualTo(TAKEN);
   }
 
   @Test
   void aLogWithATableTakesNoSeed() {
     publish(terms("", null), premises());
-    assertThat(refusal(new Proposal.Sow("restore", new UUID(7, 7), Cursors.none(5))))
+    assertThat(refusal(new Proposal.StartRestore("restore", new UUID(7, 7), Cursors.none(5))))
         .isEqualTo(Reason.NOT_EMPTY);
   }
 
   @Test
   void aStandbyBeginsWithAFollowedTableAndTakesOnlyNewerOnes() {
-    sow("follow", Cursors.none(5));
-    apply(new Proposal.FinishSeed("follow"));
+    startRestore("follow", Cursors.none(5));
+    apply(new Proposal.FinishRestore("follow"));
     assertThat(publish(terms("night", null), premises())).isEqualTo("seeding");
     assertThat(follow("a", 1)).isEqualTo(TAKEN);
     assertThat(follow("c", 3)).isEqualTo(TAKEN);
@@ -714,7 +716,10 @@ class AdmissionTest {
     long listed = kept().get(1).id();
     apply(
         new Proposal.Save(
-            new Claim.Resolve("t", List.of(listed)), List.of(change(111)), false, List.of()));
+            new IdempotencyKey.Resolve("t", List.of(listed)),
+            List.of(change(111)),
+            false,
+            List.of()));
     feed(130);
     direct(Change.delete("k"));
     output.batches.stream().map(Batch::contents).forEach(book::apply);
@@ -762,9 +767,10 @@ class AdmissionTest {
 
   private Proposal copying(Write write, long reach) {
     long after = Math.max(0, ledger.offset(Copy.SOURCE));
-    var own = new Claim.Offsets(Copy.SOURCE, ledger.offset(Copy.SOURCE), after + 1, 0, "log");
+    var own =
+        new IdempotencyKey.Offsets(Copy.SOURCE, ledger.offset(Copy.SOURCE), after + 1, 0, "log");
     var reaches = List.of(new Copy.Reach("t", "", reach, false));
-    var claim = new Claim.Copied(own, reaches, List.of(), false, null, startsBy);
+    var claim = new IdempotencyKey.Copied(own, reaches, List.of(), false, null, startsBy);
     return new Proposal.Save(claim, List.of(write), false, List.of());
   }
 

@@ -18,20 +18,21 @@ class BookmarksTest {
   private Bookmarks bookmarks = new Bookmarks();
 
   private Bookmark read(String name) {
-    var answer = (Outcome.Answered) bookmarks.settle(new Claim.Marked(name, 0, "", 0, null), 0);
+    var answer =
+        (Outcome.Answered) bookmarks.settle(new IdempotencyKey.Marked(name, 0, "", 0, null), 0);
     return Decoder.whole(answer.answer(), Bookmark::decode);
   }
 
-  private Claim.Marked move(String name, String note) {
+  private IdempotencyKey.Marked move(String name, String note) {
     var claim = next(name, note);
     assertThat(bookmarks.settle(claim, 0)).isNull();
     bookmarks.move(claim, RECEIPT);
     return claim;
   }
 
-  private Claim.Marked next(String name, String note) {
+  private IdempotencyKey.Marked next(String name, String note) {
     Bookmark now = read(name);
-    return new Claim.Marked(name, now.seq() + 1, note, 1, Follows.of(now.note()));
+    return new IdempotencyKey.Marked(name, now.seq() + 1, note, 1, Follows.of(now.note()));
   }
 
   @Test
@@ -40,7 +41,7 @@ class BookmarksTest {
     bookmarks.copy(old);
     move("follow/f", "5");
     bookmarks.move(
-        new Claim.Marked("follow/f", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
+        new IdempotencyKey.Marked("follow/f", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
         new Receipt(9, 0, List.of()));
     bookmarks.copy(old);
 
@@ -53,15 +54,16 @@ class BookmarksTest {
   }
 
   private @Nullable Outcome settleCopy(Cursors.Bookmark there) {
-    var own = new Claim.Offsets("own", 0, 0, 0, "");
-    return bookmarks.settle(new Claim.Copied(own, List.of(), List.of(there), false, null, 0));
+    var own = new IdempotencyKey.Offsets("own", 0, 0, 0, "");
+    return bookmarks.settle(
+        new IdempotencyKey.Copied(own, List.of(), List.of(there), false, null, 0));
   }
 
   @Test
   void aFirstWriteIsRefusedOnceAnotherRunHasBegun() {
-    Claim.Marked early = next("load", "10");
+    IdempotencyKey.Marked early = next("load", "10");
     move("other", "1");
-    Claim.Marked late = next("load", "10");
+    IdempotencyKey.Marked late = next("load", "10");
     bookmarks.move(early, RECEIPT);
 
     assertThat(late.seq()).isEqualTo(read("load").seq() + 1);
@@ -71,7 +73,7 @@ class BookmarksTest {
   @Test
   void aWriteThatFollowsANoteWhichARestoreLostIsRefused() {
     move("feed", "100");
-    Claim.Marked following = next("feed", "101");
+    IdempotencyKey.Marked following = next("feed", "101");
     bookmarks = new Bookmarks();
     move("other", "1");
 
@@ -82,7 +84,7 @@ class BookmarksTest {
   @Test
   void aClaimOfTheFormerReleaseKeepsItsBytesAndItsRule() {
     byte[] old = new Encoder().u8(50).string("a").varint(1).string("10").i64(7).toBytes();
-    var claim = (Claim.Marked) Decoder.whole(old, Claim::decode);
+    var claim = (IdempotencyKey.Marked) Decoder.whole(old, IdempotencyKey::decode);
     var out = new Encoder();
     claim.encode(out);
 
@@ -98,11 +100,13 @@ class BookmarksTest {
 
   @Test
   void aRetryGetsItsReceiptAndAnotherSenderIsToldThePlace() {
-    Claim.Marked claim = move("a", "10");
+    IdempotencyKey.Marked claim = move("a", "10");
     restart();
 
     assertThat(bookmarks.settle(claim, 0)).isEqualTo(new Outcome.Saved(RECEIPT));
-    assertThat(bookmarks.settle(new Claim.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
+    assertThat(
+            bookmarks.settle(
+                new IdempotencyKey.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
         .isInstanceOf(Outcome.Answered.class);
     assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false, false));
   }
@@ -110,7 +114,7 @@ class BookmarksTest {
   @Test
   void finishedRunsPushOutNoUnfinishedOneAndALateRetryOfAForgottenOneSavesNothing() {
     move("unfinished", "10");
-    Claim.Marked late = move("old", "5");
+    IdempotencyKey.Marked late = move("old", "5");
     move("old", Bookmark.FINISHED);
     for (int run = 0; run < Bookmarks.FINISHED_CAP; run++) {
       move("run-" + run, Bookmark.FINISHED);
@@ -125,7 +129,7 @@ class BookmarksTest {
 
   @Test
   void theUnfinishedOnesSeedAnotherCluster() {
-    Claim.Marked claim = move("a", "10");
+    IdempotencyKey.Marked claim = move("a", "10");
     move("b", Bookmark.FINISHED);
     List<Cursors.Bookmark> cursors = bookmarks.cursors();
     bookmarks = new Bookmarks();

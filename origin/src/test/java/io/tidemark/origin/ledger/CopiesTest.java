@@ -27,10 +27,11 @@ class CopiesTest {
   }
 
   private static Proposal copy(String log, long after, Write write) {
-    var own = new Claim.Offsets(Copy.SOURCE, after, after + write.changes().size(), 0, log);
+    var own =
+        new IdempotencyKey.Offsets(Copy.SOURCE, after, after + write.changes().size(), 0, log);
     var reach = new Copy.Reach("t", "topic", write.offsets().getLast(), write.gap() < 0);
     return new Proposal.Save(
-        new Claim.Copied(own, List.of(reach)), List.of(write), false, List.of());
+        new IdempotencyKey.Copied(own, List.of(reach)), List.of(write), false, List.of());
   }
 
   private List<Long> loggedOffsets() {
@@ -61,7 +62,7 @@ class CopiesTest {
         copied += more;
       } else {
         long after = offsetOfTopic();
-        var claim = new Claim.Offsets("t", after, after + more, 0, "topic");
+        var claim = new IdempotencyKey.Offsets("t", after, after + more, 0, "topic");
         member.apply(
             new Proposal.Save(claim, List.of(records(after, after + more, 0)), false, List.of()));
       }
@@ -79,7 +80,7 @@ class CopiesTest {
   @Test
   void aRewindIsRefusedWhileAConnectorHereReadsTheSource() {
     var notes = new FeedNotes(null, "epoch 1", false, FieldCounts.NONE, List.of());
-    var claim = new Claim.Offsets("t", -1, 1, 0, "topic", notes);
+    var claim = new IdempotencyKey.Offsets("t", -1, 1, 0, "topic", notes);
     member.apply(new Proposal.Save(claim, List.of(records(-1, 1, 0)), false, List.of()));
     assertThat(member.refusal(copy("log", 0, records(0, 1, -1)))).isEqualTo(Reason.IDENTITY_TAKEN);
     assertThat(loggedOffsets()).containsExactly(0L, 0L, 1L, 1L);

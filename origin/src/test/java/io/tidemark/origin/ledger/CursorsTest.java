@@ -26,13 +26,15 @@ class CursorsTest {
 
   private static Proposal numbered(
       String writer, long seq, long fingerprint, List<Change> changes) {
-    var claim = new Claim.Numbered(writer, seq, fingerprint);
+    var claim = new IdempotencyKey.Numbered(writer, seq, fingerprint);
     return new Proposal.Save(claim, List.of(Write.of(changes)), false, List.of());
   }
 
   /** A change at the next offset or none, and then some offsets that hold nothing. */
   private static Proposal sourced(String source, long after, boolean changes, int unused) {
-    var claim = new Claim.Offsets(source, after, after + (changes ? 1 : 0) + unused, 0, "topic-id");
+    var claim =
+        new IdempotencyKey.Offsets(
+            source, after, after + (changes ? 1 : 0) + unused, 0, "topic-id");
     List<Write> parts = changes ? List.of(new Write(ONE, source, List.of(after + 1))) : List.of();
     return new Proposal.Save(claim, parts, false, List.of());
   }
@@ -41,7 +43,7 @@ class CursorsTest {
     var record =
         new Unusable(after + 1, after + 1, 1, "bad_change", "secret", null, new byte[] {7});
     var notes = new FeedNotes(null, "mark-" + after, false, FieldCounts.NONE, List.of(record));
-    var claim = new Claim.Offsets(source, after, after + 1, 1, "topic-id", notes);
+    var claim = new IdempotencyKey.Offsets(source, after, after + 1, 1, "topic-id", notes);
     return new Proposal.Save(claim, List.of(), false, List.of());
   }
 
@@ -54,7 +56,7 @@ class CursorsTest {
         .flatMap(source -> source.kept().stream())
         .<Proposal>map(kept ->
             new Proposal.Save(
-                new Claim.Resolve(name, List.of(kept.id())),
+                new IdempotencyKey.Resolve(name, List.of(kept.id())),
                 List.of(new Write(ONE, name, List.of(kept.record().offset()))),
                 false,
                 List.of()))
@@ -64,8 +66,8 @@ class CursorsTest {
 
   private static Proposal copy(TestLedger log, Standing there) {
     long at = log.ledger.offset(Copy.SOURCE);
-    var own = new Claim.Offsets(Copy.SOURCE, at, at + 1, 0, "");
-    var claim = new Claim.Copied(own, List.of(), List.of(), false, List.of(there), 0);
+    var own = new IdempotencyKey.Offsets(Copy.SOURCE, at, at + 1, 0, "");
+    var claim = new IdempotencyKey.Copied(own, List.of(), List.of(), false, List.of(there), 0);
     return new Proposal.Save(claim, List.of(), false, List.of());
   }
 
@@ -73,7 +75,8 @@ class CursorsTest {
   void aTakeoverStatesTheFeedOfASourceThatHasReadNothing() {
     var log = new TestLedger();
     log.apply(
-        new Proposal.Save(new Claim.Offsets("t", -1, -1, 0, ""), List.of(), false, List.of()));
+        new Proposal.Save(
+            new IdempotencyKey.Offsets("t", -1, -1, 0, ""), List.of(), false, List.of()));
     log.apply(copy(log, new Standing("t", "f", 0, 0, -1)), numbered("w", 1, 1, ONE));
     var book = new CursorBook(log.ledger.cursors(1));
     log.apply(new Proposal.Retire(Copy.SOURCE));
@@ -94,7 +97,9 @@ class CursorsTest {
     book.apply(former.batches.getFirst().contents());
 
     var log = new TestLedger();
-    book.cursors().split(1).forEach(part -> log.apply(new Proposal.Sow("a", FORMER, part)));
+    book.cursors()
+        .split(1)
+        .forEach(part -> log.apply(new Proposal.StartRestore("a", FORMER, part)));
     assertThat(log.ledger.feeds())
         .containsExactly(new Feeds.Feed("file", Set.of("file"), Moment.NONE));
   }
@@ -105,8 +110,8 @@ class CursorsTest {
     former.apply(junk("tags-0", -1), junk("tags-0", 0));
     for (int most : List.of(1, 1000)) {
       var log = new TestLedger();
-      var sow = new Proposal.Sow("a", FORMER, former.ledger.cursors(most));
-      log.apply(sow, sow);
+      var startRestore = new Proposal.StartRestore("a", FORMER, former.ledger.cursors(most));
+      log.apply(startRestore, startRestore);
       Source source = log.ledger.sources().getFirst();
       assertThat(source.unresolved()).isEqualTo(2);
       assertThat(source.timeline().mark()).isEqualTo("mark-0");
@@ -186,18 +191,18 @@ class CursorsTest {
     for (long seq = 1; seq <= 1500; seq++) {
       former.apply(numbered("w", seq, seq, ONE));
     }
-    var sow = new Proposal.Sow("a", FORMER, former.ledger.cursors(3));
+    var startRestore = new Proposal.StartRestore("a", FORMER, former.ledger.cursors(3));
 
     var begun = new TestLedger();
-    assertThat(begun.refusal(sow)).isNull();
+    assertThat(begun.refusal(startRestore)).isNull();
     var log = new TestLedger();
     log.ledger.restore(begun.ledger.snapshot());
     assertThat(log.refusal(sourced("tags-1", -1, true, 0))).isEqualTo(Reason.SEEDING);
     assertThat(log.refusal(numbered("w", 1501, 1, ONE))).isEqualTo(Reason.SEEDING);
-    assertThat(log.refusal(new Proposal.Sow("b", FORMER, Cursors.none(1))))
+    assertThat(log.refusal(new Proposal.StartRestore("b", FORMER, Cursors.none(1))))
         .isEqualTo(Reason.NOT_EMPTY);
-    assertThat(log.refusal(new Proposal.FinishSeed("b"))).isEqualTo(Reason.NOT_EMPTY);
-    assertThat(log.refusal(new Proposal.FinishSeed("a"))).isNull();
+    assertThat(log.refusal(new Proposal.FinishRestore("b"))).isEqualTo(Reason.NOT_EMPTY);
+    assertThat(log.refusal(new Proposal.FinishRestore("a"))).isNull();
 
     assertThat(log.refusal(sourced("tags-0", -1, true, 0))).isEqualTo(Reason.WRONG_OFFSET);
     assertThat(log.apply(numbered("w", 1498, 1498, ONE)))
@@ -207,7 +212,7 @@ class CursorsTest {
     assertThat(log.ledger.head()).isZero();
 
     log.apply(sourced("tags-0", 4, true, 0), numbered("w", 1501, 1501, ONE));
-    assertThat(log.refusal(sow)).as("a late copy of the first step").isNull();
+    assertThat(log.refusal(startRestore)).as("a late copy of the first step").isNull();
     assertThat(log.ledger.head()).isEqualTo(2);
     assertThat(log.ledger.cursors(1000).writers())
         .containsExactly(Cursors.Writer.of("w", 1501, 1498, 1499, 1500, 1501));
@@ -221,7 +226,8 @@ class CursorsTest {
     assertThat(new TestLedger().refusal(early)).isNull();
 
     var log = new TestLedger();
-    log.apply(new Proposal.Sow("a", FORMER, Cursors.none(9)), new Proposal.FinishSeed("a"));
+    log.apply(
+        new Proposal.StartRestore("a", FORMER, Cursors.none(9)), new Proposal.FinishRestore("a"));
     assertThat(log.refusal(early)).isEqualTo(Reason.SEEDING);
     assertThat(log.refusal(screened)).isNull();
     assertThat(log.refusal(early)).as("a retry of what is saved").isNull();
@@ -232,7 +238,7 @@ class CursorsTest {
   void aLogWithAChangeTakesNoSeed() {
     var log = new TestLedger();
     log.apply(numbered("w", 1, 1, ONE));
-    assertThat(log.refusal(new Proposal.Sow("a", FORMER, Cursors.none(9))))
+    assertThat(log.refusal(new Proposal.StartRestore("a", FORMER, Cursors.none(9))))
         .isEqualTo(Reason.NOT_EMPTY);
     assertThat(log.refusal(numbered("w", 2, 2, ONE))).isNull();
   }

@@ -15,7 +15,8 @@ class ExpiredIdsTest {
   private TestLedger member = new TestLedger();
 
   private Outcome write(String id, long seq) {
-    var save = new Proposal.Save(new Claim.Numbered(id, seq, 0), List.of(), false, List.of());
+    var save =
+        new Proposal.Save(new IdempotencyKey.Numbered(id, seq, 0), List.of(), false, List.of());
     return member.apply(save).getFirst();
   }
 
@@ -76,7 +77,7 @@ class ExpiredIdsTest {
     member.apply(
         new Proposal.Beat(new Node("o", Role.ORIGIN, "z", "", ""), process, 0, false, List.of()));
     var parts = List.of(Write.of(List.of(Change.delete("k"))));
-    var save = new Proposal.Save(new Claim.Numbered(id, 1, 0), parts, false, List.of());
+    var save = new Proposal.Save(new IdempotencyKey.Numbered(id, 1, 0), parts, false, List.of());
     return ((Outcome.Saved) member.apply(save).getFirst()).restart();
   }
 }

@@ -78,7 +78,8 @@ class FeedsTest {
     prove("a-0", 100, "a-0-0");
     member.apply(new Proposal.Retire("a-0"));
     member.apply(
-        new Proposal.Save(new Claim.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of()));
+        new Proposal.Save(
+            new IdempotencyKey.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of()));
     member.apply(new Proposal.Retire("a-0"));
     assertThat(member.ledger.feeds()).flatMap(Feeds.Feed::sources).containsExactly("a-1", "a-0-0");
   }
@@ -86,11 +87,12 @@ class FeedsTest {
   @Test
   void aLogThatStartsFromAFormerOneAwaitsAProofOfEachFeed() {
     var first =
-        new Proposal.Save(new Claim.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of());
+        new Proposal.Save(
+            new IdempotencyKey.Offsets("a-0", -1, 5, 0, ""), List.of(), false, List.of());
     member.apply(first);
     prove("a", 100, "a-0");
     var restored = new TestLedger();
-    restored.apply(new Proposal.Sow("id", TestLedger.LOG, member.ledger.cursors(1)));
+    restored.apply(new Proposal.StartRestore("id", TestLedger.LOG, member.ledger.cursors(1)));
     assertThat(lag(restored, CLOCK, 150)).isEqualTo(Tick.UNPROVED);
   }
 

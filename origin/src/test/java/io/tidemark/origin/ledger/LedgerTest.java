@@ -32,7 +32,10 @@ class LedgerTest {
   private static Proposal.Save write(String writer, long seq, int count) {
     var changes = Collections.nCopies(count, Change.delete(writer + seq));
     return new Proposal.Save(
-        new Claim.Numbered(writer, seq, count), List.of(Write.of(changes)), false, List.of());
+        new IdempotencyKey.Numbered(writer, seq, count),
+        List.of(Write.of(changes)),
+        false,
+        List.of());
   }
 
   private static Proposal beat(String member, long digest) {
@@ -197,7 +200,7 @@ class LedgerTest {
     var member = new TestLedger();
     var source =
         new Proposal.Save(
-            new Claim.Offsets("s", -1, 3, 1, "id"),
+            new IdempotencyKey.Offsets("s", -1, 3, 1, "id"),
             List.of(new Write(List.of(Change.delete("k")), "s", List.of(2L))),
             false,
             List.of());

@@ -27,13 +27,14 @@ class ManyWritersTest {
             .mapToObj(i -> Cursors.Writer.of("w" + i, writes, fingerprints))
             .toList();
     member.apply(
-        new Proposal.Sow("s", new UUID(3, 4), new Cursors(0, List.of(), cursors, List.of())),
-        new Proposal.FinishSeed("s"));
+        new Proposal.StartRestore(
+            "s", new UUID(3, 4), new Cursors(0, List.of(), cursors, List.of())),
+        new Proposal.FinishRestore("s"));
   }
 
   private static Proposal.Save write(long seq) {
     var parts = List.of(Write.of(List.of(Change.delete("k"))));
-    return new Proposal.Save(new Claim.Numbered("w0", seq, seq), parts, false, List.of());
+    return new Proposal.Save(new IdempotencyKey.Numbered("w0", seq, seq), parts, false, List.of());
   }
 
   @Test
@@ -47,7 +48,8 @@ class ManyWritersTest {
   }
 
   private static Proposal.Save faulty(String writer, long seq, List<Receipt.Fault> faults) {
-    return new Proposal.Save(new Claim.Numbered(writer, seq, seq), List.of(), true, faults);
+    return new Proposal.Save(
+        new IdempotencyKey.Numbered(writer, seq, seq), List.of(), true, faults);
   }
 
   @Test

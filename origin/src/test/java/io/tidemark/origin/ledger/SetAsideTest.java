@@ -15,7 +15,7 @@ class SetAsideTest {
   void theGapsOfACompactedTopicTakeOneEntryAndLeaveRoomForCopies() {
     var setAside = new SetAside();
     List<SetAside.Kept> kept = List.of();
-    for (long at = 0; at <= 3L * SetAside.MOST_RECORDS; at += 3) {
+    for (long at = 0; at <= 3L * SetAside.MAX_RECORDS; at += 3) {
       kept = setAside.with(kept, List.of(gap(at, at + 1, 2)));
     }
     var junk = new Unusable(40_000, 40_000, 1, "bad_change", "junk", null, new byte[] {1});

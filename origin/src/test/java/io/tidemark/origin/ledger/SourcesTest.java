@@ -27,7 +27,8 @@ class SourcesTest {
   private final TestLedger member = new TestLedger();
 
   private static Proposal.Save move(String source, long after, long through, FeedNotes notes) {
-    var claim = new Claim.Offsets(source, after, through, notes.unusable().size(), "id", notes);
+    var claim =
+        new IdempotencyKey.Offsets(source, after, through, notes.unusable().size(), "id", notes);
     return new Proposal.Save(claim, List.of(), false, List.of());
   }
 
@@ -45,7 +46,8 @@ class SourcesTest {
   }
 
   private static Proposal.Save resolve(List<Long> ids, Write... changes) {
-    return new Proposal.Save(new Claim.Resolve("tags-0", ids), List.of(changes), false, List.of());
+    return new Proposal.Save(
+        new IdempotencyKey.Resolve("tags-0", ids), List.of(changes), false, List.of());
   }
 
   private Source source() {
@@ -95,22 +97,22 @@ class SourcesTest {
 
   @Test
   void pastTheBoundRecordsAreCountedInOneEntryAndASnapshotKeepsTheBound() {
-    member.apply(junk(-1, SetAside.MOST_RECORDS + 4, 1));
+    member.apply(junk(-1, SetAside.MAX_RECORDS + 4, 1));
     var restarted = new TestLedger();
     restarted.ledger.restore(member.ledger.snapshot());
     long listed = source().kept().getLast().id();
 
     for (TestLedger each : List.of(member, restarted)) {
-      each.apply(junk(SetAside.MOST_RECORDS + 4, SetAside.MOST_RECORDS + 9, 1));
+      each.apply(junk(SetAside.MAX_RECORDS + 4, SetAside.MAX_RECORDS + 9, 1));
       // What the operator saw has grown since, so dismissing it drops nothing.
       assertThat(each.refusal(resolve(List.of(listed)))).isEqualTo(Reason.NOT_SET_ASIDE);
     }
 
     assertThat(restarted.ledger.snapshot()).isEqualTo(member.ledger.snapshot());
-    assertThat(source().kept()).hasSize(SetAside.MOST_RECORDS + 1);
+    assertThat(source().kept()).hasSize(SetAside.MAX_RECORDS + 1);
     assertThat(source().kept().getLast().record())
-        .isEqualTo(Unusable.notKept(SetAside.MOST_RECORDS, SetAside.MOST_RECORDS + 9, 10));
-    assertThat(source().unresolved()).isEqualTo(SetAside.MOST_RECORDS + 10);
+        .isEqualTo(Unusable.notKept(SetAside.MAX_RECORDS, SetAside.MAX_RECORDS + 9, 10));
+    assertThat(source().unresolved()).isEqualTo(SetAside.MAX_RECORDS + 10);
   }
 
   @Test
@@ -130,7 +132,7 @@ class SourcesTest {
     var later = new Write(List.of(Change.delete("b")), "tags-0", List.of(9L));
     member.apply(
         new Proposal.Save(
-            new Claim.Offsets("tags-0", 0, 9, 0, ""), List.of(later), false, List.of()));
+            new IdempotencyKey.Offsets("tags-0", 0, 9, 0, ""), List.of(later), false, List.of()));
     var replay =
         resolve(List.of(1L), new Write(List.of(Change.delete("a")), "tags-0", List.of(0L)));
 

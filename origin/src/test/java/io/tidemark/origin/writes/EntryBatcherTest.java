@@ -9,8 +9,8 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.Router;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.simkit.Simulation;
@@ -65,7 +65,7 @@ class EntryBatcherTest implements EntryBatcher.Log {
 
   private CompletableFuture<Outcome> write(int bytes) {
     var write = Write.of(List.of(Change.put("k", Map.of("t", "x".repeat(bytes)))));
-    var claim = new Claim.Numbered("w", ++seq, 0);
+    var claim = new IdempotencyKey.Numbered("w", ++seq, 0);
     return proposer.submit(new Proposal.Save(claim, List.of(write), false, List.of()));
   }
 
@@ -93,7 +93,7 @@ class EntryBatcherTest implements EntryBatcher.Log {
     long limit = EntryBatcher.BEAT.plus(COMMIT).toNanos() + 500_000;
     assertThat(waits).hasSize(2000).allMatch(nanos -> nanos <= limit);
     assertThat(entries.stream().flatMap(entry -> entry.proposals().stream()))
-        .map(save -> ((Claim.Numbered) ((Proposal.Save) save).claim()).seq())
+        .map(save -> ((IdempotencyKey.Numbered) ((Proposal.Save) save).claim()).seq())
         .isSorted();
     assertThat(entries.subList(5, entries.size()))
         .allMatch(entry -> entry.wallMillis() % EntryBatcher.BEAT.toMillis() <= 1);

@@ -15,7 +15,7 @@ import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
 import io.tidemark.net.SystemClock;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -54,12 +54,12 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private final Deque<Runnable> slowChecks = new ArrayDeque<>();
   private final List<Proposed> proposed = new ArrayList<>();
   private final List<Change> log = new ArrayList<>();
-  private final Set<Claim> spent = new HashSet<>();
+  private final Set<IdempotencyKey> spent = new HashSet<>();
   private final WriterQueues queues =
       new WriterQueues(this, this, slowChecks::add, this, this, this::propose, 4L << 30);
   private Runnable beforeView = () -> {};
   private final Map<String, Long> numbers = new HashMap<>();
-  private final Set<Claim> early = new HashSet<>();
+  private final Set<IdempotencyKey> early = new HashSet<>();
   private long nanos = Duration.ofDays(1).toNanos();
 
   @Override
@@ -94,12 +94,12 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Override
-  public boolean isSpent(Claim claim) {
+  public boolean isSpent(IdempotencyKey claim) {
     return spent.contains(claim);
   }
 
   @Override
-  public boolean isNext(Claim claim) {
+  public boolean isNext(IdempotencyKey claim) {
     return !early.contains(claim);
   }
 
@@ -178,7 +178,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
 
   private Proposal.Save write(String writer, Change... changes) {
     return new Proposal.Save(
-        new Claim.Numbered(writer, numbers.merge(writer, 1L, Long::sum), 0),
+        new IdempotencyKey.Numbered(writer, numbers.merge(writer, 1L, Long::sum), 0),
         List.of(Write.of(List.of(changes))),
         false,
         List.of());
@@ -235,7 +235,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     load(set("n", "many"));
     var good = Write.of(List.of(Change.increment("bob", "n", 1)));
     var bad = Write.of(List.of(Change.delete("bob"), COUNT));
-    var claim = new Claim.Numbered("w", 1, 0);
+    var claim = new IdempotencyKey.Numbered("w", 1, 0);
 
     verdicts(new Proposal.Save(claim, List.of(good, bad, good), true, List.of()));
 
@@ -254,7 +254,7 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     var bad = Write.of(List.of(set("n", "" + Long.MAX_VALUE), COUNT));
     var parts = List.of(bad, Write.of(List.of(COUNT)));
 
-    verdicts(new Proposal.Save(new Claim.Numbered("w", 1, 0), parts, true, List.of()));
+    verdicts(new Proposal.Save(new IdempotencyKey.Numbered("w", 1, 0), parts, true, List.of()));
 
     assertThat(((Proposal.Save) proposed.getFirst().proposal).faults())
         .extracting(Receipt.Fault::outcome)

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * passes through almost any value, but several seldom do so at the same moment.
  */
 final class CounterSearch {
-  private static final int LEAST_COUNTERS = 3;
+  private static final int MIN_COUNTERS = 3;
 
   /** The search along one axis, with the others as the stamp has them. */
   private static final class Axis {
@@ -21,7 +21,7 @@ final class CounterSearch {
     final Map<Spot, Long> distances = new HashMap<>();
 
     int matching;
-    int most = LEAST_COUNTERS - 1;
+    int most = MIN_COUNTERS - 1;
   }
 
   private final Stamp stamp;
@@ -49,7 +49,7 @@ final class CounterSearch {
   }
 
   boolean worthwhile() {
-    return contradicting.size() >= LEAST_COUNTERS;
+    return contradicting.size() >= MIN_COUNTERS;
   }
 
   /** Takes the changes that the traces took, in order. */

@@ -9,8 +9,8 @@ import java.util.Map;
  * logged for them. A burst of those just before the stamp would make it look late.
  */
 final class DroppedTags {
-  private static final int LEAST_CELLS = 10;
-  private static final double MOST_HELD = 0.05;
+  private static final int MIN_CELLS = 10;
+  private static final double MAX_HELD = 0.05;
 
   private static final class Tally {
     int cells;
@@ -44,6 +44,6 @@ final class DroppedTags {
 
   private boolean isDropped(Cell cell) {
     Tally tally = tallies.get(cell.name);
-    return tally != null && tally.cells >= LEAST_CELLS && tally.held < MOST_HELD * tally.cells;
+    return tally != null && tally.cells >= MIN_CELLS && tally.held < MAX_HELD * tally.cells;
   }
 }

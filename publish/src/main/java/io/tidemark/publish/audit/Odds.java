@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How likely a build is to hold a value without reflecting the change that set it. */
 final class Odds {
-  private static final double LEAST = 0.01;
+  private static final double MIN = 0.01;
   private static final int REFERENCE_TAGS = 100_000;
   private static final int ENOUGH_REWRITES = 10;
 
@@ -62,7 +62,7 @@ final class Odds {
     }
     // One holder may be the row in question.
     int others = holders.getOrDefault(new Value(name, value.hashCode()), 1) - 1;
-    double chance = Math.max(LEAST, (double) others / Math.max(1, referenceRows - 1));
+    double chance = Math.max(MIN, (double) others / Math.max(1, referenceRows - 1));
     Rewrites own = rewrites.get(name);
     Rewrites seen = own != null && own.all >= ENOUGH_REWRITES ? own : allRewrites;
     return mayRepeat ? Math.max(chance, seen.same / (seen.all + 1.0)) : chance;

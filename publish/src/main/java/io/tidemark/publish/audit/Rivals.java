@@ -33,7 +33,7 @@ public record Rivals(
     List<Hold> holds,
     Set<Guess> forced) {
   /** Each rival adds a column to every trace. */
-  private static final int MOST_CUTS = 4;
+  private static final int MAX_CUTS = 4;
 
   /** The rivals, with those that best explain a mistake first. */
   List<Rival> all(long head) {
@@ -42,7 +42,7 @@ public record Rivals(
         .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() != stamp().at())
         .filter(cut -> cut.position() <= head && (isFresh(cut) || cut.position() > stamp().at()))
         .sorted(Comparator.comparing(this::wasRead).thenComparingLong(Hold::position).reversed())
-        .limit(MOST_CUTS)
+        .limit(MAX_CUTS)
         .forEach(cut -> rivals.add(ofCut(cut)));
     Map<String, Long> offsets = stamp().offsets();
     if (offsets != null) {

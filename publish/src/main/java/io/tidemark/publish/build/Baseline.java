@@ -1,7 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Block;
-import io.tidemark.api.publish.Prints;
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -33,9 +33,9 @@ public final class Baseline implements Closeable {
     var prints = new long[rows.size()];
     int count = 0;
     for (EncodedRow row : rows) {
-      Digest hash = Prints.hash(row.held().spell(text.length(0)).array(), 0, row.length());
+      Digest hash = Fingerprints.hash(row.held().spell(text.length(0)).array(), 0, row.length());
       hash.encode(block.records(partition).bytes(row.key()));
-      prints[count++] = Prints.of(hash);
+      prints[count++] = Fingerprints.of(hash);
     }
     try {
       for (byte[] slice : block.pack()) {

@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Build implements AutoCloseable {
   /** Relays fetch a delta beside the snapshot, so one above this share of it does not pay. */
-  private static final double MOST_DELTA = 2.0 / 3;
+  private static final double MAX_DELTA = 2.0 / 3;
 
   /** Partitions are random samples of the table, so this much of the snapshot shows the trend. */
   private static final long TELLING_BYTES = 16 << 20;
 
-  private static final int MOST_INSTALMENTS = 32;
+  private static final int MAX_INSTALMENTS = 32;
 
   /** A table and the changes that it reflects. */
   record Input(RowSource rows, Stamp stamp) {}
@@ -92,7 +92,7 @@ final class Build implements AutoCloseable {
         part -> {
           add(part);
           room.check(expectedBytes(part.partition() + 1));
-          if (part.partition() % (Partitions.COUNT / MOST_INSTALMENTS) == 0) {
+          if (part.partition() % (Partitions.COUNT / MAX_INSTALMENTS) == 0) {
             output(0).offer().ifPresent(instalments);
           }
         });
@@ -166,7 +166,7 @@ final class Build implements AutoCloseable {
       outputs.get(i).join(part.rests().get(i));
       boolean telling =
           part.partition() >= Partitions.COUNT / 16 && output(0).bytes() > TELLING_BYTES;
-      if (i > 0 && telling && output(i).bytes() > 1.2 * MOST_DELTA * output(0).bytes()) {
+      if (i > 0 && telling && output(i).bytes() > 1.2 * MAX_DELTA * output(0).bytes()) {
         abandoned.add(i);
       }
     }
@@ -174,7 +174,7 @@ final class Build implements AutoCloseable {
 
   /** Whether a delta is whole and small enough to publish, once its manifest has been made. */
   boolean pays(int index) {
-    return !abandoned.contains(index) && output(index).bytes() <= MOST_DELTA * output(0).bytes();
+    return !abandoned.contains(index) && output(index).bytes() <= MAX_DELTA * output(0).bytes();
   }
 
   /** The new version's rows before it was rolled forward. */

@@ -25,7 +25,7 @@ public final class Draft implements AutoCloseable {
   private final List<Long> bases;
   private final long position;
   private final Build build;
-  private final Vanguard vanguard;
+  private final PrefetchAnnouncer announcer;
   private final List<Manifest> manifests = new ArrayList<>();
 
   /**
@@ -83,12 +83,12 @@ public final class Draft implements AutoCloseable {
                 () -> new IllegalStateException("this origin's log lacks position " + position));
     build = new Build(inputs, erased, plan.store() ? site.chunks() : null);
     RollForward sorted = plan.sorted();
-    vanguard = new Vanguard(site.versions());
+    announcer = new PrefetchAnnouncer(site.versions());
     try (var fresh = new RollForward(site, after)) {
       RollForward log = sorted != null && sorted.suits(after, position) ? sorted : fresh;
       log.extend(position, job);
       DiskBudget room = DiskBudget.now(site);
-      build.run(log, site.workers(), room, job, vanguard::add);
+      build.run(log, site.workers(), room, job, announcer::add);
       UUID logId = site.catalog().logId();
       BuildTotals totals = totals();
       for (int i = 0; i < inputs.size(); i++) {
@@ -186,7 +186,7 @@ public final class Draft implements AutoCloseable {
       }
     }
     job.report("copying it to a majority", 0);
-    job.await(vanguard.replicate(transfers.stream().map(Transfer::manifest).toList()));
+    job.await(announcer.replicate(transfers.stream().map(Transfer::manifest).toList()));
     job.report("loading it at the leader", 0);
     job.await(site.versions().preload(number, position));
     job.report("committing", 0);
@@ -209,7 +209,7 @@ public final class Draft implements AutoCloseable {
 
   @Override
   public void close() {
-    vanguard.close();
+    announcer.close();
     build.close();
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Prints;
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.core.Digest;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ public record KnownRows(Received received, @Nullable Baseline baseline) {
   Map<Long, Known> read(int partition) {
     var rows = new HashMap<Long, Known>();
     BiConsumer<EncodedRow, Digest> add =
-        (row, hash) -> rows.put(Prints.of(hash), new Known(row, hash));
+        (row, hash) -> rows.put(Fingerprints.of(hash), new Known(row, hash));
     if (baseline != null) {
       baseline.read(partition, add);
     }
@@ -53,7 +53,7 @@ public record KnownRows(Received received, @Nullable Baseline baseline) {
     if (baseline != null) {
       Arrays.stream(baseline.print(partition)).forEach(prints);
     }
-    readEarlier(partition, (_, hash) -> prints.add(Prints.of(hash)));
+    readEarlier(partition, (_, hash) -> prints.add(Fingerprints.of(hash)));
     return prints.build().toArray();
   }
 

@@ -9,7 +9,7 @@ import java.io.IOException;
 
 /** What has come of an upload, over all its attempts: rows in a spill, and their names. */
 public final class Received implements Closeable {
-  private static final int MOST_TEXT_BYTES = 16 * UploadNames.TEXT_BYTES;
+  private static final int MAX_TEXT_BYTES = 16 * UploadNames.TEXT_BYTES;
 
   private final Spill spill;
   private volatile NameTable names = NameTable.spellingOnly(1, 0);
@@ -31,7 +31,7 @@ public final class Received implements Closeable {
       int length = in.upTo(Limits.TAG_NAME_BYTES);
       int id = names.size() + 1;
       Decoder.require(
-          id <= NameTable.MOST_ID && names.textBytes() < MOST_TEXT_BYTES, "too many names");
+          id <= NameTable.MAX_ID && names.textBytes() < MAX_TEXT_BYTES, "too many names");
       NameTable roomy = names.withRoomFor(id, length);
       roomy.add(id, list, in.skip(length), length);
       names = roomy;

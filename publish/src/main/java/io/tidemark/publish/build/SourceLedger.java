@@ -15,5 +15,5 @@ public interface SourceLedger {
   long builtMillis(long version);
 
   /** Whether this origin was started to take nothing before a restore has brought the sources. */
-  boolean awaitsSeed();
+  boolean awaitsRestore();
 }

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 public final class Spill implements Closeable {
 
   /** Enough for 256 GB of full blocks, whose index then takes about 150 MB of the heap. */
-  private static final int MOST_SEGMENTS = 1 << 24;
+  private static final int MAX_SEGMENTS = 1 << 24;
 
   private static final int FLUSH_BYTES = 4 << 20;
 
@@ -62,7 +62,7 @@ public final class Spill implements Closeable {
     List<Block.Segment> parts = Block.segments(slice);
     lock.lock();
     try {
-      if (segments + parts.size() > MOST_SEGMENTS) {
+      if (segments + parts.size() > MAX_SEGMENTS) {
         throw new IOException("this is more than an origin can spill");
       }
       long start = end;

@@ -1,8 +1,8 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
-import io.tidemark.api.erasure.Occasion;
 import io.tidemark.api.write.Copy;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
@@ -49,7 +49,7 @@ public record StoredErasures(BuildSite site, Job job) {
     long after = state.listedAt();
     long through = Math.min(position, state.last());
     var updates = new ArrayList<ErasureList.Entry>();
-    var occasions = new ArrayList<Occasion>();
+    var events = new ArrayList<ErasureEvent>();
     site.workers()
         .eachStretch(
             job,
@@ -59,10 +59,10 @@ public record StoredErasures(BuildSite site, Job job) {
             batches -> find(batches, after, through, list.hasher()),
             found -> {
               updates.addAll(found.updates());
-              occasions.addAll(found.occasions());
+              events.addAll(found.events());
               found.keys().forEach(unlisted);
             });
-    return list.with(updates, Math.max(position, after)).with(list.annals().plus(occasions));
+    return list.with(updates, Math.max(position, after)).with(list.erasureHistory().plus(events));
   }
 
   /** The same for a list that is stored or backed up, which a restore must be able to go by. */
@@ -74,7 +74,7 @@ public record StoredErasures(BuildSite site, Job job) {
   }
 
   private record Found(
-      List<ErasureList.Entry> updates, List<byte[]> keys, List<Occasion> occasions) {}
+      List<ErasureList.Entry> updates, List<byte[]> keys, List<ErasureEvent> events) {}
 
   private static Found find(List<Batch> batches, long after, long through, KeyHash.Hasher hasher) {
     var found = new Found(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
@@ -94,31 +94,31 @@ public record StoredErasures(BuildSite site, Job job) {
       int before = found.updates().size();
       Logged.forEach(batch, after, through, note);
       if (found.updates().size() > before) {
-        found.occasions().addAll(occasions(batch));
+        found.events().addAll(events(batch));
       }
     }
     return found;
   }
 
-  private static List<Occasion> occasions(Batch batch) {
+  private static List<ErasureEvent> events(Batch batch) {
     Batch.Contents contents = batch.contents();
     long followed =
         contents.stated().sources().stream()
             .filter(source -> source.name().equals(Copy.SOURCE))
             .mapToLong(Cursors.Source::offset)
             .findAny()
-            .orElse(Occasion.NOT_COPIED);
-    var occasions = new ArrayList<Occasion>();
+            .orElse(ErasureEvent.NOT_COPIED);
+    var events = new ArrayList<ErasureEvent>();
     long after = batch.after();
     for (Write write : contents.writes()) {
       int count = write.changes().size();
       if (Write.anyErasure(List.of(write))) {
-        occasions.add(
-            new Occasion(after, after + count, batch.through(), BatchId.of(batch), followed));
+        events.add(
+            new ErasureEvent(after, after + count, batch.through(), BatchId.of(batch), followed));
       }
       after += count;
     }
-    return occasions;
+    return events;
   }
 
   private ErasureList read(ChunkId manifest) {

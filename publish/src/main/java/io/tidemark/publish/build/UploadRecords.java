@@ -1,7 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Block;
-import io.tidemark.api.publish.Prints;
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -54,7 +54,7 @@ final class UploadRecords {
     Decoder.require(textBytes <= Block.SEGMENT_BYTES, "a segment is too large");
     Decoder.require(held.tagsLength() <= Limits.OVERFULL_ROW_BYTES, "a row is too large");
     held.spellChecked(text.length(0), parts);
-    hash = Prints.hash(text.array(), 0, text.length());
+    hash = Fingerprints.hash(text.array(), 0, text.length());
     return new EncodedRow(held, EncodedRow.Names.SHARED);
   }
 

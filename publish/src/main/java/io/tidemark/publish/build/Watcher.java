@@ -23,7 +23,7 @@ record Watcher(BuildSite site, Job job) {
    * Each watch holds every source's offset for good. So the last one is continued, unless that
    * means reading more changes than this.
    */
-  private static final long MOST_BRIDGED = 32_000_000;
+  private static final long MAX_BRIDGED = 32_000_000;
 
   private record Later(KeyHash key, String source, long offset) {}
 
@@ -39,7 +39,7 @@ record Watcher(BuildSite site, Job job) {
         .forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
     long head = job.await(site.versions().sync());
 
-    var watches = new ArrayList<>(list.annals().watches());
+    var watches = new ArrayList<>(list.erasureHistory().watches());
     Watch before =
         !watches.isEmpty() && continues(watches.getLast(), listedAt)
             ? watches.removeLast()
@@ -65,11 +65,11 @@ record Watcher(BuildSite site, Job job) {
             batches -> find(batches, list, before.after()),
             found -> found.forEach(later -> note(later, keys)));
     watches.add(new Watch(before.after(), list.position(), head, new Screen(offsets, keys)));
-    return list.with(list.annals().withWatches(watches));
+    return list.with(list.erasureHistory().withWatches(watches));
   }
 
   private boolean continues(Watch last, long listedAt) {
-    return listedAt - last.read() <= MOST_BRIDGED
+    return listedAt - last.read() <= MAX_BRIDGED
         && last.read() >= Math.max(site.log().after(), site.catalog().logAfter());
   }
 

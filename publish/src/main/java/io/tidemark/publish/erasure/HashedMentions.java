@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  */
 public final class HashedMentions {
   /** Bounds what this adds to a restore. A record of 100 bytes takes about a thousand. */
-  private static final long MOST_HASHES = 20_000_000;
+  private static final long MAX_HASHES = 20_000_000;
 
   private static final int LONGEST = 4 * Math.ceilDiv(Limits.KEY_BYTES, 3);
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
@@ -59,6 +59,6 @@ public final class HashedMentions {
   }
 
   private boolean isKey(byte[] word) {
-    return ++hashes > MOST_HASHES || list.find(hasher.of(word)) != null;
+    return ++hashes > MAX_HASHES || list.find(hasher.of(word)) != null;
   }
 }

@@ -39,11 +39,11 @@ final class LateReplays {
       if (erased == null || change.op() == Change.Op.ERASE || change.op() == Change.Op.DELETE) {
         continue;
       }
-      Watch watch = list.annals().watchOn(erased);
+      Watch watch = list.erasureHistory().watchOn(erased);
       long offset = replay.offsets().get(i);
       if (watch == null
           || watch.mayPrecede(erased.hash(), replay.source(), offset)
-          || list.annals().withheld().covers(erased.hash(), replay.source(), offset)) {
+          || list.erasureHistory().withheld().covers(erased.hash(), replay.source(), offset)) {
         throw new RefusedException(
             "key_erased",
             "a key in this record was erased, and the record may be older than that. Dismiss it. If it is newer, send it to its feed again");

@@ -10,13 +10,13 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.Feeds;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.StoredErasures;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Withholder {
   private final BuildSite site;
   private final LateReplays replays;
-  private final Supplier<@Nullable Seed> seed;
+  private final Supplier<@Nullable RestorePoint> seed;
   private final Supplier<List<Feeds.Feed>> feeds;
 
   private volatile @Nullable Known known;
@@ -52,7 +52,7 @@ public final class Withholder {
   private record Known(ErasureList list, Set<KeyHash> keys, Set<KeyHash> lifted) {}
 
   public Withholder(
-      BuildSite site, Supplier<@Nullable Seed> seed, Supplier<List<Feeds.Feed>> feeds) {
+      BuildSite site, Supplier<@Nullable RestorePoint> seed, Supplier<List<Feeds.Feed>> feeds) {
     this.feeds = feeds;
     this.site = site;
     this.seed = seed;
@@ -61,11 +61,11 @@ public final class Withholder {
 
   /** Reads the stored list, once there is a finished seed. Blocks, and is safe to repeat. */
   public void load() {
-    Seed started = seed.get();
+    RestorePoint started = seed.get();
     if (known == null && started != null && started.finished()) {
       ErasureList list = new StoredErasures(site, new Job()).at(0);
       Set<KeyHash> keys =
-          list.annals().withheld().screens().stream()
+          list.erasureHistory().withheld().screens().stream()
               .flatMap(screen -> screen.keys().keySet().stream())
               .collect(Collectors.toUnmodifiableSet());
       Set<KeyHash> lifted =
@@ -87,15 +87,16 @@ public final class Withholder {
       return proposal;
     }
     return switch (save.claim()) {
-      case Claim.Offsets claim ->
+      case IdempotencyKey.Offsets claim ->
           once(save, read -> filter(save, read, claim.source(), claim.after() + 1));
-      case Claim.Numbered claim when !claim.isGenerated() ->
+      case IdempotencyKey.Numbered claim when !claim.isGenerated() ->
           once(save, read -> filter(save, read, Screen.ofWriter(claim.writer()), claim.seq()));
-      case Claim.Marked claim when mayRepeat(claim) && Write.count(save.parts()) > 0 ->
+      case IdempotencyKey.Marked claim when mayRepeat(claim) && Write.count(save.parts()) > 0 ->
           once(save, read -> filterUndated(save, read, claim.erased()));
-      case Claim.Numbered _ when save.erased() != Erased.SAVE && Write.count(save.parts()) > 0 ->
+      case IdempotencyKey.Numbered _
+          when save.erased() != Erased.SAVE && Write.count(save.parts()) > 0 ->
           once(save, read -> filterUndated(save, read, save.erased()));
-      case Claim.Resolve _ -> {
+      case IdempotencyKey.Resolve _ -> {
         save.parts().forEach(replays::check);
         yield save;
       }
@@ -103,14 +104,14 @@ public final class Withholder {
     };
   }
 
-  private static boolean mayRepeat(Claim.Marked claim) {
+  private static boolean mayRepeat(IdempotencyKey.Marked claim) {
     return claim.erased() != Erased.SAVE
         && (claim.name().startsWith(Bookmark.OF_FILE) || claim.name().startsWith(Bookmark.OF_RUN));
   }
 
   /** Judges a write once it is known what is withheld. */
   private @Nullable Proposal once(Proposal.Save save, Function<Known, Proposal> judge) {
-    Seed started = seed.get();
+    RestorePoint started = seed.get();
     if (started == null || !started.finished()) {
       // This origin may be behind a restore, or one may end before the write is saved.
       return new Proposal.Save(save.claim(), save.parts(), save.separate(), save.faults(), true);
@@ -173,7 +174,7 @@ public final class Withholder {
   }
 
   private Proposal filter(Proposal.Save save, Known read, String sender, long first) {
-    Withheld all = read.list().annals().withheld();
+    Withheld all = read.list().erasureHistory().withheld();
     Withheld withheld = all.reaches(sender, first) && hasCaughtUp(sender) ? all.withoutOpen() : all;
     if (!withheld.reaches(sender, first)) {
       return save;
@@ -207,8 +208,8 @@ public final class Withholder {
       }
       parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
     }
-    Claim claim =
-        save.claim() instanceof Claim.Offsets offsets
+    IdempotencyKey claim =
+        save.claim() instanceof IdempotencyKey.Offsets offsets
             ? screened(offsets, withheld, doubtful)
             : save.claim();
     return new Proposal.Save(claim, parts, save.separate(), save.faults());
@@ -229,8 +230,8 @@ public final class Withholder {
   }
 
   /** A hash cannot be looked for in a record that is set aside again, so none keeps its copy. */
-  private static Claim screened(
-      Claim.Offsets claim, Withheld withheld, NavigableSet<Long> doubtful) {
+  private static IdempotencyKey screened(
+      IdempotencyKey.Offsets claim, Withheld withheld, NavigableSet<Long> doubtful) {
     FeedNotes notes = claim.notes();
     List<Unusable> bare =
         notes.unusable().stream()
@@ -242,7 +243,7 @@ public final class Withholder {
     if (!doubtful.isEmpty()) {
       bare.add(undated(doubtful));
     }
-    return new Claim.Offsets(
+    return new IdempotencyKey.Offsets(
         claim.source(),
         claim.after(),
         claim.through(),

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /** Copies and damages members' folders. */
 final class Disks {
-  private static final int MOST_FILES = 4;
+  private static final int MAX_FILES = 4;
   private static final int SMALL_VOLUME_MIB = 512;
 
   private Disks() {}
@@ -52,7 +52,7 @@ final class Disks {
     // A folder is drawn first, or the many chunks would take every blow.
     List<List<Path>> folders = List.copyOf(byFolder.values());
     var damaged = new ArrayList<Path>();
-    for (int left = folders.isEmpty() ? 0 : random.nextInt(1, MOST_FILES + 1); left > 0; left--) {
+    for (int left = folders.isEmpty() ? 0 : random.nextInt(1, MAX_FILES + 1); left > 0; left--) {
       List<Path> files = folders.get(random.nextInt(folders.size()));
       Path path = files.get(random.nextInt(files.size()));
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {

@@ -5,8 +5,8 @@ import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.cluster.Network;
+import io.tidemark.rig.fleet.Member.Incarnation;
 import io.tidemark.rig.fleet.Member.Kind;
-import io.tidemark.rig.fleet.Member.Life;
 import io.tidemark.rig.fleet.Member.Place;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Stalled;
@@ -203,7 +203,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Keeps a trace of a life of one of the product's own processes. */
-  void observe(Place place, Life life) throws IOException {
+  void observe(Place place, Incarnation life) throws IOException {
     if (place.kind() == Kind.EMBEDDED) {
       return;
     }

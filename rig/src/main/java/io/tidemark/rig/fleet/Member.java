@@ -44,7 +44,7 @@ public final class Member {
   public record Place(Kind kind, String name, String zone, Host host, Path dir) {}
 
   /** One run of the process. */
-  record Life(Process process, AtomicBoolean ending) {
+  record Incarnation(Process process, AtomicBoolean ending) {
     boolean running() {
       return process.isAlive() && !ending.get();
     }
@@ -52,7 +52,7 @@ public final class Member {
 
   private final Place place;
   private final Cluster cluster;
-  private volatile @Nullable Life life;
+  private volatile @Nullable Incarnation life;
   private volatile boolean frozen;
   private volatile boolean recovering;
 
@@ -70,7 +70,7 @@ public final class Member {
   }
 
   public boolean alive() {
-    Life now = life;
+    Incarnation now = life;
     return now != null && now.process().isAlive();
   }
 
@@ -145,7 +145,7 @@ public final class Member {
 
   /** Excludes {@link #end}, so that an interrupted run cannot miss a process that is starting. */
   synchronized void start() throws IOException {
-    var started = new Life(cluster.launch(place, recovering), new AtomicBoolean());
+    var started = new Incarnation(cluster.launch(place, recovering), new AtomicBoolean());
     life = started;
     started
         .process()
@@ -160,7 +160,7 @@ public final class Member {
 
   /** As {@link #end}, without the wait. */
   synchronized void signal(Consumer<Process> how) {
-    Life now = life;
+    Incarnation now = life;
     if (now != null) {
       now.ending().set(true);
       how.accept(now.process());
@@ -168,7 +168,7 @@ public final class Member {
   }
 
   synchronized void end(Consumer<Process> how) {
-    Life now = life;
+    Incarnation now = life;
     if (now == null) {
       return;
     }

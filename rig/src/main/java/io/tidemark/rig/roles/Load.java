@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * freshness.
  */
 final class Load {
-  private static final int MOST_PER_WRITE = 1000;
+  private static final int MAX_PER_WRITE = 1000;
   private static final long PAUSE_NANOS = 1_000_000;
 
   private final Outlet outlet;
@@ -59,12 +59,12 @@ final class Load {
     double due = (double) Event.now();
     while (!stopping) {
       double gap = 1e6 / perSecond;
-      int count = (int) Math.min(MOST_PER_WRITE, Math.floor((Event.now() - due) / gap) + 1);
+      int count = (int) Math.min(MAX_PER_WRITE, Math.floor((Event.now() - due) / gap) + 1);
       if (count > 0) {
         send(ledger.take(count), count, (long) due, (long) (due + (count - 1) * gap));
         due += count * gap;
       }
-      if (count < MOST_PER_WRITE) {
+      if (count < MAX_PER_WRITE) {
         LockSupport.parkNanos(PAUSE_NANOS);
       }
     }

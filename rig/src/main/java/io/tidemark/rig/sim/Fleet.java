@@ -74,7 +74,7 @@ final class Fleet {
 
   private void watchOrigins() {
     for (OriginHost origin : origins) {
-      OriginHost.Life life = origin.life();
+      OriginHost.Incarnation life = origin.life();
       if (life != null) {
         era().watch(origin, life.origin());
       }
@@ -135,7 +135,7 @@ final class Fleet {
 
   /** Rolls back with no target, unless that is refused. */
   void rollBack(boolean oneWave) {
-    OriginHost.Life life = servingOrigin().map(OriginHost::life).orElse(null);
+    OriginHost.Incarnation life = servingOrigin().map(OriginHost::life).orElse(null);
     if (life == null) {
       return;
     }

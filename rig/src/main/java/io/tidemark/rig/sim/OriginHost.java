@@ -33,9 +33,9 @@ final class OriginHost extends Member {
   private static final long RESERVE_BYTES = 1 << 20;
 
   /** One process. Its {@code env} is for what would come over HTTP. */
-  record Life(Origin origin, Env env) {}
+  record Incarnation(Origin origin, Env env) {}
 
-  private @Nullable Life life;
+  private @Nullable Incarnation life;
   private @Nullable OutlivingLoop tablesLoop;
   private @Nullable Throwable failure;
 
@@ -66,7 +66,7 @@ final class OriginHost extends Member {
       exitAndRestart();
       return;
     }
-    var born = new Life(origin, env);
+    var born = new Incarnation(origin, env);
     life = born;
     origin.failed().whenComplete((_, cause) -> failure = cause);
     origin.start(
@@ -114,7 +114,7 @@ final class OriginHost extends Member {
   }
 
   /** Null while it is down. */
-  @Nullable Life life() {
+  @Nullable Incarnation life() {
     if (failure != null) {
       throw new AssertionError("GOES_ON: %s would exit: %s".formatted(host, failure), failure);
     }
@@ -128,7 +128,7 @@ final class OriginHost extends Member {
 
   /** Hands it a request, which waits while it is frozen and is lost if it dies first. */
   void ask(Consumer<Origin> request) {
-    Life now = life();
+    Incarnation now = life();
     if (now != null) {
       now.env.loop().execute(() -> request.accept(now.origin));
     }

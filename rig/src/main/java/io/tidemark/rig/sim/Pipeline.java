@@ -12,7 +12,7 @@ import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.rig.sim.OriginHost.Life;
+import io.tidemark.rig.sim.OriginHost.Incarnation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -37,7 +37,7 @@ final class Pipeline {
 
   private record Draft(long position, Map<String, Map<String, String>> rows) {}
 
-  private record Job(OriginHost host, Life life, CompletableFuture<?> done) {}
+  private record Job(OriginHost host, Incarnation life, CompletableFuture<?> done) {}
 
   private final Truth truth;
   private final Map<String, Draft> drafts = new HashMap<>();
@@ -57,18 +57,18 @@ final class Pipeline {
   }
 
   void publish(OriginHost host, boolean oneWave, Rows rows) {
-    Life life = Objects.requireNonNull(host.life());
+    Incarnation life = Objects.requireNonNull(host.life());
     var terms = new Terms("build-" + ++publishes, 0, false, oneWave);
     Versions versions = life.origin().versions();
     var done = versions.sync().thenCompose(_ -> run(life, versions.history().next(), terms, rows));
     job = new Job(host, life, done);
   }
 
-  CompletableFuture<Published> rollBack(Life life, long number, Terms terms) {
+  CompletableFuture<Published> rollBack(Incarnation life, long number, Terms terms) {
     return run(life, number, terms, position -> truth.rows(terms.rollbackOf(), position));
   }
 
-  private CompletableFuture<Published> run(Life life, long number, Terms terms, Rows rows) {
+  private CompletableFuture<Published> run(Incarnation life, long number, Terms terms, Rows rows) {
     Origin origin = life.origin();
     Versions versions = origin.versions();
     return versions

@@ -2,7 +2,7 @@ package io.tidemark.rig.sim;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
@@ -51,7 +51,7 @@ final class SimWriter {
     resendAt = fleet.sim().nanos() + RESEND_NANOS;
     long number = seq;
     long expected = after;
-    var claim = new Claim.Numbered("writer", number, number);
+    var claim = new IdempotencyKey.Numbered("writer", number, number);
     var save = new Proposal.Save(claim, List.of(Write.of(changes)), false, List.of());
     fleet
         .anyOrigin()

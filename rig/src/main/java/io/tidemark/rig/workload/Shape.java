@@ -35,7 +35,7 @@ public enum Shape {
   private static final List<String> TOPICS =
       List.of("auto", "travel", "finance", "retail", "sports", "health", "home", "tech");
   private static final int EVENT_NAMES = 1_000_000;
-  private static final int MOST_TAGS = 20_000;
+  private static final int MAX_TAGS = 20_000;
 
   private static final List<String> SEGMENT_NAMES = list(16_000, Shape::segmentName);
   private static final List<String> WORDS = list(200, random -> text(LOWER_CASE, 3, 10, random));
@@ -59,7 +59,7 @@ public enum Shape {
 
   /** How many names a row draws: log-normal, as a few users have very many. */
   int width(RandomGenerator random) {
-    return 1 + (int) Math.min(MOST_TAGS, Math.exp(random.nextGaussian(widthMu, widthSigma)));
+    return 1 + (int) Math.min(MAX_TAGS, Math.exp(random.nextGaussian(widthMu, widthSigma)));
   }
 
   String name(RandomGenerator random) {

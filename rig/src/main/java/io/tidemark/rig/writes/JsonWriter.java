@@ -2,7 +2,7 @@ package io.tidemark.rig.writes;
 
 import io.tidemark.client.Saved;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.Json;
@@ -17,12 +17,12 @@ import java.util.concurrent.CompletableFuture;
 final class JsonWriter {
   private static final Duration LIMIT = Duration.ofSeconds(30);
 
-  private final Courier courier;
+  private final WriteSender writeSender;
   private final String name = "bench-" + UUID.randomUUID();
   private long seq;
 
-  JsonWriter(Courier courier) {
-    this.courier = courier;
+  JsonWriter(WriteSender writeSender) {
+    this.writeSender = writeSender;
   }
 
   CompletableFuture<Saved> write(List<Change> changes) {
@@ -36,7 +36,7 @@ final class JsonWriter {
     Call call = Call.post("/v1/changes").json(body.toByteArray());
     var answer =
         Json.mapper()
-            .readTree(courier.deliver(call, System.nanoTime() + LIMIT.toNanos(), () -> {}));
+            .readTree(writeSender.deliver(call, System.nanoTime() + LIMIT.toNanos(), () -> {}));
     return CompletableFuture.completedFuture(
         new Saved(answer.path("first").asLong(), answer.path("last").asLong()));
   }

@@ -4,7 +4,7 @@ import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.Saved;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.write.Courier;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.rig.roles.Target;
 import io.tidemark.rig.workload.Changes;
@@ -59,12 +59,12 @@ public final class WritesCommand implements Callable<Integer> {
       long start = System.nanoTime();
       long end = start + warmUp.plus(duration).toNanos();
       var receipts = new Receipts(head, start + warmUp.toNanos(), end);
-      var courier = new Courier(origins);
+      var writeSender = new WriteSender(origins);
       var last = new ArrayList<CompletableFuture<?>>();
       for (int thread = 0; thread < threads; thread++) {
         var pace = new Pace(thread, head, start, end);
         Function<List<Change>, CompletableFuture<Saved>> write =
-            http ? new JsonWriter(courier)::write : writer::write;
+            http ? new JsonWriter(writeSender)::write : writer::write;
         last.add(
             CompletableFuture.runAsync(
                 () -> drive(workload, write, pace, receipts), task -> new Thread(task).start()));

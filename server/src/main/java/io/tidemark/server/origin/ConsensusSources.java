@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The ledger's sources, for publishing. */
-record ConsensusSources(Origin origin, boolean awaitsSeed) implements SourceLedger {
+record ConsensusSources(Origin origin, boolean awaitsRestore) implements SourceLedger {
   @Override
   public Cursors cursors() {
     return origin.consensus().cursors(1);

@@ -25,7 +25,7 @@ import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.upgrade.RatisImport;
-import io.tidemark.origin.writes.Understudy;
+import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.HeapTarget;
 import io.tidemark.publish.erasure.Withholder;
@@ -36,7 +36,7 @@ import io.tidemark.server.routes.ExportRoutes;
 import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PublishRoutes;
-import io.tidemark.server.routes.SeedRoutes;
+import io.tidemark.server.routes.RestoreRoutes;
 import io.tidemark.server.routes.StatusRoutes;
 import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;
@@ -149,7 +149,7 @@ public final class OriginNode implements RunningNode {
     var publishes = new PublishRoutes(publisher.site());
     opened.push(publishes::cancelAll);
     var rollbacks = new Rollbacks(state, publisher.on(threads));
-    var seeds = new SeedRoutes(consensus, publisher.site(), options.awaitRestore());
+    var seeds = new RestoreRoutes(consensus, publisher.site(), options.awaitRestore());
     var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
     var observer =
         new StatusAssembler(
@@ -205,11 +205,11 @@ public final class OriginNode implements RunningNode {
 
   private void startChores(FreshnessHistory timeline) {
     Chores chores = origin.chores();
-    var understudy = new Understudy(loops.consensus().checks(), origin.tables());
+    var warmUp = new WarmUp(loops.consensus().checks(), origin.tables());
     chores.every(
         SELDOM,
         "rehearse leading",
-        new Rehearsal(origin.feed(), understudy, () -> origin.member().whyNotReady() == null));
+        new Rehearsal(origin.feed(), warmUp, () -> origin.member().whyNotReady() == null));
     chores.every(SELDOM, "size the heap", () -> HeapTarget.watchLog(origin.feed().bytes()));
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
   }

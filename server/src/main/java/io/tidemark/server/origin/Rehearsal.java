@@ -5,7 +5,7 @@ import io.tidemark.consensus.raft.MockElection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.origin.member.Chores;
-import io.tidemark.origin.writes.Understudy;
+import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.server.routes.WriteIntake;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.stream.OriginFeed;
@@ -28,14 +28,14 @@ final class Rehearsal implements Chores.Chore {
   private static final int BATCH_BYTES = 256 << 10;
 
   private final OriginFeed feed;
-  private final Understudy understudy;
+  private final WarmUp warmUp;
   private final BooleanSupplier ready;
   private long after = -1;
   private int writes;
 
-  Rehearsal(OriginFeed feed, Understudy understudy, BooleanSupplier ready) {
+  Rehearsal(OriginFeed feed, WarmUp warmUp, BooleanSupplier ready) {
     this.feed = feed;
-    this.understudy = understudy;
+    this.warmUp = warmUp;
     this.ready = ready;
   }
 
@@ -59,7 +59,7 @@ final class Rehearsal implements Chores.Chore {
         List<List<Change>> parts =
             batch.changes().stream().limit(CHANGES_A_WRITE).map(List::of).toList();
         byte[] body = new Submission("rehearsal", writes, parts).toBytes();
-        WriteRoutes.submission(body, _ -> {}, new WriteIntake(understudy::rehearse)).get();
+        WriteRoutes.submission(body, _ -> {}, new WriteIntake(warmUp::rehearse)).get();
       }
     }
   }

@@ -19,7 +19,7 @@ import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Tickets;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.FleetWatch;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,7 +35,7 @@ public record AdminRoutes(
     CommandSender proposer,
     Rollbacks rollbacks,
     FleetWatch watch,
-    Supplier<@Nullable Seed> seed) {
+    Supplier<@Nullable RestorePoint> seed) {
 
   private static final long ANSWER_SECONDS = 2;
 

@@ -7,9 +7,9 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import io.tidemark.formats.FormatException;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.FieldCounts;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ final class CopyBody {
     for (Copy.Reach reach : copy.sources()) {
       require(named.add(WriteBody.checkedName("source", reach.source())), "names a source twice");
       require(reach.offset() >= -1, "has an offset below -1");
-      require(reach.mark().length() <= 2 * Claim.NAME_BYTES, "has too long a mark");
+      require(reach.mark().length() <= 2 * IdempotencyKey.NAME_BYTES, "has too long a mark");
       if (!reach.identity().isEmpty()) {
         WriteBody.checkedName("source's identity", reach.identity());
       }
@@ -61,10 +61,10 @@ final class CopyBody {
     String mark = copy.mark().isEmpty() ? "" : WriteBody.checkedName("copy's mark", copy.mark());
     var notes = new FeedNotes(null, mark, false, FieldCounts.NONE, List.of());
     var own =
-        new Claim.Offsets(
+        new IdempotencyKey.Offsets(
             Copy.SOURCE, copy.after(), copy.through(), 0, copy.log().toString(), notes);
     return new Proposal.Save(
-        new Claim.Copied(
+        new IdempotencyKey.Copied(
             own,
             copy.sources(),
             copy.bookmarks(),

@@ -8,7 +8,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
@@ -29,17 +29,17 @@ public final class ErasureRoutes {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final BuildSite site;
-  private final Supplier<@Nullable Seed> seed;
+  private final Supplier<@Nullable RestorePoint> seed;
   private final Semaphore room = new Semaphore(AT_ONCE);
 
-  public ErasureRoutes(BuildSite site, Supplier<@Nullable Seed> seed) {
+  public ErasureRoutes(BuildSite site, Supplier<@Nullable RestorePoint> seed) {
     this.site = site;
     this.seed = seed;
   }
 
   public void register(HttpServer http) {
     http.get("/v1/erasures", Permission.PUBLISH, this::list);
-    http.post("/v1/seed/erasures", Permission.ADMIN, this::sow);
+    http.post("/v1/seed/erasures", Permission.ADMIN, this::startRestore);
   }
 
   private Response list(Request request) {
@@ -72,10 +72,10 @@ public final class ErasureRoutes {
     }
   }
 
-  private Response sow(Request request) {
+  private Response startRestore(Request request) {
     String id = request.requiredQuery("id");
     ControlAnswers.await(site.versions().sync());
-    Seed started = seed.get();
+    RestorePoint started = seed.get();
     if (started == null || !started.id().equals(id)) {
       throw new ApiException(404, "no_such_seed", "no seed with that id was started here");
     } else if (!started.finished()) {

@@ -94,7 +94,7 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
 
   private void drop(List<String> names) {
     names.stream()
-        .gather(Gatherers.windowFixed(Roster.MOST_PER_ENTRY))
+        .gather(Gatherers.windowFixed(Roster.MAX_PER_ENTRY))
         .forEach(some ->
             ControlAnswers.await(proposer.propose(new Command.Enrol(List.of(), some, List.of()))));
   }

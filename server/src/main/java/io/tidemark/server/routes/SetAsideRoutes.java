@@ -15,7 +15,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.RefusedException;
-import io.tidemark.origin.ledger.Claim;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.SetAside;
@@ -129,7 +129,8 @@ final class SetAsideRoutes {
   }
 
   private static Proposal.Save resolve(Source source, List<Long> ids, List<Write> parts) {
-    return new Proposal.Save(new Claim.Resolve(source.name(), ids), parts, false, List.of());
+    return new Proposal.Save(
+        new IdempotencyKey.Resolve(source.name(), ids), parts, false, List.of());
   }
 
   private static Set<Long> ids(JsonParser in) {

@@ -17,8 +17,8 @@ import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.node.http.ApiException;
-import io.tidemark.origin.ledger.Claim;
 import io.tidemark.origin.ledger.FeedNotes;
+import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +79,7 @@ final class WriteBody {
     write.changes().forEach(change -> count(size, change));
     Limits.check("a bookmark's note", write.note().getBytes(UTF_8).length, Bookmark.NOTE_BYTES);
     var claim =
-        new Claim.Marked(
+        new IdempotencyKey.Marked(
             checkedName("bookmark", write.name()),
             write.seq(),
             write.note(),
@@ -100,7 +100,8 @@ final class WriteBody {
     if (seq < 1) {
       throw new FormatException("seq counts from 1");
     }
-    var claim = new Claim.Numbered(checkedName("writer", writer), seq, Write.fingerprint(parts));
+    var claim =
+        new IdempotencyKey.Numbered(checkedName("writer", writer), seq, Write.fingerprint(parts));
     return new Proposal.Save(claim, parts, separate, List.of(), false, erased);
   }
 
@@ -108,7 +109,7 @@ final class WriteBody {
     if (name.isEmpty() || !UTF_8.newEncoder().canEncode(name)) {
       throw new FormatException(field + " must be text, and not empty");
     }
-    Limits.check("the name of a " + field, name.getBytes(UTF_8).length, Claim.NAME_BYTES);
+    Limits.check("the name of a " + field, name.getBytes(UTF_8).length, IdempotencyKey.NAME_BYTES);
     return name;
   }
 
@@ -195,7 +196,7 @@ final class WriteBody {
     }
     String identity = names.get("identity");
     var claim =
-        new Claim.Offsets(
+        new IdempotencyKey.Offsets(
             source,
             after,
             through,

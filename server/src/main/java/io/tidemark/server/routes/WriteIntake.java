@@ -20,9 +20,9 @@ import java.util.function.Supplier;
  */
 public final class WriteIntake {
   /** No change is shorter in JSON than a delete of the empty key. */
-  private static final int LEAST_JSON_BYTES = "{'op':'delete','key':''}".length();
+  private static final int MIN_JSON_BYTES = "{'op':'delete','key':''}".length();
 
-  private static final int LEAST_BINARY_BYTES = 3;
+  private static final int MIN_BINARY_BYTES = 3;
 
   /** What the objects of a parsed change or part take, besides its bytes. */
   private static final long ITEM_BYTES = 160;
@@ -33,7 +33,7 @@ public final class WriteIntake {
   private static final int REST_FACTOR = 8;
 
   /** What callers are told to wait. */
-  private static final long MOST_REST_NANOS = 1_000_000_000;
+  private static final long MAX_REST_NANOS = 1_000_000_000;
 
   private final Function<Proposal.Save, CompletableFuture<Outcome>> saver;
   private final LongSupplier clock;
@@ -99,7 +99,7 @@ public final class WriteIntake {
       Proposal.Save save = parse.get();
       long bytes = parsedBytes(save);
       CompletableFuture<Outcome> outcome = saver.apply(save);
-      long restNanos = Math.min(REST_FACTOR * (clock.getAsLong() - began), MOST_REST_NANOS);
+      long restNanos = Math.min(REST_FACTOR * (clock.getAsLong() - began), MAX_REST_NANOS);
       large.addUnderWay(bytes);
       return outcome.whenComplete((ended, _) -> {
         if (Router.BUSY.equals(ended) || Router.UNKNOWN.equals(ended)) {
@@ -120,8 +120,8 @@ public final class WriteIntake {
   static long mostBytes(byte[] body, boolean json) {
     long items =
         json
-            ? Math.min(body.length / LEAST_JSON_BYTES, Limits.WRITE_CHANGES)
-            : Math.min(body.length / LEAST_BINARY_BYTES, WriteSize.MOST_ITEMS);
+            ? Math.min(body.length / MIN_JSON_BYTES, Limits.WRITE_CHANGES)
+            : Math.min(body.length / MIN_BINARY_BYTES, WriteSize.MAX_ITEMS);
     // The changes' bytes are there twice while their fingerprint is taken.
     return 2L * Math.min(body.length, Limits.BATCH_BYTES) + items * ITEM_BYTES;
   }

@@ -24,7 +24,7 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.origin.ledger.Seed;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.Source;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -144,7 +144,7 @@ public final class WriteRoutes {
 
     @Override
     public LineMessage.Standing standing() {
-      Seed seed = Seed.ofRestore(member.seed());
+      RestorePoint seed = RestorePoint.ofRestore(member.seed());
       return new LineMessage.Standing(
           Objects.requireNonNull(member.logId()),
           member.term(),

@@ -1,7 +1,7 @@
 package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus.Expiry;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Validity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,9 +24,9 @@ final class Inventory {
     this.wallMillis = wallMillis;
   }
 
-  void add(String node, Outfit outfit) {
-    releases.merge(outfit.release(), 1, Integer::sum);
-    Validity certificate = outfit.certificate();
+  void add(String node, NodeInfo nodeInfo) {
+    releases.merge(nodeInfo.release(), 1, Integer::sum);
+    Validity certificate = nodeInfo.certificate();
     if (certificate == null) {
       return;
     }

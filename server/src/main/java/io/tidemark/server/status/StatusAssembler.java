@@ -141,14 +141,14 @@ public record StatusAssembler(
     for (Node origin : catalog.nodes(Role.ORIGIN)) {
       OriginStanding standing = standings.apply(origin.name());
       if (standing != null) {
-        inventory.add(origin.name(), standing.outfit());
+        inventory.add(origin.name(), standing.nodeInfo());
       }
     }
     for (List<Member> members : counted) {
       for (Member member : members) {
         Sighting sighting = survey.sightings().get(member.name());
         if (sighting != null) {
-          inventory.add(member.name(), sighting.report().outfit());
+          inventory.add(member.name(), sighting.report().nodeInfo());
         }
       }
     }
@@ -179,8 +179,8 @@ public record StatusAssembler(
         node.region(),
         node.zone(),
         node.http(),
-        standing.outfit().release(),
-        standing.outfit().certificateExpiry(),
+        standing.nodeInfo().release(),
+        standing.nodeInfo().certificateExpiry(),
         standing.ready() ? "ready" : "not_ready",
         standing.leader(),
         standing.head(),

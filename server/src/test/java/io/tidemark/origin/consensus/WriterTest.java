@@ -16,8 +16,8 @@ import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Carrier;
-import io.tidemark.client.write.Courier;
 import io.tidemark.client.write.Pipeline;
+import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Limits;
@@ -151,7 +151,7 @@ class WriterTest {
         var real = new Origins(cluster.urls(), null);
         var proxy = loadingFor(timeout.plusSeconds(2), real);
         var origins = new Origins(List.of(proxy.url()), null)) {
-      var pipeline = new Pipeline(Courier.loyal(origins, Duration.ofMinutes(1)), 1, timeout);
+      var pipeline = new Pipeline(WriteSender.loyal(origins, Duration.ofMinutes(1)), 1, timeout);
 
       var first = pipeline.submit(List.of(Change.increment("first", "n", 1)), 1);
       var blocked = pipeline.submit(List.of(Change.delete("blocked")), 1);
@@ -321,9 +321,11 @@ class WriterTest {
       var keys = IntStream.range(0, 500).mapToObj(i -> "k" + i).toList();
       var futures = keys.stream().map(key -> writer.write(Change.delete(key))).toList();
       restored
-          .submit(new Proposal.Sow("seed", old, Cursors.none(whole ? 2 : 1)), Duration.ofMinutes(1))
+          .submit(
+              new Proposal.StartRestore("seed", old, Cursors.none(whole ? 2 : 1)),
+              Duration.ofMinutes(1))
           .join();
-      restored.submit(new Proposal.FinishSeed("seed"), Duration.ofMinutes(1)).join();
+      restored.submit(new Proposal.FinishRestore("seed"), Duration.ofMinutes(1)).join();
 
       futures.forEach(CompletableFuture::join);
       cluster.awaitLog(keys);
@@ -369,13 +371,13 @@ class WriterTest {
   void aLossShowsWithoutTheOldId(boolean goesBack, boolean expires) throws Exception {
     try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
         var origins = new Origins(cluster.urls(), null)) {
-      var courier = new Courier(origins);
+      var writeSender = new WriteSender(origins);
       var mishap = new AtomicReference<@Nullable RuntimeException>();
       Carrier carrier =
           (call, deadline, onDoubt) -> {
             RuntimeException failure = mishap.getAndSet(null);
             return failure == null
-                ? courier.send(call, deadline, onDoubt)
+                ? writeSender.send(call, deadline, onDoubt)
                 : CompletableFuture.failedFuture(failure);
           };
       var pipeline = new Pipeline(carrier, 1 << 20, Duration.ofMinutes(1));
@@ -417,13 +419,13 @@ class WriterTest {
       boolean goesBack, boolean knowsId, String told) throws Exception {
     try (var cluster = TestCluster.started(root.resolve("cluster"), 1);
         var origins = new Origins(cluster.urls(), null)) {
-      var courier = new Courier(origins);
+      var writeSender = new WriteSender(origins);
       var mishaps = new ConcurrentLinkedQueue<RuntimeException>();
       Carrier carrier =
           (call, deadline, onDoubt) -> {
             RuntimeException failure = call.target().equals("/v1/changes") ? mishaps.poll() : null;
             return failure == null
-                ? courier.send(call, deadline, onDoubt)
+                ? writeSender.send(call, deadline, onDoubt)
                 : CompletableFuture.failedFuture(failure);
           };
       var pipeline = new Pipeline(carrier, 1 << 20, Duration.ofMinutes(1));

@@ -9,7 +9,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
@@ -51,7 +51,7 @@ public final class Story implements Clock {
     public long loadingAt = Health.NONE;
     public String upstream = "";
     public long stalenessMillis = 20;
-    public Outfit outfit = Outfit.own(null);
+    public NodeInfo nodeInfo = NodeInfo.own(null);
     public boolean silent;
     public List<Problem> problems = List.of();
     public boolean stuck;
@@ -158,7 +158,7 @@ public final class Story implements Clock {
         () -> head,
         name ->
             new OriginStanding(
-                Outfit.own(null),
+                NodeInfo.own(null),
                 name.equals("origin-1"),
                 true,
                 head,
@@ -301,7 +301,7 @@ public final class Story implements Clock {
         actor.place,
         actor.incarnation,
         millis,
-        actor.outfit,
+        actor.nodeInfo,
         health.with(actor.problems),
         actor.upstream,
         0,

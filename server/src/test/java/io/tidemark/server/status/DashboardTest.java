@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
 import io.tidemark.formats.Json;
@@ -136,7 +136,7 @@ class DashboardTest {
     for (int relay = 1; relay <= 50; relay++) {
       story.add("relay-" + relay, Role.RELAY);
     }
-    story.actors.get("sub-7").outfit = new Outfit("9.0.0", new Validity(0, 4_102_444_800L));
+    story.actors.get("sub-7").nodeInfo = new NodeInfo("9.0.0", new Validity(0, 4_102_444_800L));
     var timeline = new FreshnessHistory(story.observer());
     story.refresh();
     story.publish();

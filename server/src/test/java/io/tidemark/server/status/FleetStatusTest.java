@@ -9,7 +9,7 @@ import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
@@ -50,7 +50,7 @@ class FleetStatusTest {
         report.place(),
         incarnation,
         sequence,
-        report.outfit(),
+        report.nodeInfo(),
         report.health(),
         "",
         0,
@@ -170,15 +170,18 @@ class FleetStatusTest {
     story.refresh();
     long now = story.wallMillis() / 1000;
     long day = Duration.ofDays(1).toSeconds();
-    story.actors.get("sub-0").outfit = Outfit.own(new Validity(now - 350 * day, now + 15 * day));
-    story.actors.get("sub-1").outfit = new Outfit("9.0.0", new Validity(now - day, now + 2 * day));
+    story.actors.get("sub-0").nodeInfo =
+        NodeInfo.own(new Validity(now - 350 * day, now + 15 * day));
+    story.actors.get("sub-1").nodeInfo =
+        new NodeInfo("9.0.0", new Validity(now - day, now + 2 * day));
     story.run(Duration.ofSeconds(1));
     assertThat(status().verdict()).isEqualTo(Level.OK);
-    assertThat(status().releases()).isEqualTo(Map.of(Outfit.RELEASE, 3, "9.0.0", 1));
+    assertThat(status().releases()).isEqualTo(Map.of(NodeInfo.RELEASE, 3, "9.0.0", 1));
     assertThat(status().firstExpiry().node()).isEqualTo("sub-1");
 
-    story.actors.get("sub-2").outfit = Outfit.own(new Validity(now - 350 * day, now + 13 * day));
-    story.actors.get("sub-3").outfit = Outfit.own(new Validity(now - 6 * day, now + day));
+    story.actors.get("sub-2").nodeInfo =
+        NodeInfo.own(new Validity(now - 350 * day, now + 13 * day));
+    story.actors.get("sub-3").nodeInfo = NodeInfo.own(new Validity(now - 6 * day, now + day));
     story.run(Duration.ofSeconds(1));
     assertThat(status().verdict()).isEqualTo(Level.WARNING);
     assertThat(status().problems().getFirst().text())

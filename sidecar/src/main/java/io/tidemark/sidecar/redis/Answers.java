@@ -3,7 +3,7 @@ package io.tidemark.sidecar.redis;
 import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TagCursor;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
@@ -271,7 +271,7 @@ final class Answers {
         "# Server",
         "redis_version:" + REDIS_VERSION,
         "redis_mode:standalone",
-        "tidemark_release:" + Outfit.RELEASE,
+        "tidemark_release:" + NodeInfo.RELEASE,
         "",
         "# Replication",
         "role:" + ROLE,

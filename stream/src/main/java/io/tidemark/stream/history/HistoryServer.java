@@ -43,17 +43,17 @@ public final class HistoryServer {
   /** What one answer to each child may take together, while none gets less than the least. */
   private static final int ALL_ANSWERS_BYTES = 16 << 20;
 
-  private static final int LEAST_ANSWER_BYTES = 8 << 10;
+  private static final int MIN_ANSWER_BYTES = 8 << 10;
 
-  private static final long MOST_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Answers to about eight children are waiting their turn. */
   private static final long CROWDED_NANOS = Duration.ofMillis(50).toNanos();
 
-  private static final int MOST_READS_AT_ONCE = 16;
-  private static final int MOST_OPEN_PER_LINK = 256;
-  private static final long MOST_QUEUED_BYTES = 4 << 20;
-  private static final int MOST_REQUEST_BYTES = 128;
+  private static final int MAX_READS_AT_ONCE = 16;
+  private static final int MAX_OPEN_PER_LINK = 256;
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+  private static final int MAX_REQUEST_BYTES = 128;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
   private static final long NO_FLOW = -1;
   private static final HistoryResponse.Busy BUSY = new HistoryResponse.Busy(400);
@@ -155,7 +155,7 @@ public final class HistoryServer {
     if (!recent.isEmpty()) {
       return completedFuture(cut(recent, asked));
     }
-    if (readsAtOnce >= MOST_READS_AT_ONCE
+    if (readsAtOnce >= MAX_READS_AT_ONCE
         || (resumed && (rereading || rereads.waitNanos(env.clock().nanos()) > 0))) {
       return completedFuture(BUSY);
     }
@@ -178,7 +178,7 @@ public final class HistoryServer {
     int maxBytes =
         Math.clamp(
             ALL_ANSWERS_BYTES / (clients.size() + 1),
-            LEAST_ANSWER_BYTES,
+            MIN_ANSWER_BYTES,
             isSpent() ? SMALL_BYTES : ANSWER_BYTES);
     Batch first = batches.getFirst();
     int length = first.packed().length;
@@ -200,7 +200,7 @@ public final class HistoryServer {
   }
 
   private boolean isSpent() {
-    return backlogNanos() > MOST_WAIT_NANOS;
+    return backlogNanos() > MAX_WAIT_NANOS;
   }
 
   private long backlogNanos() {
@@ -233,11 +233,11 @@ public final class HistoryServer {
 
     @Override
     public void onFrame(byte[] frame) {
-      Decoder.require(frame.length <= MOST_REQUEST_BYTES, "oversized request");
+      Decoder.require(frame.length <= MAX_REQUEST_BYTES, "oversized request");
       HistoryRequest request = HistoryRequest.fromBytes(frame);
       Decoder.require(link.peerMayBe(request.role()), "its credentials are for another role");
       Decoder.require(
-          link.queuedBytes() < 2 * MOST_QUEUED_BYTES + (long) MOST_OPEN_PER_LINK * ANSWER_BYTES,
+          link.queuedBytes() < 2 * MAX_QUEUED_BYTES + (long) MAX_OPEN_PER_LINK * ANSWER_BYTES,
           "it does not read its answers");
       if (request.question() instanceof HistoryRequest.Stop) {
         flowId = flowId == request.id() ? NO_FLOW : flowId;
@@ -257,7 +257,7 @@ public final class HistoryServer {
         // Small slices too wait for the budget, as nothing else holds a flow back.
         env.loop()
             .schedule(
-                Duration.ofNanos(Math.min(backlogNanos(), MOST_WAIT_NANOS)),
+                Duration.ofNanos(Math.min(backlogNanos(), MAX_WAIT_NANOS)),
                 () -> {
                   if (next.id() == flowId) {
                     serve(next);
@@ -268,7 +268,7 @@ public final class HistoryServer {
 
     private void serve(HistoryRequest request) {
       active = true;
-      if (open >= MOST_OPEN_PER_LINK || link.queuedBytes() > MOST_QUEUED_BYTES) {
+      if (open >= MAX_OPEN_PER_LINK || link.queuedBytes() > MAX_QUEUED_BYTES) {
         link.send(new HistoryResponse(request.id(), BUSY).toBytes());
         return;
       }

@@ -39,14 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class Sealer {
   private static final int FORMAT = 1;
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final long MOST_STRETCH_BYTES = 256 << 20;
+  private static final long MAX_STRETCH_BYTES = 256 << 20;
 
   /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in slices. */
-  private static final int MOST_BATCH_BYTES = 4 << 20;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private static final int STRETCHES_KEPT = 32;
-  private static final int MOST_AT_ONCE = 2;
-  private static final int MOST_HALVINGS = 4;
+  private static final int MAX_AT_ONCE = 2;
+  private static final int MAX_HALVINGS = 4;
   private static final Duration DISK_DEADLINE = Duration.ofSeconds(5);
   private static final Duration RETRY_AFTER = Duration.ofSeconds(30);
 
@@ -83,7 +83,7 @@ public final class Sealer {
    * for those, so without one this gives only what is sealed already.
    */
   @Nullable CompletableFuture<ChunkId> sealPart(long after, long through, boolean crowded) {
-    List<Stretch> fitting = around(after, through, MOST_HALVINGS).toList();
+    List<Stretch> fitting = around(after, through, MAX_HALVINGS).toList();
     return fitting.stream()
         .filter(stretches::containsKey)
         .findFirst()
@@ -113,7 +113,7 @@ public final class Sealer {
     }
     CompletableFuture<ChunkId> known = stretches.get(stretch);
     if (known != null
-        || stretches.values().stream().filter(other -> !other.isDone()).count() >= MOST_AT_ONCE) {
+        || stretches.values().stream().filter(other -> !other.isDone()).count() >= MAX_AT_ONCE) {
       return known;
     }
     if (stretches.size() == STRETCHES_KEPT) {
@@ -200,12 +200,12 @@ public final class Sealer {
 
     long add(List<Batch> batches) throws IOException {
       totalBytes += Batches.weight(batches);
-      if (totalBytes > MOST_STRETCH_BYTES) {
+      if (totalBytes > MAX_STRETCH_BYTES) {
         throw new IOException("the stretch is too large to seal");
       }
       for (Batch batch : batches) {
         if (batch.after() >= from) {
-          if (Batches.weight(batch) > MOST_BATCH_BYTES) {
+          if (Batches.weight(batch) > MAX_BATCH_BYTES) {
             throw new IOException("a batch is too large to seal");
           }
           next.add(batch);

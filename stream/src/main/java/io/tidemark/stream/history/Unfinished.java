@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What has come of the last large batches, so that no failure or change of parent loses it. */
 final class Unfinished {
   /** The one that a reader waits for, and the one that is fetched ahead of it. */
-  private static final int MOST_KEPT = 2;
+  private static final int MAX_KEPT = 2;
 
   private static final Duration KEEP_UNUSED = Duration.ofMinutes(5);
 
@@ -36,7 +36,7 @@ final class Unfinished {
     Assembly known = find(assembly.after());
     oldestFirst.remove(known);
     oldestFirst.add(known != null && known.filled() > assembly.filled() ? known : assembly);
-    if (oldestFirst.size() > MOST_KEPT) {
+    if (oldestFirst.size() > MAX_KEPT) {
       oldestFirst.remove();
     }
     if (expiry != null) {

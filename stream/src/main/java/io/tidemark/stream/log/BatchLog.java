@@ -29,8 +29,8 @@ public final class BatchLog {
 
   private static final String INTERIM = "interim-";
   private static final long WRITE_AT_BYTES = 512 << 10;
-  private static final long MOST_WAITING_BYTES = 16 << 20;
-  private static final long MOST_WAITING_DURABLE_BYTES = 256 << 20;
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final long MAX_WAITING_DURABLE_BYTES = 256 << 20;
 
   /** Blocking work on the segments. */
   private interface Job<T> {
@@ -190,7 +190,7 @@ public final class BatchLog {
 
   /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
   public synchronized void add(List<Batch> batches) {
-    if (closed || waitingBytes > (durable ? MOST_WAITING_DURABLE_BYTES : MOST_WAITING_BYTES)) {
+    if (closed || waitingBytes > (durable ? MAX_WAITING_DURABLE_BYTES : MAX_WAITING_BYTES)) {
       return;
     }
     waiting.addAll(batches);

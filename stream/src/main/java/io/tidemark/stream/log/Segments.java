@@ -20,7 +20,7 @@ final class Segments {
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
 
   /** The live head grows one segment, and each gap that is being filled another. */
-  private static final int MOST_GROWING = 4;
+  private static final int MAX_GROWING = 4;
 
   private final Disk disk;
   private final String logName;
@@ -337,7 +337,7 @@ final class Segments {
       segment = null;
     }
     if (segment == null) {
-      if (growing.size() == MOST_GROWING) {
+      if (growing.size() == MAX_GROWING) {
         finish(growing.getFirst());
       }
       segment = Segment.create(disk, logName, after, Segment.hourOf(block.getFirst()));

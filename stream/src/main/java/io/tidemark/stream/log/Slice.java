@@ -15,7 +15,7 @@ import java.util.Arrays;
  */
 public record Slice(Batch piece, int offset, int length) {
   /** Packing adds a few bytes to what does not compress. */
-  private static final int MOST_LENGTH = Limits.BATCH_BYTES + (1 << 20);
+  private static final int MAX_LENGTH = Limits.BATCH_BYTES + (1 << 20);
 
   public static Slice of(Batch batch, int offset, int mostBytes) {
     byte[] packed = batch.packed();
@@ -39,8 +39,8 @@ public record Slice(Batch piece, int offset, int length) {
   }
 
   public static Slice decode(Decoder in) {
-    int offset = in.upTo(MOST_LENGTH);
-    int length = in.upTo(MOST_LENGTH);
+    int offset = in.upTo(MAX_LENGTH);
+    int length = in.upTo(MAX_LENGTH);
     var slice = new Slice(Batch.decode(in), offset, length);
     Decoder.require(slice.end() > offset && slice.end() <= length, "a slice out of range");
     return slice;

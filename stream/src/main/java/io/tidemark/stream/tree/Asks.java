@@ -20,10 +20,10 @@ final class Asks {
   private static final Duration SAVINGS = Duration.ofSeconds(2);
 
   /** A small frame costs the thread about as much as one of this size. */
-  private static final long LEAST_CHARGE_BYTES = 4 << 10;
+  private static final long MIN_CHARGE_BYTES = 4 << 10;
 
   /** A child that lacks more has a full link, and a second copy would only add to its load. */
-  private static final long MOST_ANSWER_BYTES = 256 << 10;
+  private static final long MAX_ANSWER_BYTES = 256 << 10;
 
   private final Env env;
   private final Window window;
@@ -76,11 +76,11 @@ final class Asks {
   /** Returns the bytes to charge. */
   private long answer(Child child) {
     long bytes = window.bytesAfter(child.cursor);
-    if (bytes > MOST_ANSWER_BYTES) {
+    if (bytes > MAX_ANSWER_BYTES) {
       frames.sendHead(child);
-      return LEAST_CHARGE_BYTES;
+      return MIN_CHARGE_BYTES;
     }
     frames.sendBatches(child);
-    return Math.max(bytes, LEAST_CHARGE_BYTES);
+    return Math.max(bytes, MIN_CHARGE_BYTES);
   }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A parent's connection to one child: its cursor in the window, and what it may say. */
 final class Child implements Link.Receiver {
-  private static final int MOST_SUBSCRIBER_BYTES = 16 << 10;
-  private static final int MOST_RELAY_BYTES = 16 << 20;
+  private static final int MAX_SUBSCRIBER_BYTES = 16 << 10;
+  private static final int MAX_RELAY_BYTES = 16 << 20;
 
   private final Clock clock;
   private final Link link;
@@ -88,7 +88,7 @@ final class Child implements Link.Receiver {
     heardNanos = clock.nanos();
     try {
       Decoder.require(
-          frame.length <= (isRelay() ? MOST_RELAY_BYTES : MOST_SUBSCRIBER_BYTES),
+          frame.length <= (isRelay() ? MAX_RELAY_BYTES : MAX_SUBSCRIBER_BYTES),
           "an oversized message");
       handle(Up.fromBytes(frame));
     } catch (MalformedException e) {

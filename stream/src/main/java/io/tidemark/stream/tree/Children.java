@@ -25,13 +25,13 @@ import java.util.function.Consumer;
  * it polls or asks.
  */
 public final class Children {
-  private static final int MOST_CONNECTIONS = 10_000;
+  private static final int MAX_CONNECTIONS = 10_000;
 
   /** For frames that are made for one child alone: in all queues together, and in each. */
   private static final long ROOM_BYTES = 48 << 20;
 
-  private static final long LEAST_ROOM_BYTES = 16 << 10;
-  private static final long MOST_ROOM_BYTES = 256 << 10;
+  private static final long MIN_ROOM_BYTES = 16 << 10;
+  private static final long MAX_ROOM_BYTES = 256 << 10;
 
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
@@ -118,8 +118,8 @@ public final class Children {
   /** Past this, a child gets nothing more until it has read what it has. */
   long roomBytes(boolean sharesFrames) {
     return sharesFrames
-        ? MOST_ROOM_BYTES
-        : Math.clamp(ROOM_BYTES / (following() + 1), LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+        ? MAX_ROOM_BYTES
+        : Math.clamp(ROOM_BYTES / (following() + 1), MIN_ROOM_BYTES, MAX_ROOM_BYTES);
   }
 
   void greet(Child child, Node node) {
@@ -192,7 +192,7 @@ public final class Children {
       return all.stream().filter(child -> child.node != null && !child.isRelay()).count()
           >= originSubscribers;
     }
-    return all.size() > MOST_CONNECTIONS;
+    return all.size() > MAX_CONNECTIONS;
   }
 
   private void serveRound(Collection<Child> children) {

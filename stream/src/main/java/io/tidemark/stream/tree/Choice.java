@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * poll. So a connection is kept while it may be of use, and past a few, dials are paced.
  */
 final class Choice {
-  static final int MOST_CONNECTIONS = 6;
+  static final int MAX_CONNECTIONS = 6;
 
   private static final long UNANSWERED_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -57,7 +57,7 @@ final class Choice {
     this.is = situation;
     this.habits = habits;
     this.primary = situation.primary();
-    this.hasRoom = is.connected().size() < MOST_CONNECTIONS;
+    this.hasRoom = is.connected().size() < MAX_CONNECTIONS;
     this.inNeed = count(parent -> parent.is(SOUND) && parent.tier() == 0) < 2;
     this.wanted = wanted();
   }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Parents implements Parent.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
-  private static final int MOST_ASKED = 2;
+  private static final int MAX_ASKED = 2;
   private static final Duration OVERTAKEN_WAIT = Duration.ofSeconds(5);
   private static final long SETTLE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SETTLED_GAP_NANOS = Duration.ofSeconds(2).toNanos();
@@ -254,7 +254,7 @@ final class Parents implements Parent.Owner {
     return roster.all().stream()
         .filter(parent -> !parent.isFollowed() && parent.isSound(now))
         .sorted(Comparator.comparingLong(Parent::head).reversed())
-        .limit(MOST_ASKED)
+        .limit(MAX_ASKED)
         .toList();
   }
 }

@@ -14,8 +14,8 @@ record Penalty(int count, long atNanos, long askedNanos, double luck) {
   static final Penalty NONE = new Penalty(0, Live.NEVER, 0, 1);
 
   private static final long FIRST_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int MOST_DOUBLINGS = 5;
-  private static final int MOST_DOUBLINGS_IN_NEED = 2;
+  private static final int MAX_DOUBLINGS = 5;
+  private static final int MAX_DOUBLINGS_IN_NEED = 2;
 
   Penalty doubled(Duration asked, double newLuck, long now) {
     return new Penalty(count + 1, now, asked.toNanos(), newLuck);
@@ -23,7 +23,7 @@ record Penalty(int count, long atNanos, long askedNanos, double luck) {
 
   /** A child that is in need of a standby waits about a second at most, and others about eight. */
   boolean isOver(long now, boolean inNeed) {
-    int doublings = Math.clamp(count - 1, 0, inNeed ? MOST_DOUBLINGS_IN_NEED : MOST_DOUBLINGS);
+    int doublings = Math.clamp(count - 1, 0, inNeed ? MAX_DOUBLINGS_IN_NEED : MAX_DOUBLINGS);
     return now - atNanos >= (long) (((FIRST_NANOS << doublings) + askedNanos) * luck);
   }
 }

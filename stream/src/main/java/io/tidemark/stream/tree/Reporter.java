@@ -2,7 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Clock;
 import io.tidemark.stream.Report;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends a node's own report to its primary, and with it the newest from each node below. */
 final class Reporter {
   private static final long EVERY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MOST_WAITING = 50_000;
-  private static final int MOST_PER_MESSAGE = 500;
-  private static final long MOST_QUEUED_BYTES = 2 << 20;
+  private static final int MAX_WAITING = 50_000;
+  private static final int MAX_PER_MESSAGE = 500;
+  private static final long MAX_QUEUED_BYTES = 2 << 20;
 
   private record Key(Role role, String name, long incarnation) {}
 
@@ -48,16 +48,17 @@ final class Reporter {
     for (Report report : reports) {
       var key = new Key(report.node().role(), report.node().name(), report.incarnation());
       Waiting earlier = waiting.get(key);
-      if (earlier == null ? waiting.size() < MOST_WAITING : report.supersedes(earlier.report())) {
+      if (earlier == null ? waiting.size() < MAX_WAITING : report.supersedes(earlier.report())) {
         waiting.put(key, new Waiting(report, now));
       }
     }
   }
 
   /** Adds the node's own report, if it is due or says something new. */
-  void report(Outfit outfit, Health health, String upstream, int children, boolean leaving) {
+  void report(NodeInfo nodeInfo, Health health, String upstream, int children, boolean leaving) {
     var report =
-        new Report(self, place, incarnation, sequence, outfit, health, upstream, children, leaving);
+        new Report(
+            self, place, incarnation, sequence, nodeInfo, health, upstream, children, leaving);
     long now = clock.nanos();
     if (last == null || now >= dueNanos || isNews(report, last)) {
       sequence++;
@@ -70,9 +71,9 @@ final class Reporter {
   void send(Parent primary) {
     long now = clock.nanos();
     Iterator<Waiting> rest = waiting.values().iterator();
-    while (rest.hasNext() && primary.queuedBytes() < MOST_QUEUED_BYTES) {
+    while (rest.hasNext() && primary.queuedBytes() < MAX_QUEUED_BYTES) {
       var reports = new ArrayList<Report>();
-      while (rest.hasNext() && reports.size() < MOST_PER_MESSAGE) {
+      while (rest.hasNext() && reports.size() < MAX_PER_MESSAGE) {
         Waiting next = rest.next();
         rest.remove();
         reports.add(next.report().aged((now - next.sinceNanos()) / 1_000_000));

@@ -4,7 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
@@ -210,7 +210,7 @@ public final class Uplink {
     Supplier<Health> source = health;
     if (source != null && (primary != null || leaving)) {
       reporter.report(
-          Outfit.own(env.network().certificate()),
+          NodeInfo.own(env.network().certificate()),
           source.get(),
           primary == null ? "" : primary.node.name(),
           children.getAsInt(),

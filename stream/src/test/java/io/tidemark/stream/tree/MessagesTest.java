@@ -8,7 +8,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
-import io.tidemark.core.Outfit;
+import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
@@ -46,7 +46,7 @@ class MessagesTest {
                             7,
                             1,
                             2,
-                            Outfit.own(new Validity(1, 2)),
+                            NodeInfo.own(new Validity(1, 2)),
                             health,
                             "relay-1",
                             0,

@@ -52,7 +52,7 @@ public final class Widths {
       Map<String, String> row = Objects.requireNonNull(workload.initialRow(key));
       byte[] tags = Tags.of(row).encoded();
       // Longer rows go into pages, and the shortest stay as they are.
-      if (tags.length > 100 && tags.length <= RowLayout.MOST_BYTES) {
+      if (tags.length > 100 && tags.length <= RowLayout.MAX_BYTES) {
         raw += workload.key(key).length() + tags.length - 2L * row.size();
         for (int i = 0; i < 2; i++) {
           starts[i][count] = packed[i].string(workload.key(key)).length();

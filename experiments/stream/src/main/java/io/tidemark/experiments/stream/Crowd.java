@@ -29,7 +29,7 @@ final class Crowd {
   static final Duration STAGGER = Duration.ofMillis(5);
 
   /** A process may hold only so many sockets. */
-  static final int MOST_CHILDREN = 2000;
+  static final int MAX_CHILDREN = 2000;
 
   private final Plan plan;
   private final Clock clock;

@@ -191,7 +191,7 @@ final class Plan {
 
   /** How many processes hold the children. */
   int crowds() {
-    return Math.ceilDiv(children, Crowd.MOST_CHILDREN);
+    return Math.ceilDiv(children, Crowd.MAX_CHILDREN);
   }
 
   Node origin() {

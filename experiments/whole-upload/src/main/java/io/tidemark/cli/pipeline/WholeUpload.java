@@ -5,6 +5,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
+import io.tidemark.transfer.upload.Attempt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

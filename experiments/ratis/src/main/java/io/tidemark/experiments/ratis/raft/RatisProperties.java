@@ -45,7 +45,7 @@ final class RatisProperties {
 
   private static void elections(RaftProperties properties) {
     // A follower gives pre-votes after this much silence, and an idle leader beats twice as often.
-    Rpc.setTimeoutMin(properties, millis(Suspicion.LEAST_PATIENCE - 2 * Suspicion.LOOK_EVERY));
+    Rpc.setTimeoutMin(properties, millis(Suspicion.MIN_PATIENCE - 2 * Suspicion.LOOK_EVERY));
     // LeaderWatch starts most elections. Ratis's own timer is drawn from a wide range, so that it
     // seldom fires in a short stall and a round of voting can outlast a slow disk.
     Rpc.setTimeoutMax(properties, millis(1000));

@@ -7,8 +7,8 @@ package io.tidemark.experiments.ratis.raft;
  */
 final class Suspicion {
   static final long LOOK_EVERY = 10;
-  static final long LEAST_PATIENCE = 100;
-  private static final long MOST_PATIENCE = 1000;
+  static final long MIN_PATIENCE = 100;
+  private static final long MAX_PATIENCE = 1000;
 
   /** A process that has just started is slow, and its peers may have started with it. */
   private static final long FIRST_PATIENCE = 400;
@@ -28,7 +28,7 @@ final class Suspicion {
     if (sinceHeard < silence) {
       patience = Math.max(patience, MARGIN * silence);
     }
-    patience = Math.clamp(patience * DECAY, LEAST_PATIENCE, MOST_PATIENCE);
+    patience = Math.clamp(patience * DECAY, MIN_PATIENCE, MAX_PATIENCE);
     // Time in which this process did not run says nothing about the leader.
     silence = Math.min(sinceHeard, silence + 2 * LOOK_EVERY);
     return silence - (long) patience;

@@ -10,7 +10,7 @@ class SuspicionTest {
   @Test
   void aPunctualLeaderIsMissedAfterTheLeastPatience() {
     hearFor(20_000);
-    assertThat(silenceUntilOverdue()).isEqualTo(Suspicion.LEAST_PATIENCE);
+    assertThat(silenceUntilOverdue()).isEqualTo(Suspicion.MIN_PATIENCE);
   }
 
   @Test
@@ -31,7 +31,7 @@ class SuspicionTest {
       before = now;
     }
     hearFor(20_000);
-    assertThat(silenceUntilOverdue()).isEqualTo(Suspicion.LEAST_PATIENCE);
+    assertThat(silenceUntilOverdue()).isEqualTo(Suspicion.MIN_PATIENCE);
   }
 
   private void hearFor(long millis) {

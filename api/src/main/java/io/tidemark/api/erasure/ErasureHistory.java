@@ -1,0 +1,93 @@
+package io.tidemark.api.erasure;
+
+import io.tidemark.core.BatchId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a list knows of when its keys were erased, by which a restore tells which erasures a backup
+ * holds already.
+ *
+ * @param since the occasions are all those after this position. Release 0.2.0 noted none
+ * @param occasions in order
+ * @param watches in order
+ * @param seeded in a standby's backup, stands for the erasures that came with its seed
+ * @param offsets in a backup, where each source and named writer stood at the list's position or
+ *     later. That position has the empty name. Release 0.2.0 noted none
+ */
+public record ErasureHistory(
+    long since,
+    List<ErasureEvent> events,
+    List<Watch> watches,
+    @Nullable ErasureEvent seeded,
+    Map<String, Long> offsets,
+    Withheld withheld) {
+  private static final Comparator<ErasureEvent> ORDER =
+      Comparator.comparingLong(ErasureEvent::through);
+
+  public ErasureHistory {
+    events = List.copyOf(events);
+    watches = List.copyOf(watches);
+    offsets = Map.copyOf(offsets);
+  }
+
+  /** Of a list that knows nothing up to a position. */
+  public static ErasureHistory from(long since, Withheld withheld) {
+    return new ErasureHistory(since, List.of(), List.of(), null, Map.of(), withheld);
+  }
+
+  /** The write that holds a position; null if none is noted. */
+  public @Nullable ErasureEvent at(long position) {
+    var probe = new ErasureEvent(0, position, 0, new BatchId(0, 0), 0);
+    int found = Collections.binarySearch(events, probe, ORDER);
+    int place = found < 0 ? ~found : found;
+    return place < events.size() && events.get(place).after() < position ? events.get(place) : null;
+  }
+
+  /** The watch on an erasure; null if there was none. */
+  public @Nullable Watch watchOn(ErasureList.Entry erasure) {
+    long position = erasure.position();
+    // Position 1 also stands for an erasure that a restore has carried out, which no watch saw.
+    if (position == 1
+        && withheld.screens().stream().anyMatch(one -> one.keys().containsKey(erasure.hash()))) {
+      return null;
+    }
+    var probe = new Watch(0, position, 0, new Screen(Map.of(), Map.of()));
+    int found = Collections.binarySearch(watches, probe, Comparator.comparingLong(Watch::through));
+    int place = found < 0 ? ~found : found;
+    return place < watches.size() && watches.get(place).after() < position
+        ? watches.get(place)
+        : null;
+  }
+
+  public ErasureHistory withWatches(List<Watch> all) {
+    return new ErasureHistory(since, events, all, seeded, offsets, withheld);
+  }
+
+  public ErasureHistory plus(List<ErasureEvent> later) {
+    List<ErasureEvent> all = Stream.concat(events.stream(), later.stream()).toList();
+    return new ErasureHistory(since, all, watches, seeded, offsets, withheld);
+  }
+
+  void encode(Encoder out) {
+    out.varint(since).list(events, ErasureEvent::encode).list(watches, Watch::encode);
+    Screen.encode(offsets, out.optional(seeded, ErasureEvent::encode));
+    withheld.encode(out);
+  }
+
+  static ErasureHistory decode(Decoder in) {
+    return new ErasureHistory(
+        in.varint(),
+        in.list(ErasureEvent::decode),
+        in.list(Watch::decode),
+        in.optional(ErasureEvent::decode),
+        Screen.offsets(in),
+        Withheld.decode(in));
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.api.publish;
+
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * The rows that an origin has already, as far as it has told the command. An upload sends such a
+ * row's print in its place. One thread may add, and any may look.
+ *
+ * <p>A print is half of a row's hash. The origin checks the sum of the whole hashes, so two rows
+ * with one print fail the attempt and never reach a table.
+ */
+public final class Fingerprints {
+  /** Published ids are kept with the sum of these hashes, so it is part of a stored format. */
+  private static final Hasher128 HASHER = Hashing.xxh3_128();
+
+  /** For each partition, a table with a third of its places empty, which is 0. */
+  private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
+
+  private int partitions;
+
+  /** The hash of a row as it is uploaded. */
+  public static Digest hash(byte[] row, int offset, int length) {
+    var hash = HASHER.hashBytesTo128Bits(row, offset, length);
+    return new Digest(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  public static long of(Digest hash) {
+    return hash.low();
+  }
+
+  /** Encodes the prints of some neighbouring partitions. */
+  public static byte[] encode(List<long[]> partitions) {
+    var out = new Encoder();
+    for (long[] prints : partitions) {
+      out.varint(prints.length).reserve(prints.length * Long.BYTES);
+      Arrays.stream(prints).forEach(out::i64);
+    }
+    return out.toBytes();
+  }
+
+  /** Takes the next partitions, as {@link #encode} wrote them. */
+  public void add(byte[] encoded) {
+    for (var in = new Decoder(encoded); in.hasMore(); ) {
+      Decoder.require(partitions < Partitions.COUNT, "too many partitions");
+      int count = in.count();
+      var table = new long[count + count / 2 + 1];
+      for (int i = 0; i < count; i++) {
+        long print = in.i64();
+        table[place(table, print)] = print;
+      }
+      tables.set(partitions++, table);
+    }
+  }
+
+  /** How many partitions have been added. For the thread that adds. */
+  public int partitions() {
+    return partitions;
+  }
+
+  boolean contains(int partition, long print) {
+    long[] table = tables.get(partition);
+    return table != null && table[place(table, print)] != 0;
+  }
+
+  /** Where the print is, or would go. */
+  private static int place(long[] table, long print) {
+    int at = (int) Math.unsignedMultiplyHigh(print, table.length);
+    while (table[at] != 0 && table[at] != print) {
+      at = at + 1 == table.length ? 0 : at + 1;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.client;
+
+import static io.tidemark.core.Health.NONE;
+
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Disk;
+import io.tidemark.net.Address;
+import io.tidemark.net.Fuse;
+import io.tidemark.net.Transport;
+import io.tidemark.replica.ExactState;
+import io.tidemark.replica.Observer;
+import io.tidemark.replica.Predecessor;
+import io.tidemark.replica.Replica;
+import io.tidemark.replica.Subscription;
+import io.tidemark.store.Table;
+import io.tidemark.stream.Directory;
+import java.io.IOException;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Subscription} on real sockets and a real disk, from its start to its first failure. That
+ * leaves the disk as a killed process would, and the table at its last whole state.
+ */
+final class Incarnation {
+  private static final Health WITHOUT_TABLE =
+      new Health(
+          Health.State.LOADING, null, NONE, NONE, NONE, NONE, false, NONE, NONE, "closed", NONE);
+
+  final Fuse fuse;
+  final Transport transport;
+  final Subscription subscription;
+  final Replica replica;
+  final Table table;
+  private final Node self;
+  private final @Nullable Status before;
+  private volatile boolean hidden;
+  private boolean withdrawn;
+  private boolean freed;
+
+  /**
+   * @param before whose counts it goes on from
+   */
+  Incarnation(
+      FleetSubscriber.Options options,
+      Directory directory,
+      Disk disk,
+      Fuse fuse,
+      Observer observer,
+      @Nullable Status before,
+      @Nullable Predecessor former)
+      throws IOException {
+    this.fuse = fuse;
+    this.before = before;
+    transport = new Transport(options.listen(), options.credentials(), fuse);
+    try {
+      self =
+          new Node(
+              options.name(),
+              Role.SUBSCRIBER,
+              options.region(),
+              options.zone(),
+              Address.parse(transport.address()).advertised(options.advertise()).toString(),
+              options.statusUrl());
+      subscription =
+          new Subscription(
+              transport.streamEnv(),
+              transport.bulkEnv(),
+              disk,
+              self,
+              directory,
+              options.settings(),
+              observer,
+              former);
+    } catch (RuntimeException | Error e) {
+      fuse.blow(e);
+      transport.close();
+      throw e;
+    }
+    replica = subscription.replica();
+    table = replica.table();
+  }
+
+  boolean isReady() {
+    return !hidden && replica.ready();
+  }
+
+  /** From now on it is not ready. */
+  void hide() {
+    hidden = true;
+  }
+
+  Status status() {
+    return status(UnaryOperator.identity());
+  }
+
+  /** With its health amended. */
+  synchronized Status status(UnaryOperator<Health> amend) {
+    Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
+    Replica.Counts counts = replica.counts();
+    var bulk = subscription.bulk();
+    return new Status(
+        self,
+        isReady(),
+        amend.apply(health),
+        fuse.isBlown() ? null : replica.upstream(),
+        counts.snapshotLoads() + (before == null ? 0 : before.snapshotLoads()),
+        counts.repairs() + (before == null ? 0 : before.repairs()),
+        counts.anomalies() + (before == null ? 0 : before.anomalies()),
+        withdrawn ? 0 : replica.rows(),
+        withdrawn ? 0 : counts.rowBytes(),
+        withdrawn ? 0 : counts.memoryBytes(),
+        bulk.bytesSent() + (before == null ? 0 : before.bulkBytesSent()),
+        bulk.bytesReceived() + (before == null ? 0 : before.bulkBytesReceived()),
+        bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()));
+  }
+
+  /** Once its loops have ended: lets no more views open, and says whether any is left. */
+  synchronized boolean withdraw() {
+    hide();
+    withdrawn = true;
+    return !freed && table.withdraw();
+  }
+
+  /** Once its loops have ended: pins the state that it stopped at. */
+  synchronized ExactState captureStopped() {
+    return replica.captureStopped();
+  }
+
+  /** Once its loops have ended. */
+  synchronized boolean isScanned() {
+    return table.isScanned();
+  }
+
+  /** Once its loops have ended: gives the table's memory back. Its readers expire. */
+  synchronized void free() {
+    withdraw();
+    if (!freed) {
+      table.close();
+      freed = true;
+    }
+  }
+}

@@ -1,0 +1,409 @@
+package io.tidemark.client;
+
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Health;
+import io.tidemark.core.io.Disk;
+import io.tidemark.net.FileDisk;
+import io.tidemark.net.Fuse;
+import io.tidemark.net.Transport;
+import io.tidemark.replica.Observer;
+import io.tidemark.replica.Predecessor;
+import io.tidemark.replica.Subscription;
+import io.tidemark.replica.Succession;
+import io.tidemark.stream.Directory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does for a subscriber what a process supervisor does for a server. After any failure it mends
+ * nothing, and starts a new {@link Incarnation} from the disk. The host is shown the failed one's
+ * last whole state until the new one has passed it, or needs its memory.
+ *
+ * <p>Its thread is started beforehand, and each of its steps can be tried again, as they may meet
+ * the same lack of heap or of threads.
+ */
+final class Supervisor implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration LOOK_WHILE_WELL = Duration.ofMillis(250);
+  private static final Duration LOOK_WHILE_FAILED = Duration.ofMillis(25);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
+  /** A life as long as this was no part of a run of failures. */
+  private static final Duration LONG_LIFE = Duration.ofMinutes(10);
+
+  /**
+   * How long a failed life's workers, or one call to the disk, may hold up a reload. The next life
+   * then starts without the disk.
+   */
+  private static final Duration DISK_PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration LOOKUP_TIME = Duration.ofSeconds(15);
+  static final Duration LEAVE_TIME = Duration.ofSeconds(5);
+
+  /** Who hears of the life that is shown. Never called by two threads at once. */
+  interface Audience {
+    /** For a new life, whose events count only while it is shown. */
+    Observer observer(BooleanSupplier shown);
+
+    /** Views stand still, and may show changes that were not told of. */
+    void onStopped(Health health);
+
+    /** The state or the reason has changed while views stand still. */
+    void onHealth(Health health);
+
+    /** Views show another life's table. */
+    void onResumed(Health health);
+  }
+
+  private final FleetSubscriber.Options options;
+  private final Directory directory;
+  private final Audience audience;
+  private final Thread thread =
+      Thread.ofPlatform().name("tidemark-supervisor").daemon().unstarted(this::run);
+
+  private volatile Incarnation shown;
+  private volatile @Nullable Incarnation running;
+  private volatile @Nullable Throwable obstacle;
+  private volatile boolean closed;
+
+  /** Held to tell of a stopped life, and to show another in its place. */
+  private final Object telling = new Object();
+
+  // Under the lock.
+  private final List<Transport> stuck = new ArrayList<>();
+  private Disk folder;
+  private @Nullable TimedDisk timed;
+  private Duration callPatience = DISK_PATIENCE;
+  private @Nullable Incarnation dying;
+  private long dyingNanos;
+  private boolean leaving;
+  private @Nullable Health told;
+  private @Nullable Incarnation stopped;
+  private @Nullable Predecessor predecessor;
+  private long replacedNanos;
+  private Stall stall = new Stall();
+  private @Nullable CompletableFuture<?> lookup;
+  private long startedNanos = System.nanoTime();
+  private long nextStartNanos;
+  private long pauseNanos;
+
+  Supervisor(FleetSubscriber.Options options, Audience audience) throws IOException {
+    this.options = options;
+    this.audience = audience;
+    directory = new HttpDirectory(options.origins(), options.credentials());
+    folder = new FileDisk(options.directory());
+    Observer observer = audience.observer(() -> true);
+    shown = new Incarnation(options, directory, folder, new Fuse(this::wake), observer, null, null);
+    running = shown;
+  }
+
+  private Disk disk() {
+    stuck.removeIf(Transport::hasEnded);
+    List<Transport> writers = List.copyOf(stuck);
+    timed = new TimedDisk(folder);
+    return new WithheldDisk(timed, () -> writers.stream().allMatch(Transport::hasEnded));
+  }
+
+  /** For tests: the disk of the lives to come. */
+  synchronized void useDisk(Disk disk) {
+    folder = disk;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  private void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  /** The one that reads go to. */
+  Incarnation shown() {
+    return shown;
+  }
+
+  boolean isReady() {
+    Incarnation life = shown;
+    return life.isReady() || (!life.equals(shown) && isReady());
+  }
+
+  Status status() {
+    Incarnation life = shown;
+    Status status = life.status();
+    if (!life.equals(shown)) {
+      return status();
+    }
+    Throwable failure = life.fuse.cause();
+    if (failure == null || closed) {
+      return status;
+    }
+    Incarnation next = running;
+    Subscription heir = next == null || next.fuse.isBlown() ? null : next.subscription;
+    Health coming = heir == null ? null : heir.health();
+    Succession succession = heir == null ? null : heir.succession();
+    String reason = explain(life, failure, coming, succession);
+    boolean foreign = succession != null && succession.awaitsAdoption();
+    return life.status(health -> {
+      Health.State state = foreign && life.isReady() ? Health.State.CUT_OFF : health.state();
+      return (coming == null ? health : health.succeededBy(coming, state)).failed(reason);
+    });
+  }
+
+  private String explain(
+      Incarnation life,
+      Throwable failure,
+      @Nullable Health coming,
+      @Nullable Succession succession) {
+    Throwable latest = obstacle;
+    return Stream.of(
+            "reloading after " + failure,
+            life.isReady() ? "" : "it has no table to serve meanwhile",
+            latest == null ? "" : "the last try met " + latest,
+            succession == null ? "" : succession.obstacle(),
+            coming == null ? "" : coming.reason())
+        .filter(words -> !words.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
+  private void run() {
+    while (!closed) {
+      Thread.interrupted();
+      boolean well = !shown.fuse.isBlown();
+      LockSupport.parkNanos((well ? LOOK_WHILE_WELL : LOOK_WHILE_FAILED).toNanos());
+      try {
+        tend(System.nanoTime());
+      } catch (Throwable e) {
+        obstacle = e;
+      }
+      try {
+        tellOfStopped();
+      } catch (Throwable _) {
+        // It is told on the next look.
+      }
+    }
+  }
+
+  /** A life that has stopped tells of nothing itself, though its table ages. */
+  private synchronized void tellOfStopped() {
+    synchronized (telling) {
+      if (!closed && shown.equals(stopped)) {
+        Health health = status().health();
+        if (told == null
+            || told.state() != health.state()
+            || !told.reason().equals(health.reason())) {
+          audience.onHealth(health);
+          told = health;
+        }
+      }
+    }
+  }
+
+  private synchronized void tend(long nowNanos) throws IOException {
+    Incarnation life = running;
+    if (closed) {
+      return;
+    } else if (life == null) {
+      startIfDue(nowNanos);
+    } else if (life.fuse.isBlown()) {
+      bury(life, nowNanos);
+    } else if (stall.isStalled(nowNanos, life::status)) {
+      life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
+    } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
+      life.fuse.blow(new IOException("a call to the disk has not returned"));
+      callPatience = callPatience.multipliedBy(2);
+      dying = life;
+      dyingNanos = nowNanos - DISK_PATIENCE.toNanos();
+    } else if (!life.equals(shown)) {
+      replacedNanos = nowNanos;
+      life.transport.streamEnv().loop().execute(() -> showIfDue(life));
+    } else if (stopped != null) {
+      retire(stopped, life, nowNanos);
+    }
+  }
+
+  /** The limit doubles each time, so that a disk which is merely slow lets the reload end. */
+  private boolean waitsForHungDisk(long nowNanos) {
+    return timed != null && timed.hasCallOlderThan(callPatience, nowNanos);
+  }
+
+  private void bury(Incarnation life, long nowNanos) {
+    if (!life.equals(dying)) {
+      dying = life;
+      dyingNanos = nowNanos;
+    }
+    life.transport.close();
+    if (!life.transport.loopsHaveEnded()) {
+      return;
+    }
+    Throwable failure = life.fuse.cause();
+    if (life.equals(shown) && !life.equals(stopped)) {
+      if (stopped != null) {
+        stopped.free();
+      }
+      obstacle = null;
+      callPatience = DISK_PATIENCE;
+      predecessor = life.replica.asPredecessor();
+      Health health = status().health();
+      audience.onStopped(health);
+      told = health;
+      // A failure that comes from the host says nothing of how the next life will do.
+      if (failure instanceof OutOfMemoryError || nowNanos - startedNanos > LONG_LIFE.toNanos()) {
+        pauseNanos = 0;
+      }
+      stopped = life;
+    }
+    if (life.transport.hasEnded() || nowNanos - dyingNanos > DISK_PATIENCE.toNanos()) {
+      stuck.add(life.transport);
+      if (!life.equals(shown)) {
+        obstacle = failure;
+        life.free();
+      }
+      log.error("stopped by a failure in one of its threads; it will reload", failure);
+      pause();
+      dying = null;
+      running = null;
+    }
+  }
+
+  private void pause() {
+    pauseNanos = Math.clamp(2 * pauseNanos, FIRST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos());
+    nextStartNanos = System.nanoTime() + pauseNanos;
+  }
+
+  private void startIfDue(long nowNanos) throws IOException {
+    Incarnation former = shown;
+    // With no source in reach a new life could be no fresher, and may cost the table that is left.
+    if (nowNanos - nextStartNanos < 0 || (former.isReady() && !sourceAnswers(nowNanos))) {
+      return;
+    }
+    stall = new Stall();
+    startedNanos = nowNanos;
+    var fuse = new Fuse(this::wake);
+    Observer observer = audience.observer(() -> shown.fuse.equals(fuse));
+    Runnable makeRoom = former::free;
+    Status before = former.status();
+    long formerBytes = former.table.memoryBytes();
+    try {
+      var life = new Incarnation(options, directory, disk(), fuse, observer, before, predecessor);
+      running = life;
+      life.table.shareCap(formerBytes, makeRoom);
+      life.subscription.report(() -> status().health());
+      if (leaving) {
+        var _ = life.subscription.announceLeaving();
+      }
+    } finally {
+      if (running == null) {
+        pause();
+      }
+    }
+  }
+
+  private boolean sourceAnswers(long nowNanos) {
+    CompletableFuture<?> asked = lookup;
+    if (asked == null) {
+      lookup = directory.lookup();
+      startedNanos = nowNanos;
+      return false;
+    }
+    if (asked.state() == Future.State.RUNNING && nowNanos - startedNanos < LOOKUP_TIME.toNanos()) {
+      return false;
+    }
+    lookup = null;
+    if (asked.state() == Future.State.FAILED) {
+      obstacle = asked.exceptionNow();
+      nextStartNanos = nowNanos + TimeUnit.SECONDS.toNanos(1);
+    }
+    return asked.state() == Future.State.SUCCESS;
+  }
+
+  /** On the life's loop, between two of its events. Reads never go back. */
+  private void showIfDue(Incarnation life) {
+    Succession succession = life.subscription.succession();
+    if (closed
+        || life.equals(shown)
+        || (succession != null && !succession.isDue())
+        || !life.isReady()) {
+      return;
+    }
+    Health health = life.status().health();
+    synchronized (telling) {
+      shown = life;
+      audience.onResumed(health);
+    }
+    log.info("reloaded, and serving again from position {}", health.position());
+  }
+
+  /** Views of a replaced table have their lifetime, and its scans as long as memory allows. */
+  private void retire(Incarnation replaced, Incarnation heir, long nowNanos) {
+    boolean viewed = replaced.withdraw();
+    long lifetime = TimeUnit.NANOSECONDS.convert(options.settings().table().viewLifetime());
+    if ((!viewed || nowNanos - replacedNanos > lifetime) && !replaced.isScanned()) {
+      replaced.free();
+      heir.table.shareCap(0, null);
+      stopped = null;
+    }
+  }
+
+  /** Leaves the fleet's count for good, but goes on serving. */
+  synchronized void announceLeaving() {
+    leaving = true;
+    Incarnation life = running;
+    if (life != null && !life.fuse.isBlown()) {
+      life.subscription
+          .announceLeaving()
+          .completeOnTimeout(null, LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    if (isUnheard()) {
+      Farewell.say(options, directory, status());
+    }
+  }
+
+  /** Whether a reload has left it with no parent to report to. */
+  private boolean isUnheard() {
+    Incarnation life = running;
+    return life == null
+        || life.fuse.isBlown()
+        || (!life.equals(shown) && life.replica.upstream() == null);
+  }
+
+  /** Leaves the fleet if it can, and frees every table. */
+  @Override
+  public synchronized void close() throws Exception {
+    closed = true;
+    wake();
+    Incarnation life = running;
+    boolean unheard = isUnheard();
+    shown.hide();
+    try {
+      if (life != null && !life.fuse.isBlown()) {
+        life.subscription.leave().get(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } finally {
+      if (life != null) {
+        life.transport.close();
+      }
+      for (Incarnation each : new Incarnation[] {life, stopped}) {
+        if (each != null && each.fuse.isBlown() && each.transport.loopsHaveEnded()) {
+          each.free();
+        }
+      }
+      if (unheard) {
+        Farewell.say(options, directory, status());
+      }
+    }
+  }
+}

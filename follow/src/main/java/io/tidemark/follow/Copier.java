@@ -1,0 +1,146 @@
+package io.tidemark.follow;
+
+import io.tidemark.api.write.Copy;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.client.write.WriteSender;
+import io.tidemark.core.Standing;
+import io.tidemark.core.Write;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.WholeLines;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves the followed log here, piece by piece. For one thread. */
+final class Copier {
+  private static final Duration RETRY_LIMIT = Duration.ofSeconds(10);
+
+  private final Upstream upstream;
+  private final WriteSender writeSender;
+  private final ClusterFollower.Options options;
+  private final FileBookmarks bookmarks;
+  private final RunBookmarks runs;
+  private final Reaches reaches;
+
+  private List<Standing> standings = List.of();
+  private @Nullable List<Standing> sent;
+  private long startsBy;
+  private long sentStartsBy;
+  private Place place;
+
+  /**
+   * @param place the end of what is saved here of the followed log
+   */
+  Copier(
+      Upstream upstream,
+      Origins origins,
+      WriteSender writeSender,
+      Place place,
+      ClusterFollower.Options options) {
+    reaches = new Reaches(upstream, new Upstream(origins).look().sources());
+    this.upstream = upstream;
+    this.writeSender = writeSender;
+    this.place = place;
+    this.options = options;
+    bookmarks = new FileBookmarks(upstream);
+    runs = new RunBookmarks(upstream, new Upstream(origins));
+  }
+
+  RunBookmarks runs() {
+    return runs;
+  }
+
+  FileBookmarks bookmarks() {
+    return bookmarks;
+  }
+
+  Place place() {
+    return place;
+  }
+
+  /**
+   * Copies through the end of a write that the look saw. If this throws, the position is unknown:
+   * make another copier.
+   *
+   * @param repeatsWait whether to stop at a write that reuses an offset, as a table is being
+   *     published here that would count it as held
+   */
+  void copy(Upstream.Look look, long through, boolean repeatsWait) throws IOException {
+    long position = place.position();
+    if (place.mark().isEmpty() && position <= look.head()) {
+      place = Place.find(position, upstream, look);
+    }
+    if (through > position) {
+      // A look's sources are older than its head, and say nothing of later offsets.
+      Upstream.Look later = upstream.look();
+      standings = upstream.standings(later);
+      startsBy = upstream.startsBy(later);
+      var stretch =
+          new Stretch(
+              upstream::wasHead,
+              options.splitWrites(),
+              piece -> {
+                if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
+                  throw new UnavailableException(
+                      "a record with an old offset waits for the new table", null);
+                }
+                save(look, later.sources(), piece);
+              });
+      try (Reply log = upstream.log(look, position, through)) {
+        // Only now, or the origin could go back between the check and the changes.
+        place.require(upstream, look);
+        LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
+      }
+      stretch.finish();
+      upstream.forgetHeadsThrough(place.position());
+    } else {
+      place.require(upstream, look);
+      standings = upstream.standings(look);
+      startsBy = upstream.startsBy(look);
+      if (bookmarks.areDue(position)
+          || runs.areDue(position)
+          || !standings.equals(sent)
+          || startsBy != sentStartsBy
+          || reaches.areDue(look, position)) {
+        save(look, look.sources(), List.of());
+      }
+    }
+  }
+
+  private void save(Upstream.Look look, List<Upstream.Source> later, List<LoggedChange> piece) {
+    long position = place.position();
+    long through = position + piece.size();
+    if (!piece.isEmpty() && piece.getLast().position() != through) {
+      throw new Failure("the followed log has a gap after position " + position);
+    }
+    List<Write> writes = Stretch.writes(piece);
+    Place end = piece.isEmpty() ? place : Place.after(piece);
+    var copy =
+        new Copy(
+            look.log(),
+            position,
+            through,
+            end.mark(),
+            reaches.take(look, later, piece, through),
+            writes,
+            Stream.concat(
+                    bookmarks.take(piece, through).stream(), runs.take(piece, through).stream())
+                .toList(),
+            options.allowDoubles(),
+            standings.equals(sent) ? null : standings,
+            startsBy,
+            reaches.takeRetired(later, through));
+    writeSender.deliver(
+        Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
+        writeSender.nanos() + RETRY_LIMIT.toNanos(),
+        () -> {});
+    place = end;
+    sent = standings;
+    sentStartsBy = startsBy;
+  }
+}

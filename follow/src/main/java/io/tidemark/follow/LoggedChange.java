@@ -1,0 +1,63 @@
+package io.tidemark.follow;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Decoder;
+import io.tidemark.formats.ChangeJson;
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.formats.Lines;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/**
+ * One line of {@code GET /v1/log} with positions.
+ *
+ * @param source empty if it has none
+ * @param endsWrite whether it is known to be the last of its write; before 0.2.0 that is not said
+ * @param repeated whether it starts a write whose first offset is not past every earlier change's
+ * @param rewound whether that is because its source had gone back, rather than a replay
+ * @param chain the log's, if it ends a write; before 0.3.0 that is not said
+ * @param bookmarks those that its batch moves, if it ends one; before 0.3.0 that is not said
+ */
+record LoggedChange(
+    Change change,
+    long position,
+    String source,
+    long offset,
+    boolean endsWrite,
+    boolean repeated,
+    boolean rewound,
+    @Nullable String chain,
+    @Nullable List<Cursors.Bookmark> bookmarks) {
+  static void forEach(InputStream lines, Consumer<LoggedChange> visitor) throws IOException {
+    Lines.forEach(
+        lines,
+        (_, bytes, offset, length) ->
+            visitor.accept(JsonStreams.whole(bytes, offset, length, LoggedChange::read)));
+  }
+
+  private static LoggedChange read(JsonParser in) {
+    var place = new HashMap<String, String>();
+    Change change = ChangeJson.read(in, field -> place.put(field, in.getString()));
+    String moved = place.get("bookmarks");
+    return new LoggedChange(
+        change,
+        Long.parseLong(place.getOrDefault("position", "")),
+        place.getOrDefault("source", ""),
+        Long.parseLong(place.getOrDefault("offset", "0")),
+        place.containsKey("ends_write"),
+        place.containsKey("repeated"),
+        place.containsKey("rewound"),
+        place.get("chain"),
+        moved == null
+            ? null
+            : Decoder.whole(
+                Base64.getDecoder().decode(moved), all -> all.list(Cursors.Bookmark::decode)));
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.follow;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Limits;
+import io.tidemark.core.Write;
+import io.tidemark.transfer.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Cuts the followed log into pieces that each fit one write here. A piece ends only where a write
+ * ended there, or subscribers would show half of one. If it can, it ends where a batch did, as only
+ * there is it known where the bookmarks stand.
+ */
+final class Stretch {
+  /** Small enough to hold up no tick, and large enough to catch up quickly. */
+  private static final int PIECE_BYTES = 512 << 10;
+
+  private final LongPredicate wasHead;
+  private final boolean splitWrites;
+  private final Consumer<List<LoggedChange>> pieces;
+  private final List<LoggedChange> pending = new ArrayList<>();
+  private long bytes;
+
+  /** How many of the pending changes are whole writes. */
+  private int whole;
+
+  /** How many of them are whole batches, or whole writes of a release that marks no batch. */
+  private int settled;
+
+  Stretch(LongPredicate wasHead, boolean splitWrites, Consumer<List<LoggedChange>> pieces) {
+    this.wasHead = wasHead;
+    this.splitWrites = splitWrites;
+    this.pieces = pieces;
+  }
+
+  void add(LoggedChange next) {
+    if (!pending.isEmpty() && startsWrite(pending.getLast(), next)) {
+      whole = pending.size();
+      LoggedChange last = pending.getLast();
+      settled = last.chain() == null || last.bookmarks() != null ? whole : settled;
+    }
+    if (settled > 0 && (bytes >= PIECE_BYTES || !fits(next))) {
+      emit(settled);
+    }
+    if (whole > 0 && !fits(next)) {
+      emit(whole);
+    }
+    if (!fits(next)) {
+      if (!splitWrites) {
+        throw new Failure(
+            "the followed cluster does not say where its writes end, and the changes after position %d are more than one write here can hold. With --split-writes, subscribers may show part of a write for a moment while this catches up"
+                .formatted(pending.getFirst().position() - 1));
+      }
+      emit(beforeRecordOf(next));
+    }
+    pending.add(next);
+    bytes += next.change().size();
+  }
+
+  /** To be called at the end of a range that ends a write. */
+  void finish() {
+    if (!pending.isEmpty()) {
+      emit(pending.size());
+    }
+  }
+
+  private boolean startsWrite(LoggedChange before, LoggedChange next) {
+    return before.endsWrite()
+        || !before.source().equals(next.source())
+        || wasHead.test(before.position());
+  }
+
+  /** The changes at one offset stay together even so: a second piece would pass for a repeat. */
+  private int beforeRecordOf(LoggedChange next) {
+    int count = pending.size();
+    while (!next.source().isEmpty()
+        && count > 1
+        && pending.get(count - 1).offset() == next.offset()) {
+      count--;
+    }
+    return count;
+  }
+
+  private boolean fits(LoggedChange next) {
+    return pending.size() < Limits.WRITE_CHANGES
+        && bytes + next.change().size() <= Limits.WRITE_BYTES;
+  }
+
+  private void emit(int count) {
+    List<LoggedChange> first = pending.subList(0, count);
+    List<LoggedChange> piece = List.copyOf(first);
+    first.clear();
+    whole = Math.max(0, whole - count);
+    settled = 0;
+    bytes -= piece.stream().mapToLong(each -> each.change().size()).sum();
+    pieces.accept(piece);
+  }
+
+  /**
+   * A piece as writes: one for each run of changes from one source. A repeated write stands alone,
+   * as it is copied even where its offsets have been saved.
+   */
+  static List<Write> writes(List<LoggedChange> piece) {
+    var writes = new ArrayList<Write>();
+    for (int start = 0, end; start < piece.size(); start = end) {
+      LoggedChange first = piece.get(start);
+      var changes = new ArrayList<Change>();
+      var offsets = new ArrayList<Long>();
+      end = start;
+      do {
+        changes.add(piece.get(end).change());
+        if (!first.source().isEmpty()) {
+          offsets.add(piece.get(end).offset());
+        }
+      } while (++end < piece.size()
+          && piece.get(end).source().equals(first.source())
+          && !piece.get(end).repeated()
+          && !(first.repeated() && piece.get(end - 1).endsWrite()));
+      writes.add(new Write(changes, first.source(), offsets, first.repeated() ? -1 : 0));
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,233 @@
+package io.tidemark.follow;
+
+import io.tidemark.api.erasure.ErasureHistory;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Withheld;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.write.Copy;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.Cursors;
+import io.tidemark.formats.table.TableFile;
+import io.tidemark.formats.table.TableOptions;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.WholeLines;
+import io.tidemark.transfer.backup.ErasureTransfer;
+import io.tidemark.transfer.backup.Seeding;
+import io.tidemark.transfer.backup.TableAge;
+import io.tidemark.transfer.upload.Upload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Publishes the followed cluster's tables here, each under an id that names its version there. */
+record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
+  private static final String SEED = Copy.SEED;
+  private static final List<String> PLACES = List.of("the followed table's line");
+  private static final Duration EXPORT_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofHours(6);
+
+  /**
+   * Starts an empty cluster's log where the followed one stands, unless that has been done. Returns
+   * the followed log's id.
+   */
+  UUID begin() throws IOException {
+    JsonNode seed = get("/v1/seed").path("seed");
+    if (!seed.isObject()) {
+      Baseline first = Baseline.take(upstream);
+      Upstream.Look look = upstream.look();
+      if (upstream.mayBeStarting(look) || upstream.look().version() != first.version()) {
+        first.releaseAt(upstream.origins());
+        throw new UnavailableException(
+            "the followed cluster is changing its version, and following begins once that is done",
+            null);
+      }
+      var sources = new ArrayList<>(first.sources());
+      // All in one call, which neither a kill nor another follower can come between.
+      sources.add(
+          new Cursors.Source(
+              Copy.SOURCE,
+              first.log().toString(),
+              first.position(),
+              -1,
+              0,
+              false,
+              first.place().mark(),
+              Copy.SOURCE,
+              List.of()));
+      first.releaseAt(upstream.origins());
+      Seeding.startRestore(
+          origins,
+          SEED,
+          first.log(),
+          first.version(),
+          new Cursors(first.position(), sources, List.of(), first.bookmarks())
+              .withSourceless(first.sourceless()));
+      seed = get("/v1/seed").path("seed");
+    } else if (!seed.path("id").asString().equals(SEED)) {
+      throw new Failure(
+          "only an empty cluster can begin to follow another, and this one was seeded");
+    }
+    if (!seed.path("finished").asBoolean()) {
+      copyErasures(UUID.fromString(seed.path("former_log").asString()));
+    }
+    origins.call(Call.post("/v1/seed/finish").query("id", SEED).query("table_later", true));
+    return UUID.fromString(seed.path("former_log").asString());
+  }
+
+  /** The list may be ahead of the seed: the copied log brings its last erasures again. */
+  private void copyErasures(UUID log) throws IOException {
+    JsonNode head = upstream.getIfKnown("/v1/cursors");
+    if (head != null && head.path("cursors").hasNonNull("last_erasure")) {
+      ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
+      Withheld withheld = list.erasureHistory().withheld().withoutNumbers();
+      ErasureTransfer.startRestore(origins, SEED, list.with(ErasureHistory.from(0, withheld)));
+    }
+  }
+
+  /**
+   * Publishes a table, unless the followed cluster or another follower has gone on to a newer one.
+   *
+   * @param at the position here at which the copy stood at the state's position there
+   * @param offsets null if the table holds every change up to that position
+   */
+  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets, DirectWrites direct)
+      throws IOException {
+    progress.accept(
+        "copying version %d at position %d".formatted(state.version(), state.position()));
+    Long published = upstream.publishedMillis(upstream.look(), state.version());
+    undoFirst(state);
+    try (var file = new NamelessFile()) {
+      if (published == null || !download(state, file.path())) {
+        return;
+      }
+      if (direct.areOpen()) {
+        requireSameRows(file.path(), at, direct.last());
+      }
+      Upstream.Look look = upstream.look();
+      Upstream.requireLog(state.log(), look.log());
+      state.place().require(upstream, look);
+      if (look.version() != state.version()
+          || !published.equals(upstream.publishedMillis(look, state.version()))
+          || Taken.read(origins).version() >= state.version()) {
+        return;
+      }
+      long ageMs = TableAge.millis(upstream.origins(), look.origin());
+      List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
+      String id = Taken.id(state, published, direct.areOpen() ? direct.settled() : at);
+      upload(
+          PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false, ageMs)
+              .following(state.version()),
+          table);
+    }
+  }
+
+  /**
+   * A rollback there is first one here, which stops the bad build at once. Its table alone would
+   * wait until that build had reached everyone.
+   */
+  private void undoFirst(Baseline state) {
+    long restored = upstream.rollbackOf(upstream.look(), state.version());
+    Taken taken = Taken.read(origins);
+    Long to = taken.numbers().get(restored);
+    if (restored == 0
+        || to == null
+        || taken.served() == restored
+        || taken.version() >= state.version()) {
+      return;
+    }
+    Call rollback =
+        Call.post("/v1/rollback").query("to", to).query("id", "undo-for-v" + state.version());
+    try {
+      while (Replies.tree(origins.call(rollback)).path("building").asBoolean(false)) {
+        progress.accept("rolling back to version " + to);
+      }
+    } catch (RefusedException e) {
+      progress.accept("waiting for the table, as this cluster cannot roll back: " + e.getMessage());
+    }
+  }
+
+  /** False if the followed cluster no longer has that state. */
+  private boolean download(Baseline state, Path file) throws IOException {
+    Call export =
+        WholeLines.counted(Call.get("/v1/export"))
+            .query("at", state.position())
+            .patience(EXPORT_PATIENCE);
+    try (Reply reply = upstream.origins().open(export);
+        var out = Files.newOutputStream(file)) {
+      if (!Long.toString(state.version()).equals(reply.header("Tidemark-Version"))) {
+        return false;
+      }
+      WholeLines.of(upstream.origins(), export, reply).transferTo(out);
+      return true;
+    } catch (RefusedException e) {
+      if (!e.code().equals("state_gone")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void upload(PublishRequest request, List<TableFile> table) throws IOException {
+    try {
+      new Upload(origins, TIMEOUT, "The table is copied again unless it was saved", progress)
+          .publish(request, table, TableOptions.DEFAULTS);
+    } catch (Failure outcomeUnknown) {
+      throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);
+    } catch (RefusedException e) {
+      if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Writes with no source that were made here, which a followed table may lack. They reach the
+   * followed cluster only inside a build, and nothing shows which later tables have them. So a
+   * table with equal rows settles none: only the operator does.
+   *
+   * @param last the position of the latest; 0 if there is none
+   * @param settled the position through which the operator has settled them for that table
+   */
+  record DirectWrites(long last, long settled) {
+    static final DirectWrites NONE = new DirectWrites(0, 0);
+
+    boolean areOpen() {
+      return last > settled;
+    }
+  }
+
+  /** A rollback there, live or not, opens again those that were settled for a later table. */
+  DirectWrites directWrites(Taken taken) {
+    long last = get("/v1/seed").path("seed").path("last_direct_write").asLong(0);
+    return last == 0
+        ? DirectWrites.NONE
+        : new DirectWrites(last, taken.settledAt(upstream.oldestRestoredSince(taken.version())));
+  }
+
+  /** A table that equals this cluster's drops nothing, as on the way back from an upgrade. */
+  private void requireSameRows(Path table, long at, long direct) throws IOException {
+    if (Taken.read(origins).served() == 0
+        || !ExportedRows.in(table).digest().equals(ExportedRows.at(origins, at).digest())) {
+      throw new Failure(
+          "this cluster has taken writes with no source, the last at position %d, and the followed cluster's table differs from its own, so it may lack them. Make sure that it has them, or send them there, or give them up. Then run this once with --reload --drop-direct-writes --until-end"
+              .formatted(direct));
+    }
+  }
+
+  private JsonNode get(String path) {
+    return Replies.tree(origins.call(Call.get(path)));
+  }
+}

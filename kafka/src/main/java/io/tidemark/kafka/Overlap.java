@@ -1,0 +1,134 @@
+package io.tidemark.kafka;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
+import io.tidemark.formats.Json;
+import io.tidemark.transfer.Replies;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Looks for a topic's records in the table. Their times cannot show that they are newer than it, as
+ * producers set those. But a table holds nothing of records whose rows it does not have.
+ *
+ * @param properties the connector's, so that the records are read as it would read them
+ */
+public record Overlap(TopicFeed feed, Properties properties) {
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final int KEYS_AT_ONCE = 1_000;
+
+  /** A search reads whole snapshots, so it takes as many keys as a request can hold. */
+  private static final int KEYS_A_SEARCH = 100_000;
+
+  private static final int KEY_BYTES_A_SEARCH = 4 << 20;
+  private static final Duration SEARCH_PATIENCE = Duration.ofMinutes(30);
+
+  /** Why a table that can be served may hold some of the records that these partitions have now. */
+  Optional<String> in(List<TopicPartition> partitions) {
+    var own = new Properties();
+    own.putAll(properties);
+    own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    try (var consumer = BoundedConsumer.open(own)) {
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      var ends = consumer.endOffsets(partitions, PATIENCE);
+      var unsearched = new LinkedHashSet<ByteBuffer>();
+      long unsearchedBytes = 0;
+      long leastLeft = Long.MAX_VALUE;
+      long movedNanos = System.nanoTime();
+      while (true) {
+        long left = 0;
+        for (var end : ends.entrySet()) {
+          left += Math.max(0, end.getValue() - consumer.position(end.getKey(), PATIENCE));
+        }
+        if (left == 0) {
+          return inAnyVersion(unsearched);
+        } else if (left < leastLeft) {
+          leastLeft = left;
+          movedNanos = System.nanoTime();
+        } else if (System.nanoTime() - movedNanos > PATIENCE.plus(consumer.throttle()).toNanos()) {
+          throw new TimeoutException("a first start must read every partition, and one is silent");
+        }
+        var keys = new ArrayList<byte[]>();
+        consumer.poll(POLL).forEach(record -> keys.addAll(keysOf(record)));
+        if (anyInTable(keys)) {
+          return Optional.of("its records change a row of the table");
+        }
+        for (byte[] key : keys) {
+          unsearchedBytes += unsearched.add(ByteBuffer.wrap(key)) ? key.length : 0;
+          if (unsearched.size() == KEYS_A_SEARCH || unsearchedBytes >= KEY_BYTES_A_SEARCH) {
+            Optional<String> doubt = inAnyVersion(unsearched);
+            if (doubt.isPresent()) {
+              return doubt;
+            }
+            unsearched.clear();
+            unsearchedBytes = 0;
+          }
+        }
+      }
+    } catch (RefusedException e) {
+      return Optional.of("the table could not be searched for them (" + e.getMessage() + ")");
+    }
+  }
+
+  private List<byte[]> keysOf(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      return Parsed.of(record.key(), record.value(), feed.tombstones()).changes().stream()
+          .map(Change::key)
+          .toList();
+    } catch (IllegalArgumentException e) {
+      return List.of(); // It will be set aside.
+    }
+  }
+
+  private boolean anyInTable(List<byte[]> keys) {
+    for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
+      List<byte[]> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+      if (ask(Call.post("/v1/read"), some)
+          .path("rows")
+          .valueStream()
+          .anyMatch(row -> !row.isNull())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A rollout or a rollback can bring rows that the live table lacks. */
+  private Optional<String> inAnyVersion(Set<ByteBuffer> keys) {
+    if (keys.isEmpty()) {
+      return Optional.empty();
+    }
+    Call search =
+        Call.post("/v1/versions/search").patience(SEARCH_PATIENCE).retryFor(SEARCH_PATIENCE);
+    JsonNode version = ask(search, keys.stream().map(ByteBuffer::array).toList()).path("version");
+    return version.isNumber()
+        ? Optional.of(
+            "its records change a row of version %d, which can still be served"
+                .formatted(version.asLong()))
+        : Optional.empty();
+  }
+
+  private JsonNode ask(Call call, List<byte[]> keys) {
+    var named =
+        keys.stream()
+            .map(key -> Map.of("base64", Base64.getEncoder().encodeToString(key)))
+            .toList();
+    return Replies.tree(feed.origins().call(call.json(Json.bytes(Map.of("keys", named)))));
+  }
+}

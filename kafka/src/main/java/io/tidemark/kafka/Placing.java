@@ -1,0 +1,101 @@
+package io.tidemark.kafka;
+
+import io.tidemark.api.write.Epochs;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.upload.StampFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's answer to where a topic starts. It ends the command: left in a service's flags, it
+ * would answer the same question again on the day that the origins are created anew.
+ */
+public final class Placing {
+  public enum Start {
+    EARLIEST,
+    LATEST,
+    GROUP
+  }
+
+  private record Place(long offset, Epochs epochs) {}
+
+  private final @Nullable Start start;
+  private final @Nullable Path file;
+
+  public Placing(@Nullable Start start, @Nullable Path file) {
+    this.start = start;
+    this.file = file;
+  }
+
+  public boolean given() {
+    return start != null || file != null;
+  }
+
+  /** Returns the sources that it placed, and where. Those that have a place keep it. */
+  public Map<String, Long> place(TopicFeed feed, String group) throws IOException {
+    Map<String, SourceStanding> standings = feed.standings();
+    Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
+    Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
+    feed.topic().confirm();
+    var placed = new LinkedHashMap<String, Long>();
+    chosen.forEach((leader, place) -> {
+      String source = feed.source(leader.id());
+      new Partition(feed, leader, standings.get(source)).place(place.offset(), place.epochs());
+      placed.put(source, place.offset());
+    });
+    return placed;
+  }
+
+  private Map<Leader, Place> choose(
+      TopicFeed feed,
+      String group,
+      Map<String, SourceStanding> standings,
+      Map<String, Long> named) {
+    List<TopicPartition> all = feed.topic().confirm().all();
+    var leaders = feed.topic().leadersOf(all);
+    var chosen = new LinkedHashMap<Leader, Place>();
+    for (TopicPartition id : all) {
+      SourceStanding standing = standings.get(feed.source(id));
+      if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
+        Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id))).sure();
+        long offset = offset(feed, group, leader, named);
+        chosen.put(leader, new Place(offset, Epochs.placed(leader.starts(), offset)));
+      }
+    }
+    return chosen;
+  }
+
+  private long offset(TopicFeed feed, String group, Leader leader, Map<String, Long> named) {
+    TopicPartition id = leader.id();
+    String source = feed.source(id);
+    if (start == null && !named.containsKey(source)) {
+      throw new Failure(
+          "%s lacks the source %s: give the last offset that the table holds, or -1 for none"
+              .formatted(file, source));
+    }
+    long last = leader.end() - 1;
+    long offset =
+        switch (start) {
+          case null -> Objects.requireNonNull(named.get(source));
+          case EARLIEST -> leader.first() - 1;
+          case LATEST -> leader.settledEnd() - 1;
+          case GROUP ->
+              feed.topic()
+                  .savedBy(group, id)
+                  .orElseThrow(
+                      () -> new Failure("the group %s has no offset for %s".formatted(group, id)));
+        };
+    if (offset < -1 || offset > last) {
+      throw new Failure(
+          "%s cannot stand at offset %d: the partition's last is %d"
+              .formatted(source, offset, last));
+    }
+    return offset;
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.net.OwnerOnly;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows what this connector has done, in its log and its {@code --set-aside} file. A record is
+ * noted before the source moves past it, so a crash may note one twice but never hides one. Safe on
+ * any thread.
+ */
+public final class Tally implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
+
+  /** A producer that sends nothing but junk must not flood the log. */
+  private static final int LOGGED_ONE_BY_ONE = 100;
+
+  private final OutputStream file;
+  private final Set<String> loggedFields = new HashSet<>();
+  private long noted;
+  private long changes;
+  private long setAside;
+
+  public Tally(@Nullable Path path) throws IOException {
+    if (path != null && Files.isRegularFile(OwnerOnly.createIfMissing(path))) {
+      OwnerOnly.restrict(path);
+    }
+    file =
+        path == null
+            ? OutputStream.nullOutputStream()
+            : Files.newOutputStream(path, StandardOpenOption.APPEND);
+  }
+
+  /** The message may quote the record, so only the code is logged. */
+  synchronized void note(TopicPartition id, UnusableRecord unusable) {
+    if (++noted <= LOGGED_ONE_BY_ONE || Long.bitCount(noted) == 1) {
+      LOG.warn(
+          "Set aside offset {} of {}: {} ({} so far)",
+          unusable.offset(),
+          id,
+          unusable.error(),
+          noted);
+    }
+    var line = new ByteArrayOutputStream();
+    try (var out = JsonStreams.generator(line)) {
+      out.writeStartObject().writeStringProperty("topic", id.topic());
+      unusable.writeFields(out.writeNumberProperty("partition", id.partition()));
+      out.writeEndObject().writeRaw('\n');
+    }
+    try {
+      line.writeTo(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "could not write to the --set-aside file: " + e.getMessage(), e);
+    }
+  }
+
+  /** Counts a write that the origins have confirmed. */
+  synchronized void saved(Advance advance) {
+    changes += advance.changes();
+    setAside += advance.setAside();
+    for (String field : advance.passedOver().keySet()) {
+      if (loggedFields.size() < LOGGED_ONE_BY_ONE && loggedFields.add(field)) {
+        LOG.info(
+            "Passing over the field {}; `tidemark sources` counts it",
+            BytesJson.quote(field.getBytes(UTF_8)));
+      }
+    }
+  }
+
+  public synchronized long changes() {
+    return changes;
+  }
+
+  public synchronized long setAside() {
+    return setAside;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.kafka;
+
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.WriteSender;
+import io.tidemark.transfer.Failure;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * One topic on its way into one cluster, and what its partitions share.
+ *
+ * @param name its partitions are saved as the sources NAME-PARTITION
+ */
+public record TopicFeed(
+    String name,
+    Topic topic,
+    Origins origins,
+    WriteSender writeSender,
+    Tombstones tombstones,
+    boolean skipExpired,
+    Tally tally) {
+  String source(TopicPartition id) {
+    return name + "-" + id.partition();
+  }
+
+  /** Where every source stands. Fails unless this feed's sources, and no others, read the topic. */
+  Map<String, SourceStanding> standings() {
+    Map<String, SourceStanding> all = SourceStanding.ofAll(origins);
+    all.forEach((source, standing) -> {
+      boolean sameTopic = standing.identity().equals(topic.id());
+      if (owns(source) && !sameTopic && !standing.identity().isEmpty()) {
+        throw Topic.replaced(topic.name(), standing.identity(), topic.id());
+      }
+      if (!owns(source) && sameTopic && topic.hasId() && !standing.retired()) {
+        throw new Failure(
+            "the topic %s already feeds the source %s, so --source %s would apply its records twice. Give the --source that it was started with. To rename its sources, stop that connector and `tidemark sources retire` them first"
+                .formatted(topic.name(), source, name));
+      }
+    });
+    return all;
+  }
+
+  /** The last offset of every partition, asked afresh. Throws unless all are known. */
+  public Map<String, Long> ends() {
+    var ends = new HashMap<String, Long>();
+    Leader.ends(topic.allLeaders())
+        .forEach((partition, end) -> ends.put(name + "-" + partition, end - 1));
+    return ends;
+  }
+
+  /** Fails unless the operator has agreed to go on without these records. */
+  void maySkip(TopicPartition id, long first, long last, String how) {
+    if (!skipExpired) {
+      topic.confirm();
+      throw new Failure(
+          "Kafka dropped offsets %d to %d of %s before they were saved%s. To go on without them, give --skip-expired"
+              .formatted(first, last, id, how));
+    }
+  }
+
+  /**
+   * Another source of the same partition that has saved more of it than this feed's has, if this
+   * feed's is not in use. Going on would then apply records twice.
+   */
+  Optional<String> overtaker(TopicPartition id, Map<String, SourceStanding> standings) {
+    SourceStanding own = standings.get(source(id));
+    return standings.entrySet().stream()
+        .filter(other -> topic.hasId() && other.getValue().identity().equals(topic.id()))
+        .filter(other -> other.getKey().endsWith("-" + id.partition()))
+        .filter(other -> own == null || (own.retired() && other.getValue().offset() > own.offset()))
+        .max(Comparator.comparingLong(other -> other.getValue().offset()))
+        .map(other ->
+            "the partition was saved as %s through offset %d"
+                .formatted(other.getKey(), other.getValue().offset()));
+  }
+
+  /** Whether the origins have a source of this feed, or of a former topic with this one's name. */
+  boolean hasBegun(Map<String, SourceStanding> standings) {
+    return standings.keySet().stream().anyMatch(each -> owns(each) || isOf(topic.name(), each));
+  }
+
+  private boolean owns(String source) {
+    return isOf(name, source);
+  }
+
+  private static boolean isOf(String feed, String source) {
+    return source.startsWith(feed + "-") && source.substring(feed.length() + 1).matches("[0-9]+");
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Unusable;
+import io.tidemark.formats.BytesJson;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * A record that cannot be saved, or a range of offsets that cannot be read.
+ *
+ * @param message may quote the record
+ */
+public record UnusableRecord(
+    long offset,
+    long last,
+    String error,
+    String message,
+    byte @Nullable [] key,
+    byte @Nullable [] value) {
+  /** The one error whose record is whole without a value. */
+  public static final String TOMBSTONE = "tombstone";
+
+  /** Twice the largest record that Kafka takes by default. */
+  private static final int KEPT_BYTES = 2 << 20;
+
+  /** Half of a surrogate pair, which a record's JSON can spell, becomes a question mark. */
+  static String sendable(String text) {
+    return new String(text.getBytes(UTF_8), UTF_8);
+  }
+
+  static UnusableRecord of(ConsumerRecord<byte[], byte[]> record, String error, String message) {
+    return new UnusableRecord(
+        record.offset(), record.offset(), error, sendable(message), record.key(), record.value());
+  }
+
+  static UnusableRecord expired(long first, long last) {
+    String message = "Kafka dropped these records before they were saved";
+    return new UnusableRecord(first, last, "expired", message, null, null);
+  }
+
+  static UnusableRecord compacted(long first, long last) {
+    return new UnusableRecord(first, last, Unusable.EXPIRED, Unusable.COMPACTED, null, null);
+  }
+
+  long records() {
+    return last - offset + 1;
+  }
+
+  /** Without its key and value if it is too large to send. */
+  UnusableRecord forOrigins() {
+    long bytes = (key == null ? 0L : key.length) + (value == null ? 0 : value.length);
+    return bytes <= KEPT_BYTES
+        ? this
+        : new UnusableRecord(
+            offset,
+            last,
+            "not_kept",
+            "the record is unusable (%s), and too large to keep".formatted(error),
+            null,
+            null);
+  }
+
+  /** Writes it into an open object. */
+  void writeFields(JsonGenerator out) {
+    out.writeNumberProperty("offset", offset).writeNumberProperty("last", last);
+    out.writeStringProperty("error", error).writeStringProperty("message", message);
+    if (key != null) {
+      BytesJson.write(out.writeName("key"), key);
+    }
+    if (value != null) {
+      BytesJson.write(out.writeName("value"), value);
+    }
+  }
+}

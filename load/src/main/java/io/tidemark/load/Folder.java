@@ -1,0 +1,176 @@
+package io.tidemark.load;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a followed path, and the files that it has been rotated to in its own folder. */
+final class Folder {
+  /** The rotated files are in no order. */
+  record Listing(List<FeedFile> rotated, @Nullable FeedFile live) {
+    boolean has(FileId id) {
+      return rotated.stream().anyMatch(file -> file.id().equals(id));
+    }
+
+    boolean hasPlain(FileId id) {
+      return rotated.stream().anyMatch(file -> file.id().equals(id) && !file.isPacked());
+    }
+  }
+
+  final Path path;
+  final UnpackedCopies unpacked = new UnpackedCopies();
+  private final Path folder;
+  private final Pattern rotatedName;
+  private final Companions companions = new Companions();
+
+  /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
+  private boolean keepsBirths;
+
+  private final boolean readsBirths;
+
+  Folder(Path path) {
+    this(path, true);
+  }
+
+  /**
+   * @param readsBirths false to see the files as a file system with no times of birth shows them
+   */
+  Folder(Path path, boolean readsBirths) {
+    this.readsBirths = readsBirths;
+    this.path = path;
+    this.folder = path.resolveSibling("");
+    String name = path.getFileName().toString();
+    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+    // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
+    // Any further ending counts as packing, so that no file is passed over for an unknown one.
+    rotatedName =
+        Pattern.compile(
+            "(?:%s([-._]\\d[-._\\dT]*?)|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)((?:\\.\\d?[a-zA-Z]\\w*)*)"
+                .formatted(
+                    Pattern.quote(name),
+                    Pattern.quote(name.substring(0, dot)),
+                    Pattern.quote(name.substring(dot))));
+  }
+
+  /** Changes when a file is made, renamed or removed. */
+  FileTime modified() throws IOException {
+    return Files.getLastModifiedTime(folder);
+  }
+
+  Listing list() throws IOException {
+    learnOfBirths();
+    // The path comes first: whatever has been rotated away from that file is then listed too.
+    FeedFile live = describe(path);
+    var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
+    rotated.removeAll(unpacked.among(rotated));
+    rotated.removeAll(companions.among(rotated));
+    // The path may be a link to the current dated file. Later dates are then still to come.
+    for (FeedFile target : List.copyOf(rotated)) {
+      if (live != null && target.id().mayBe(live.id())) {
+        rotated.removeIf(file -> file.equals(target) || Order.isLaterDate(file, target));
+      }
+    }
+    var ids = new HashSet<FileId>();
+    rotated.removeIf(file -> !ids.add(file.id()));
+    return new Listing(rotated, live);
+  }
+
+  /** A folder and a file that are both new show no time of birth, but the folders above may. */
+  private void learnOfBirths() throws IOException {
+    attributes(folder);
+    if (keepsBirths) {
+      return;
+    }
+    Object device = Files.getAttribute(folder, "unix:dev");
+    for (Path above = folder.toRealPath().getParent();
+        above != null && !keepsBirths && device.equals(Files.getAttribute(above, "unix:dev"));
+        above = above.getParent()) {
+      attributes(above);
+    }
+  }
+
+  /** This file, if it has a name here that is neither the path nor that of a rotated file. */
+  @Nullable FeedFile findAside(FileId id) throws IOException {
+    return files(entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
+        .filter(file -> file.id().mayBe(id))
+        .findAny()
+        .orElse(null);
+  }
+
+  private List<FeedFile> files(Predicate<Path> wanted) throws IOException {
+    var found = new ArrayList<FeedFile>();
+    try (var entries = Files.newDirectoryStream(folder, wanted::test)) {
+      for (Path entry : entries) {
+        FeedFile file = describe(entry);
+        if (file != null) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
+  }
+
+  private String rank(Path file) {
+    return rotation(file)
+        .map(name -> name.group(name.group(1) != null ? 1 : 2).substring(1))
+        .orElse("");
+  }
+
+  private Optional<Matcher> rotation(Path file) {
+    Matcher name = rotatedName.matcher(file.getFileName().toString());
+    return name.matches() && !FeedFile.isBackup(file) ? Optional.of(name) : Optional.empty();
+  }
+
+  /** Null unless it is a regular file. */
+  @Nullable FeedFile describe(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return null;
+    }
+    try {
+      Map<String, Object> about = attributes(file);
+      long born =
+          keepsBirths && readsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
+      FileTime modified = time(about, "lastModifiedTime");
+      // Setting a time changes the ctime. So does a rename, which a time of birth does not mind.
+      boolean ownTime =
+          born == 0 ? modified.equals(time(about, "ctime")) : modified.toMillis() >= born / 1000;
+      return new FeedFile(
+          file,
+          new FileId(number(about, "ino"), born),
+          modified.toMillis(),
+          number(about, "size"),
+          rank(file),
+          rotation(file).map(name -> name.group(3)).orElse(""),
+          ownTime);
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  private Map<String, Object> attributes(Path file) throws IOException {
+    var about = Files.readAttributes(file, "unix:ino,size,ctime,creationTime,lastModifiedTime");
+    keepsBirths |= !time(about, "creationTime").equals(time(about, "lastModifiedTime"));
+    return about;
+  }
+
+  private static FileTime time(Map<String, Object> about, String name) {
+    return (FileTime) Objects.requireNonNull(about.get(name));
+  }
+
+  private static long number(Map<String, Object> about, String name) {
+    return (Long) Objects.requireNonNull(about.get(name));
+  }
+}

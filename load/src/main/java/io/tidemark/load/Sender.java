@@ -1,0 +1,120 @@
+package io.tidemark.load;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Saved;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.core.Change;
+import io.tidemark.core.Failures;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends lines as writes, each only after the one before is saved. So whatever goes wrong, what is
+ * saved is the start of the input, and the error says where it ends.
+ */
+public final class Sender {
+  /** Small enough that the fleet's other changes are not held up behind one write. */
+  static final int PIECE_BYTES = 512 << 10;
+
+  /** Saves one write, which ends with this line. */
+  public interface Sink {
+    Saved save(List<Change> changes, long lastLine);
+  }
+
+  record Line(long number, Change change) {}
+
+  private final Sink sink;
+  private final boolean oneWrite;
+  private final String advice;
+  private final List<Line> lines = new ArrayList<>();
+  private long bytes;
+  private long count;
+  private long savedThroughLine;
+  private @Nullable Saved range;
+
+  /**
+   * @param advice added to the message when the origins give no answer
+   */
+  public Sender(Sink sink, boolean oneWrite, String advice) {
+    this.sink = sink;
+    this.oneWrite = oneWrite;
+    this.advice = advice;
+  }
+
+  /** Starts again, and passes over the lines up to this one, which are saved. */
+  void skipThrough(long line) {
+    savedThroughLine = line;
+    lines.clear();
+    bytes = 0;
+  }
+
+  public void add(long line, Change change) {
+    if (line > savedThroughLine) {
+      if (!oneWrite && bytes + change.size() > PIECE_BYTES) {
+        flush();
+      }
+      lines.add(new Line(line, change));
+      bytes += change.size();
+    }
+  }
+
+  public void flush() {
+    if (lines.isEmpty()) {
+      return;
+    }
+    try {
+      Saved saved = sink.save(lines.stream().map(Line::change).toList(), lines.getLast().number());
+      range = new Saved(range == null ? saved.first() : range.first(), saved.last());
+    } catch (CompletionException | RefusedException | UnavailableException e) {
+      throw new Failure(explain(Failures.cause(e)), e);
+    }
+    count += lines.size();
+    skipThrough(lines.getLast().number());
+  }
+
+  private String explain(Throwable failure) {
+    if (!(failure instanceof RefusedException refusal)) {
+      return "lines %d to %d: %s%s%s"
+          .formatted(
+              lines.getFirst().number(),
+              lines.getLast().number(),
+              failure.getMessage(),
+              savedThroughLine == 0 ? "" : "; " + saved(),
+              advice);
+    }
+    String problem = String.valueOf(refusal.getMessage());
+    if (problem.startsWith("changes[")) {
+      int change = Replies.tree(refusal.body()).path("change").asInt();
+      problem =
+          "line "
+              + lines.get(change).number()
+              + problem.substring(problem.indexOf(':'), problem.lastIndexOf(';'));
+    }
+    String choice =
+        refusal.code().equals("key_erased")
+            ? ". Add --erased skip to leave out such lines, or --erased save if they are newer"
+            : "";
+    return problem + "; " + saved() + choice;
+  }
+
+  /** What has been saved so far, in words. */
+  public String saved() {
+    return savedThroughLine == 0
+        ? "nothing was saved"
+        : "only the lines up to " + savedThroughLine + " were saved";
+  }
+
+  /** How many changes this sender has saved itself. */
+  public long count() {
+    return count;
+  }
+
+  /** From the first position to the last. Other writers' changes may lie between. */
+  public @Nullable Saved range() {
+    return range;
+  }
+}

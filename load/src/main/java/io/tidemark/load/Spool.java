@@ -1,0 +1,110 @@
+package io.tidemark.load;
+
+import io.tidemark.api.write.WriteSize;
+import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Holds parsed changes until the whole input is known to be good, which may be more than fits in
+ * memory. The file is unlinked as it is opened, so even a kill leaves no rows behind.
+ */
+public final class Spool implements Closeable {
+  /** Takes a change with the number of its line. */
+  public interface Visitor {
+    void change(long line, Change change);
+  }
+
+  private final FileChannel file;
+  private final DataOutputStream out;
+  private final Encoder encoded = new Encoder();
+  private final WriteSize size = new WriteSize();
+  private boolean oneWrite = true;
+  private boolean increments;
+  private long count;
+  private long lastLine;
+  private byte[] first = {};
+
+  public Spool() throws IOException {
+    file = scratch();
+    out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file), 1 << 16));
+  }
+
+  /** A temporary file with no name. */
+  static FileChannel scratch() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("tidemark-write", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  public void add(long line, Change change) {
+    oneWrite = size.add(change);
+    increments |= change.op() == Change.Op.INCREMENT;
+    count++;
+    lastLine = line;
+    change.encode(encoded.length(0));
+    first = count == 1 ? encoded.toBytes() : first;
+    try {
+      out.writeLong(line);
+      out.writeInt(encoded.length());
+      out.write(encoded.array(), 0, encoded.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "no room for a temporary copy of the input: " + e.getMessage(), e);
+    }
+  }
+
+  long lastLine() {
+    return lastLine;
+  }
+
+  long count() {
+    return count;
+  }
+
+  public boolean fitsOneWrite() {
+    return oneWrite;
+  }
+
+  public boolean hasIncrements() {
+    return increments;
+  }
+
+  /** The first change, encoded. */
+  byte[] first() {
+    return first;
+  }
+
+  /** Whether it is saved all or nothing, and a second time would leave the same rows. */
+  public boolean isHarmlessToRepeat() {
+    return oneWrite && !increments;
+  }
+
+  public void replay(Visitor visitor) throws IOException {
+    out.flush();
+    var in =
+        new DataInputStream(
+            new BufferedInputStream(Channels.newInputStream(file.position(0)), 1 << 16));
+    for (long left = count; left > 0; left--) {
+      visitor.change(in.readLong(), Decoder.whole(in.readNBytes(in.readInt()), Change::decode));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Write;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a former log that this one starts from. Until it is finished nothing is saved, as a
+ * write that came before its sender's cursor would be sent again after it.
+ *
+ * @param id also that of the publish which brings its table
+ * @param formerVersion whose rows those are; 0 if that is not known
+ * @param lastDirectWrite the position of the latest change with no source that was not copied from
+ *     a followed cluster, erasures aside; 0 if there is none
+ * @param lastDirectErasure the same for a write with an erasure, whatever its source
+ */
+public record RestorePoint(
+    String id,
+    UUID formerLog,
+    long formerPosition,
+    long formerVersion,
+    boolean finished,
+    long lastDirectWrite,
+    long lastDirectErasure) {
+  static final Outcome UNFINISHED =
+      new Outcome.Refused(
+          Outcome.Reason.SEEDING,
+          "the cluster is being restored, and takes writes once that is done; send the same write again");
+
+  /** Why a log with this seed and head takes no other seed. */
+  static Outcome notEmpty(@Nullable RestorePoint seed, long head) {
+    String why =
+        seed == null
+            ? "it has saved %d changes, perhaps from a connector or writer that is running"
+                .formatted(head)
+            : "it was given position %d of log %s%s"
+                .formatted(
+                    seed.formerPosition,
+                    seed.formerLog,
+                    seed.finished ? "" : ", by a command that can be run again to finish");
+    return new Outcome.Refused(Outcome.Reason.NOT_EMPTY, notEmpty(why));
+  }
+
+  /** The words of that refusal. */
+  public static String notEmpty(String why) {
+    return "the cluster is not empty: %s. Start the origins on empty folders, with --await-restore"
+        .formatted(why);
+  }
+
+  static RestorePoint of(Proposal.StartRestore startRestore) {
+    return new RestorePoint(
+        startRestore.id(),
+        startRestore.formerLog(),
+        startRestore.cursors().position(),
+        startRestore.version(),
+        false,
+        0,
+        0);
+  }
+
+  /** A standby goes on past its seed, so only a restore's says what came from the former log. */
+  public static @Nullable RestorePoint ofRestore(@Nullable RestorePoint seed) {
+    return seed == null || seed.id.equals(Copy.SEED) ? null : seed;
+  }
+
+  RestorePoint finish() {
+    return new RestorePoint(
+        id, formerLog, formerPosition, formerVersion, true, lastDirectWrite, lastDirectErasure);
+  }
+
+  /** After a write that was not copied, and ends at this position. */
+  RestorePoint after(Write write, long head) {
+    boolean direct = write.source().isEmpty() && !write.onlyErasures();
+    long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
+    return withDirect(direct ? head : lastDirectWrite, erasure);
+  }
+
+  RestorePoint withDirect(long write, long erasure) {
+    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, write, erasure);
+  }
+
+  void encode(Encoder out) {
+    out.string(id).uuid(formerLog).varint(formerPosition).bool(finished);
+    out.varint(formerVersion).varint(lastDirectWrite).varint(lastDirectErasure);
+  }
+
+  /**
+   * @param old whether release 0.2.0 wrote it
+   */
+  static RestorePoint decode(Decoder in, boolean old) {
+    String id = in.string();
+    UUID log = in.uuid();
+    long position = in.varint();
+    boolean finished = in.bool();
+    return old
+        ? new RestorePoint(id, log, position, 0, finished, 0, 0)
+        : new RestorePoint(id, log, position, in.varint(), finished, in.varint(), in.varint());
+  }
+}

@@ -1,0 +1,181 @@
+package io.tidemark.server.routes;
+
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.DeclaredFeed;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import io.tidemark.core.Standing;
+import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Request;
+import io.tidemark.node.http.Response;
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.ledger.Ledger;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.ledger.RestorePoint;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.erasure.CleanCursors;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a backup its cursors, and seeds an empty cluster with them. Each route is safe to repeat.
+ *
+ * @param awaitsSeed whether a cluster that is empty takes no writes until it is seeded
+ */
+public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRestore) {
+  private static final Duration DEADLINE = Duration.ofSeconds(3);
+
+  /** Room for all that sources may have set aside, in Base64. */
+  private static final int REQUEST_BYTES = 32 << 20;
+
+  private static final int PART_BYTES = Limits.BATCH_BYTES - (4 << 20);
+
+  private static final int CURSOR_BYTES = 256;
+
+  public void register(HttpServer http) {
+    http.get("/v1/cursors", Permission.PUBLISH, this::cursors);
+    http.get("/v1/runs", Permission.PUBLISH, this::runs);
+    http.get("/v1/seed", Permission.OBSERVE, _ -> describe());
+    http.post("/v1/seed", Permission.ADMIN, this::startRestore);
+    http.post(
+        "/v1/seed/finish",
+        Permission.ADMIN,
+        request -> finish(request.requiredQuery("id"), request.queryFlag("table_later")));
+  }
+
+  /**
+   * What writes wait for, in words, or null. The ledger alone keeps them out of a seed; this also
+   * keeps connectors from acting on a list of sources that is not whole.
+   */
+  public @Nullable String awaited() {
+    RestorePoint seed = member.seed();
+    if (seed != null) {
+      return seed.finished() ? null : "`tidemark restore` to finish (run it again if it stopped)";
+    }
+    return awaitsRestore && member.head() == 0 && site.versions().history().all().isEmpty()
+        ? "`tidemark restore`, as it was started with --await-restore"
+        : null;
+  }
+
+  private Response cursors(Request request) {
+    UUID logId = sync();
+    if (awaited() != null) {
+      throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
+    }
+    request.hold(heapBytes(member.cursors(0)));
+    Cursors cursors;
+    try {
+      cursors = CleanCursors.take(() -> member.cursors(Integer.MAX_VALUE), site);
+    } catch (RuntimeException e) {
+      throw Errors.explain(e);
+    }
+    String chain = ExportRoutes.chainAt(cursors.position(), site);
+    var answer = new LogCursors(logId, cursors, chain);
+    return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+  }
+
+  /** The cursors with nothing but the bookmarks, which a follower asks for often. */
+  private Response runs(Request request) {
+    UUID logId = sync();
+    var answer = new LogCursors(logId, member.bookmarks(request.queryFlag("finished")));
+    return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+  }
+
+  /** About what these cursors take once they have their fingerprints. */
+  private static long heapBytes(Cursors bare) {
+    return (long) CURSOR_BYTES * (bare.sources().size() + bare.writers().size())
+        + bare.writers().stream()
+            .mapToLong(writer -> Long.BYTES * Math.min(writer.seq(), Ledger.NUMBERS_KEPT))
+            .sum();
+  }
+
+  private Response startRestore(Request request) throws IOException {
+    String id = request.requiredQuery("id");
+    Limits.checkId(id);
+    LogCursors part = Json.mapper().readValue(request.bytes(REQUEST_BYTES), LogCursors.class);
+    if (id.isEmpty() || part == null || part.logId() == null || part.cursors() == null) {
+      throw ApiException.badRequest("a seed needs an id, a log_id and cursors");
+    }
+    long version = request.queryLong("version", 0);
+    check(part.cursors());
+    sync();
+    return commit(new Proposal.StartRestore(id, part.logId(), part.cursors(), version));
+  }
+
+  /** What the ledger could not encode, or would later trip over, must not reach it. */
+  private static void check(Cursors cursors) {
+    boolean sound = cursors.position() >= 0;
+    for (Cursors.Source source : cursors.sources()) {
+      sound &= isName(source.name()) && source.identity() != null && source.setAside() >= 0;
+      sound &= source.mark() != null && source.feed() != null;
+      sound &= source.waiting().stream().allMatch(w -> w.error() != null && w.message() != null);
+      sound &= source.offset() >= -1 && source.lastChange() >= -1;
+    }
+    for (Cursors.Writer writer : cursors.writers()) {
+      sound &= isName(writer.name()) && writer.seq() >= 0;
+      sound &= writer.fingerprints() != null && writer.fingerprints().length % Long.BYTES == 0;
+    }
+    for (Cursors.Bookmark bookmark : cursors.bookmarks()) {
+      sound &= isName(bookmark.name()) && bookmark.seq() >= 0 && bookmark.note() != null;
+    }
+    for (DeclaredFeed feed : cursors.feeds()) {
+      sound &= isName(feed.name()) && feed.sources().stream().allMatch(RestoreRoutes::isName);
+    }
+    for (Standing there : cursors.standings()) {
+      sound &= isName(there.source()) && there.feed() != null && there.unresolved() >= 0;
+      sound &= there.startedBy() >= 0 && there.floor() >= -1;
+    }
+    if (!sound) {
+      throw ApiException.badRequest("these are not cursors as /v1/cursors gives them");
+    }
+    var encoded = new Encoder();
+    cursors.encode(encoded);
+    Limits.check("a part of a seed", encoded.length(), PART_BYTES);
+  }
+
+  private static boolean isName(@Nullable String name) {
+    return name != null && !WriteBody.checkedName("name", name).isEmpty();
+  }
+
+  /** A follower opens the log first, so that its table is current from the moment it exists. */
+  private Response finish(String id, boolean tableLater) {
+    sync();
+    RestorePoint seed = member.seed();
+    if (seed == null || !seed.id().equals(id)) {
+      throw new ApiException(404, "no_such_seed", "no seed with that id was started here");
+    } else if (!seed.finished() && !tableLater && site.versions().history().withId(id).isEmpty()) {
+      throw new ApiException(409, "no_version", "first publish the seed's table, with its id");
+    }
+    return commit(new Proposal.FinishRestore(id));
+  }
+
+  private Response commit(Proposal proposal) {
+    if (ControlAnswers.await(member.submit(proposal, DEADLINE))
+        instanceof Outcome.Refused refused) {
+      throw WriteRoutes.error(refused);
+    }
+    return describe();
+  }
+
+  private Response describe() {
+    String logId = sync().toString();
+    RestorePoint seed = member.seed();
+    return Response.json(Json.object("log_id", logId, "seed", seed));
+  }
+
+  /** Applies all that was saved before now, and returns the log's id. */
+  private UUID sync() {
+    ControlAnswers.await(site.versions().sync());
+    Catalog catalog = Objects.requireNonNull(site.versions().catalog());
+    return catalog.logId();
+  }
+}

@@ -1,0 +1,164 @@
+package io.tidemark.transfer;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Makes the calls of one operator's command. They act only while their ticket is open at the
+ * origins, so none that a frozen origin reads late can act once this is closed. A process that is
+ * told to stop closes it too.
+ */
+public final class Ticket implements AutoCloseable {
+  private static final String ENDED = "ticket_ended";
+  private static final int MAX_TICKETS = 3;
+
+  private final Origins origins;
+  private final Duration retryFor;
+  private final Duration term;
+
+  /** Null at origins of release 0.2.0, which have no tickets. */
+  private volatile @Nullable String name;
+
+  private final Thread onStop = new Thread(this::end, "tidemark-end-ticket");
+  private volatile boolean ended;
+
+  private long askedNanos;
+  private volatile long openedNanos;
+  private volatile Duration lifetime;
+  private int opened;
+
+  /** Whether it lapsed before its time, as when a new leader's clock steps forward. */
+  private boolean lapsedEarly;
+
+  /**
+   * @param longest the call that may take longest
+   */
+  public Ticket(Origins origins, Call longest) {
+    this.origins = origins;
+    retryFor = longest.retryFor();
+    term = retryFor.plus(longest.patience());
+    lifetime = term;
+    open();
+    try {
+      Runtime.getRuntime().addShutdownHook(onStop);
+    } catch (IllegalStateException stopping) {
+      throw stopped();
+    }
+  }
+
+  private static Failure stopped() {
+    return new Failure("the command was stopped");
+  }
+
+  /** Makes one call under a ticket of its own. */
+  public static JsonNode once(Origins origins, Call call) {
+    try (var ticket = new Ticket(origins, call)) {
+      return ticket.call(call);
+    }
+  }
+
+  private void open() {
+    opened++;
+    lapsedEarly = false;
+    lifetime = term;
+    askedNanos = System.nanoTime();
+    Call call = Call.post("/v1/tickets").retryFor(retryFor).query("lifetime_ms", term.toMillis());
+    try {
+      String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
+      openedNanos = System.nanoTime();
+      name = UUID.fromString(drawn).toString();
+    } catch (RefusedException e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+    }
+  }
+
+  /** The call as one under this ticket, for a caller that sends it itself. */
+  public Call on(Call call) {
+    String open = name;
+    // In this order, no ticket is used that the stopping process has not ended.
+    if (ended) {
+      throw stopped();
+    }
+    return call.query("ticket", open);
+  }
+
+  public JsonNode call(Call call) {
+    while (true) {
+      if (name != null && term.plus(age()).minus(lifetime).compareTo(term.dividedBy(10)) > 0) {
+        renew(call);
+      }
+      try {
+        return Replies.tree(origins.call(on(call)));
+      } catch (RefusedException e) {
+        if (!e.code().equals(ENDED) || opened == MAX_TICKETS) {
+          throw e;
+        }
+        // A command that a later one has overtaken gets the same answer, but can renew.
+        renew(call);
+        if (!lapsedEarly) {
+          throw e;
+        }
+        open();
+      }
+    }
+  }
+
+  /** If the ticket has lapsed, the next call under it says whether the command had acted. */
+  private void renew(Call before) {
+    Duration granted = lifetime;
+    // One whose answer is lost may count too.
+    lifetime = term.plus(age());
+    try {
+      origins.call(
+          Call.post("/v1/tickets/" + name)
+              .query("lifetime_ms", lifetime.toMillis())
+              .retryFor(before.retryFor()));
+    } catch (RefusedException e) {
+      if (!e.code().equals(ENDED)) {
+        throw e;
+      }
+      lifetime = granted;
+      lapsedEarly |= age().compareTo(lifetime) < 0;
+    }
+  }
+
+  private Duration age() {
+    return Duration.ofNanos(System.nanoTime() - askedNanos);
+  }
+
+  /** Returns once the ticket is ended, or has lapsed while no origin answered. */
+  @Override
+  public void close() {
+    try {
+      end();
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(onStop);
+      } catch (IllegalStateException stopping) {
+        // The hook is running, and a second end does no harm.
+      }
+    }
+  }
+
+  private void end() {
+    ended = true;
+    if (name != null) {
+      // The origins' time may run a tenth slow.
+      Duration left =
+          lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
+      try {
+        origins.call(Call.of("DELETE", "/v1/tickets/" + name).retryFor(left));
+      } catch (UnavailableException lapsed) {
+        // The command's own outcome is the one to report.
+      }
+    }
+  }
+}

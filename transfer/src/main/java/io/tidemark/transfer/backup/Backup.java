@@ -1,0 +1,78 @@
+package io.tidemark.transfer.backup;
+
+import io.tidemark.core.Cursors;
+import io.tidemark.formats.Json;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a backup says of itself, in {@code backup.json}.
+ *
+ * @param taken by the clock of the machine that took it
+ * @param from the URL of the origin or subscriber that gave the rows
+ * @param erasures how many keys its list of erasures holds; null if it has no list
+ * @param ageMs how old its table was when it was taken; null if that is unknown
+ */
+public record Backup(
+    int format,
+    UUID logId,
+    long version,
+    long position,
+    long rows,
+    String taken,
+    String from,
+    Cursors cursors,
+    @Nullable Integer erasures,
+    @Nullable Long ageMs) {
+  static final int OLDEST_FORMAT = 1;
+  public static final int FORMAT = 2;
+
+  public Backup withErasures(int keys) {
+    return new Backup(format, logId, version, position, rows, taken, from, cursors, keys, ageMs);
+  }
+
+  /** How long ago its table was built, at least. */
+  long ageNowMillis() {
+    long since = Duration.between(Instant.parse(taken), Instant.now()).toMillis();
+    return Objects.requireNonNullElse(ageMs, 0L) + Math.max(0, since);
+  }
+
+  /** For people. */
+  public String summary() {
+    return "version %d at position %d: %d rows, %d sources, %d named writers"
+            .formatted(version, position, rows, cursors.sources().size(), cursors.writers().size())
+        + (erasures != null
+            ? ", " + erasures + " erased keys"
+            : lacksList() ? ", no list of the erased keys" : "");
+  }
+
+  /** A subscriber knows that keys were erased, but not which. */
+  boolean lacksList() {
+    return erasures == null && cursors.lastErasure() != null;
+  }
+
+  /** For programs. */
+  public Map<String, @Nullable Object> fields() {
+    return Json.object(
+        "log_id",
+        logId.toString(),
+        "version",
+        version,
+        "position",
+        position,
+        "rows",
+        rows,
+        "sources",
+        cursors.sources().size(),
+        "writers",
+        cursors.writers().size(),
+        "erasures",
+        lacksList() ? null : Objects.requireNonNullElse(erasures, 0),
+        "taken",
+        taken);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.transfer.backup;
+
+import io.tidemark.api.erasure.ErasureEvent;
+import io.tidemark.api.erasure.ErasureHistory;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Screen;
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.write.Copy;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.BatchId;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.MalformedException;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Takes the list of erased keys from one cluster, and gives it to another that is being seeded. */
+public final class ErasureTransfer {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration RETRY = Duration.ofSeconds(30);
+
+  private ErasureTransfer() {}
+
+  /**
+   * The list at these cursors or later, with where the sources then stood. A standby's says how far
+   * it has the followed log's.
+   */
+  public static ErasureList forBackup(Origins origins, LogCursors head) throws IOException {
+    ErasureList list = fetch(origins, head.logId(), head.cursors().position());
+    var offsets = new HashMap<String, Long>();
+    for (JsonNode source : get(origins, "/v1/sources").path("sources")) {
+      offsets.put(source.path("name").asString(), source.path("offset").asLong());
+    }
+    offsets.remove(Copy.SOURCE);
+    offsets.put("", list.position());
+    Replies.as(LogCursors.class, get(origins, "/v1/cursors"))
+        .cursors()
+        .writers()
+        .forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
+    JsonNode seed = get(origins, "/v1/seed").path("seed");
+    Cursors.Source copy =
+        head.cursors().sources().stream()
+            .filter(source -> source.name().equals(Copy.SOURCE))
+            .findAny()
+            .orElse(null);
+    ErasureHistory erasureHistory = list.erasureHistory();
+    if (copy == null
+        || !seed.path("id").asString("").equals(Copy.SEED)
+        || !seed.path("finished").asBoolean()) {
+      return list.with(
+          new ErasureHistory(
+              erasureHistory.since(),
+              erasureHistory.events(),
+              erasureHistory.watches(),
+              null,
+              offsets,
+              erasureHistory.withheld()));
+    }
+    // The log does not say which of the erasures up to there were copied.
+    long direct = seed.path("last_direct_erasure").asLong(0);
+    List<ErasureEvent> events =
+        erasureHistory.events().stream()
+            .map(one -> one.after() < direct ? one.notCopied() : one)
+            .toList();
+    return list.following(new ErasureList.Followed(UUID.fromString(copy.identity()), copy.offset()))
+        .with(
+            new ErasureHistory(
+                erasureHistory.since(),
+                events,
+                erasureHistory.watches(),
+                seeded(origins, seed),
+                offsets,
+                erasureHistory.withheld()));
+  }
+
+  /**
+   * A seed's list can be ahead of its position, but a standby that has a table has copied those
+   * erasures again.
+   */
+  private static @Nullable ErasureEvent seeded(Origins origins, JsonNode seed) {
+    JsonNode first = get(origins, "/v1/versions").at("/versions/0/published");
+    long position = seed.path("former_position").asLong();
+    return first.isString()
+        ? new ErasureEvent(
+            0, 0, 0, new BatchId(0, Instant.parse(first.asString()).toEpochMilli()), position)
+        : null;
+  }
+
+  private static JsonNode get(Origins origins, String path) {
+    return Replies.tree(origins.call(Call.get(path)));
+  }
+
+  /**
+   * The list at a position or a later one.
+   *
+   * @param position null for the head
+   */
+  public static ErasureList fetch(Origins origins, UUID log, @Nullable Long position)
+      throws IOException {
+    Call call = Call.get("/v1/erasures").query("at", position).patience(PATIENCE);
+    try (Reply reply = origins.open(call)) {
+      ErasureList list = ErasureList.read(reply.body());
+      if (!list.logId().equals(log)) {
+        throw new Failure("the origins do not all have one log: check their addresses");
+      }
+      return list;
+    } catch (MalformedException e) {
+      throw new IOException(e.getMessage(), e); // It was cut off on its way.
+    }
+  }
+
+  /** The seed's table loses the rows of the keys that were erased after the list's own position. */
+  public static void startRestore(Origins origins, String id, ErasureList list) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    list.writeTo(bytes);
+    origins.call(
+        Call.post("/v1/seed/erasures")
+            .query("id", id)
+            .body(Call.BINARY, bytes.toByteArray())
+            .patience(PATIENCE)
+            .retryFor(RETRY));
+  }
+}

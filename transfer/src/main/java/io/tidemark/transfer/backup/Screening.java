@@ -1,0 +1,81 @@
+package io.tidemark.transfer.backup;
+
+import io.tidemark.api.erasure.ErasureHistory;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.erasure.Screen;
+import io.tidemark.api.erasure.Watch;
+import io.tidemark.api.erasure.Withheld;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sources and named writers send again all that came after a backup, also what a later erasure has
+ * removed.
+ */
+final class Screening {
+  private Screening() {}
+
+  /** What a restore with this list must keep from them. */
+  static Withheld of(ErasureList list, Overlap overlap, Backup backup) {
+    ErasureHistory erasureHistory = list.erasureHistory();
+    var watched = new IdentityHashMap<Watch, Map<KeyHash, Map<String, Long>>>();
+    var undated = new HashMap<KeyHash, Map<String, Long>>();
+    var since = new HashSet<KeyHash>();
+    list.entries()
+        .filter(key -> !overlap.holds().test(key.position()))
+        .forEach(key -> {
+          since.add(key.hash());
+          Watch watch = erasureHistory.watchOn(key);
+          if (watch != null) {
+            watched
+                .computeIfAbsent(watch, _ -> new HashMap<>())
+                .put(key.hash(), watch.seen().keys().getOrDefault(key.hash(), Map.of()));
+          } else {
+            // Any record so far may be older than that erasure. An inherited screen does not rule
+            // that out: it may be for a later backup, or an earlier erasure.
+            undated.put(key.hash(), Map.of());
+          }
+        });
+    var screens = new ArrayList<>(erasureHistory.withheld().screens());
+    var through = new HashMap<String, Long>();
+    for (Watch watch : erasureHistory.watches()) {
+      through.putAll(watch.seen().through());
+      if (watched.containsKey(watch)) {
+        screens.add(new Screen(through, watched.get(watch)));
+      }
+    }
+    // The first watch came after them all.
+    Map<String, Long> ends =
+        erasureHistory.watches().isEmpty()
+            ? erasureHistory.offsets()
+            : erasureHistory.watches().getFirst().seen().through();
+    boolean noneNoted = erasureHistory.watches().isEmpty() && ends.isEmpty();
+    // A standby's seed can have erasures that it has yet to copy.
+    boolean ahead = list.followed() != null && erasureHistory.seeded() == null;
+    screens.add(
+        noneNoted || ahead ? Screen.open(undated) : new Screen(ends, undated, /* dated= */ false));
+    var withheld = new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
+    // Another log may be a standby's, or come from one, and a standby never sees named writers.
+    return list.logId().equals(backup.logId())
+        ? withheld
+        : withheld.withoutNumbers().plus(new Withheld(List.of(Screen.openToWriters(since))));
+  }
+
+  /** Without those that will send none of its records again. */
+  private static Screen beyond(Backup backup, Screen screen) {
+    var through = new HashMap<>(screen.through());
+    for (var source : backup.cursors().sources()) {
+      through.computeIfPresent(source.name(), (_, end) -> end > source.offset() ? end : null);
+    }
+    for (var writer : backup.cursors().writers()) {
+      through.computeIfPresent(
+          Screen.ofWriter(writer.name()), (_, end) -> end > writer.seq() ? end : null);
+    }
+    return new Screen(through, screen.keys(), screen.dated());
+  }
+}

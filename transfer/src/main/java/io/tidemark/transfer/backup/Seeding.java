@@ -1,0 +1,73 @@
+package io.tidemark.transfer.backup;
+
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Cursors;
+import io.tidemark.formats.Json;
+import io.tidemark.formats.table.TableFile;
+import io.tidemark.formats.table.TableOptions;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.upload.Upload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Starts an empty cluster from one state of a former log: the cursors and erasures, then the table,
+ * then the word that opens it to writes. Each step is safe to repeat, so after a crash it is all
+ * run again.
+ */
+public final class Seeding {
+  /** Keeps a Raft entry near half a megabyte, with a thousand fingerprints for each writer. */
+  private static final int CURSORS_A_CALL = 64;
+
+  private static final Duration TIMEOUT = Duration.ofHours(6);
+
+  /** Rides out a cluster that is still starting. */
+  private static final Duration RETRY = Duration.ofSeconds(30);
+
+  private Seeding() {}
+
+  /**
+   * Returns once the cluster takes writes; false if an earlier run had come that far.
+   *
+   * @param table the rows at the cursors' position
+   */
+  public static boolean run(
+      Origins origins,
+      Restoration plan,
+      Backup backup,
+      List<TableFile> table,
+      Consumer<String> progress)
+      throws IOException {
+    String id = plan.id();
+    for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
+      if (!startRestore(origins, id, backup.logId(), backup.version(), part)) {
+        return false;
+      }
+    }
+    if (plan.erasures() != null) {
+      ErasureTransfer.startRestore(origins, id, plan.erasures());
+    }
+    List<String> places = table.stream().map(TableFile::placePrefix).toList();
+    var request =
+        PublishRequest.trusted(
+            id, 0, null, places, backup.rows(), /* oneWave= */ true, backup.ageNowMillis());
+    new Upload(origins, TIMEOUT, "The cluster takes no writes until this is run again", progress)
+        .publish(request, table, TableOptions.DEFAULTS);
+    origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));
+    return true;
+  }
+
+  /** The first step alone, for one part of the cursors. False if the seed is finished already. */
+  public static boolean startRestore(
+      Origins origins, String id, UUID formerLog, long version, Cursors part) {
+    Call seed = Call.post("/v1/seed").query("id", id).query("version", version).retryFor(RETRY);
+    byte[] answer = origins.call(seed.json(Json.bytes(new LogCursors(formerLog, part))));
+    return !Replies.tree(answer).path("seed").path("finished").asBoolean();
+  }
+}

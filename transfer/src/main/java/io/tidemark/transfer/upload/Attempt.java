@@ -1,0 +1,308 @@
+package io.tidemark.transfer.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.publish.Fingerprints;
+import io.tidemark.api.publish.Partitions;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.publish.UploadBlock;
+import io.tidemark.api.publish.UploadNames;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.http.Reply;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Failures;
+import io.tidemark.formats.Json;
+import io.tidemark.formats.table.RowSink;
+import io.tidemark.formats.table.TableReader;
+import io.tidemark.transfer.Replies;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One try at publishing, on one origin: it uploads the rows while following the origin's events.
+ */
+public final class Attempt {
+  /** An origin sends an event four times a second. */
+  private static final Duration EVENT_PATIENCE = Duration.ofSeconds(15);
+
+  /** Rides out an election, or a cluster that is still starting. */
+  private static final Duration START_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration SLICE_PATIENCE = Duration.ofMinutes(1);
+
+  /** More than this outrun an origin's disk, and each holds a block in memory. */
+  private static final int MAX_THREADS = 12;
+
+  /** Hears of the step under way, and how much of it is done. It throws to give up. */
+  public interface Watcher {
+    void progress(String step, double share);
+  }
+
+  private final Origins origins;
+  private final PublishRequest request;
+  private final UUID series;
+  private final TableReader table;
+  private final Consumer<IntToLongFunction> checkParts;
+  private final AtomicLongArray rows;
+  private final AtomicReference<Digest> digest = new AtomicReference<>(Digest.ZERO);
+  private final Fingerprints known = new Fingerprints();
+  private @Nullable URI server;
+  private boolean turnedAway;
+
+  /**
+   * @param series the same for all of a command's attempts, so that an origin ends the one before
+   * @param checkParts gets the rows of each file once all are read, and throws to refuse them
+   */
+  public Attempt(
+      Origins origins,
+      PublishRequest request,
+      UUID series,
+      TableReader table,
+      Consumer<IntToLongFunction> checkParts) {
+    this.checkParts = checkParts;
+    rows = new AtomicLongArray(request.files().size());
+    this.origins = origins;
+    this.request = request;
+    this.series = series;
+    this.table = table;
+  }
+
+  /** The origin that took it, if one did. */
+  @Nullable URI server() {
+    return server;
+  }
+
+  /** Whether it was the origin itself that said it could not go on. */
+  boolean wasTurnedAway() {
+    return turnedAway;
+  }
+
+  /**
+   * Returns the last event, which has a "result" or an "earlier" version.
+   *
+   * @param before the attempt that failed, if this is not the first
+   * @param usePrints whether to leave out the rows that the origin has
+   * @throws UnavailableException if another attempt may do better
+   */
+  public JsonNode run(Duration left, @Nullable Attempt before, boolean usePrints, Watcher watcher)
+      throws IOException {
+    try (Reply reply = start(left, before)) {
+      server = reply.server();
+      var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
+      JsonNode event = next(events);
+      if (event.has("wants")) {
+        // The id has been used, so the rows are read only to show that they are the same.
+        read(UploadNames.none(), _ -> {});
+        return Replies.tree(
+            origins.callAt(reply.server(), request().query("digest", digest.get())));
+      } else if (!event.has("upload")) {
+        return outcome(event);
+      }
+      String path = "/v1/publish/" + event.path("upload").asString();
+      Consumer<byte[]> sender =
+          slice -> send(reply, Call.post(path + "/rows").body(Call.BINARY, slice));
+      var names =
+          new UploadNames(
+              event.path("names").asInt(0),
+              list -> send(reply, Call.post(path + "/names").body(Call.BINARY, list)));
+      try (var uplink = new SliceSender(sender, System::nanoTime);
+          var confirmation = new Confirmation(origins, reply.server(), path)) {
+        var learned =
+            CompletableFuture.runAsync(
+                usePrints ? () -> learn(reply, path) : () -> {}, Thread::startVirtualThread);
+        // Until the prints come, whole rows use a link that would be idle. But the first rows are
+        // the very ones that an earlier attempt sent.
+        CompletableFuture<?> ready =
+            event.path("resumes").asBoolean(false) ? learned : CompletableFuture.completedFuture(0);
+        return follow(
+            events,
+            ready.thenRunAsync(
+                () -> upload(reply, path, names, uplink), Thread::startVirtualThread),
+            watcher,
+            confirmation);
+      }
+    }
+  }
+
+  /**
+   * Every change waits for the leader, but for only one of two followers: so one of those works.
+   * After a failure the leader may be the only origin that can.
+   */
+  private Reply start(Duration left, @Nullable Attempt before) {
+    if (before == null && origins.urls().size() > 1) {
+      try {
+        return origins.open(request().query("follower", true).retryFor(Duration.ZERO));
+      } catch (UnavailableException e) {
+        // No follower can take it just now, so any origin will do.
+      }
+    }
+    return origins.open(request().retryFor(Collections.min(List.of(left, START_PATIENCE))));
+  }
+
+  /** Fetches the prints of the rows that the origin has, one answer at a time. */
+  private void learn(Reply started, String path) {
+    try {
+      while (known.partitions() < Partitions.COUNT) {
+        known.add(send(started, Call.get(path + "/prints").query("from", known.partitions())));
+      }
+    } catch (UnavailableException | RefusedException e) {
+      // The upload has ended, or goes on with more of its rows whole.
+    }
+  }
+
+  private Call request() {
+    return Call.post("/v1/publish")
+        .query("series", series)
+        .query("confirms", true)
+        .json(Json.bytes(request))
+        .patience(EVENT_PATIENCE);
+  }
+
+  private long allRows() {
+    return IntStream.range(0, rows.length()).mapToLong(rows::get).sum();
+  }
+
+  private JsonNode follow(
+      BufferedReader events,
+      CompletableFuture<Void> upload,
+      Watcher watcher,
+      Confirmation confirmation)
+      throws IOException {
+    JsonNode event = next(events);
+    for (; event.has("step"); event = next(events)) {
+      if (upload.isDone()) {
+        join(upload);
+        watcher.progress(event.path("step").asString(), event.path("share").asDouble());
+      } else {
+        watcher.progress("uploading", table.progress());
+      }
+      if (event.has("confirm")) {
+        confirmation.give();
+      }
+    }
+    return outcome(event);
+  }
+
+  private static void join(CompletableFuture<Void> upload) throws IOException {
+    try {
+      upload.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException unreadable) {
+        throw unreadable.getCause();
+      }
+      throw e.getCause() instanceof RuntimeException own ? own : e;
+    }
+  }
+
+  private JsonNode next(BufferedReader events) {
+    try {
+      String line = events.readLine();
+      if (line == null) {
+        throw new EOFException("the connection ended");
+      }
+      return Json.mapper().readTree(line);
+    } catch (IOException | JacksonException e) {
+      throw new UnavailableException(server + ": " + Failures.describe(e), e);
+    }
+  }
+
+  private JsonNode outcome(JsonNode event) {
+    if (!event.has("error")) {
+      return event;
+    }
+    turnedAway = true;
+    var refusal = RefusedException.of(event.path("status").asInt(), Json.bytes(event));
+    throw refusal.status() < 500
+        ? refusal
+        : new UnavailableException(server + ": " + refusal.getMessage(), refusal);
+  }
+
+  private void upload(Reply started, String path, UploadNames names, SliceSender uplink) {
+    try {
+      read(names, uplink::add);
+    } catch (UnavailableException | CancellationException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      withdraw(started, path);
+      throw e instanceof IOException unreadable
+          ? new UncheckedIOException(unreadable)
+          : (RuntimeException) e;
+    }
+    uplink.drain();
+    send(started, Call.post(path + "/end").query("rows", allRows()).query("digest", digest.get()));
+  }
+
+  /** The files are at fault, so the origin need keep nothing for a retry. */
+  private void withdraw(Reply started, String path) {
+    try {
+      send(started, Call.of("DELETE", path));
+    } catch (UnavailableException | RefusedException e) {
+      // The rows go after some minutes anyway.
+    }
+  }
+
+  private void read(UploadNames names, Consumer<byte[]> slices) throws IOException {
+    table.read(
+        Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
+        () -> new Sender(new UploadBlock(known, names), slices));
+    checkParts.accept(rows::get);
+  }
+
+  /** Never sent twice: rows that arrived twice would be taken for duplicate keys. */
+  private byte[] send(Reply started, Call call) {
+    return origins.callAt(started.server(), call.patience(SLICE_PATIENCE).retryFor(Duration.ZERO));
+  }
+
+  private final class Sender implements RowSink {
+    private final UploadBlock block;
+    private final Consumer<byte[]> slices;
+    private final long[] counts = new long[rows.length()];
+
+    Sender(UploadBlock block, Consumer<byte[]> slices) {
+      this.block = block;
+      this.slices = slices;
+    }
+
+    @Override
+    public void row(int file, long place, byte[] row, int length) {
+      block.add(file, place, row, length);
+      counts[file]++;
+      if (block.isFull()) {
+        flush();
+      }
+    }
+
+    private void flush() {
+      block.pack().forEach(slices);
+    }
+
+    @Override
+    public void finish() {
+      flush();
+      IntStream.range(0, counts.length).forEach(file -> rows.addAndGet(file, counts[file]));
+      digest.accumulateAndGet(block.digest(), Digest::plus);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.transfer.upload;
+
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Origins;
+import io.tidemark.formats.table.TableFile;
+import io.tidemark.formats.table.TableOptions;
+import io.tidemark.formats.table.TableReader;
+import io.tidemark.transfer.Failure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Publishes a table's files, trying again when a connection or an origin fails. */
+public final class Upload {
+  private static final int ATTEMPTS = 5;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  private final Origins origins;
+  private final Duration timeout;
+  private final String advice;
+  private final Consumer<String> progress;
+  private final long startNanos = System.nanoTime();
+  private long reportedNanos = startNanos;
+
+  /** {@code advice} says what to do if it ends with its outcome unknown. */
+  public Upload(Origins origins, Duration timeout, String advice, Consumer<String> progress) {
+    this.origins = origins;
+    this.timeout = timeout;
+    this.advice = advice;
+    this.progress = progress;
+  }
+
+  /** Returns the last event, which has a "result" or an "earlier" version. */
+  public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
+      throws IOException {
+    List<Path> parts =
+        NumberedParts.areChecked(request)
+            ? files.stream().map(TableFile::path).toList()
+            : List.of();
+    UUID series = UUID.randomUUID();
+    Attempt before = null;
+    for (int number = 1; ; number++) {
+      var attempt =
+          new Attempt(
+              origins,
+              request,
+              series,
+              new TableReader(files, options),
+              rows -> NumberedParts.check(parts, rows));
+      try {
+        // Should two rows share a print, or a snapshot be unreadable, the last try does without.
+        return attempt.run(left(), before, number < ATTEMPTS, this::report);
+      } catch (UnavailableException e) {
+        URI failed = attempt.server();
+        if (failed == null && number == 1) {
+          throw e;
+        } else if (failed == null || number == ATTEMPTS) {
+          throw unknown(String.valueOf(e.getMessage()));
+        }
+        progress.accept("starting again, after " + e.getMessage());
+        List<URI> urls = origins.urls();
+        // An origin that was merely cut off has the rows so far, so it gets a second chance.
+        boolean moveOn =
+            attempt.wasTurnedAway() || (before != null && failed.equals(before.server()));
+        origins.prefer(
+            urls.get((urls.indexOf(failed) + (moveOn ? 1 : 0)) % urls.size()).toString());
+        before = attempt;
+      }
+    }
+  }
+
+  private void report(String step, double share) {
+    if (!left().isPositive()) {
+      throw unknown("the time ran out while " + step);
+    }
+    if (System.nanoTime() - reportedNanos >= PROGRESS_INTERVAL.toNanos()) {
+      reportedNanos = System.nanoTime();
+      progress.accept(share > 0 ? "%s: %.0f%%".formatted(step, 100 * share) : step);
+    }
+  }
+
+  /** What remains of the timeout. */
+  public Duration left() {
+    return timeout.minusNanos(System.nanoTime() - startNanos);
+  }
+
+  private Failure unknown(String problem) {
+    return new Failure(problem + ". " + advice);
+  }
+}

@@ -11,6 +11,7 @@ import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Erasing;
+import io.tidemark.core.Point;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
@@ -80,11 +81,16 @@ public final class Ledger {
     this.votes = new Votes(members);
   }
 
-  /** Applies the next entry, and returns an outcome for each of its proposals. */
+  /** Applies an entry that has no epoch, as those of earlier releases have none. */
   public List<Outcome> apply(long entryIndex, Entry entry) {
+    return apply(new Point(0, entryIndex), entry);
+  }
+
+  /** Applies the next entry, and returns an outcome for each of its proposals. */
+  public List<Outcome> apply(Point point, Entry entry) {
     UUID id = logId != null ? logId : Objects.requireNonNull(entry.logId(), "no log id offered");
     logId = id;
-    index = entryIndex;
+    index = point.index();
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.beginEntry(wallMillis, entry.format() <= Entry.FORMAT_3);

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.backup.BackupCommand;
@@ -153,7 +154,8 @@ public final class Main {
             .setUsageHelpWidth(100)
             .setDefaultValueProvider(new EnvironmentDefaults(environment, List.of(args)))
             .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
-            .registerConverter(Address.class, Quantities.converter(Address::parse))
+            .registerConverter(Path.class, Quantities.converter(LocalPaths::parse))
+.registerConverter(Address.class, Quantities.converter(Address::parse))
             .setExecutionStrategy(parsed -> {
               headStart.await();
               return new CommandLine.RunLast().execute(parsed);
@@ -162,7 +164,11 @@ public final class Main {
             .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command))
             .execute(args);
     headStart.await(); // After wrong usage, exiting could leave a half-unpacked library behind.
-    out.flush();
+    // A PrintWriter never throws. Asking it for its errors flushes it.
+    if (out.checkError() && code == 0) {
+      err.println("tidemark: the command ran, but its standard output is closed or full");
+      code = CommandLine.ExitCode.SOFTWARE;
+    }
     err.flush();
     return code;
   }

@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.formats.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -74,6 +78,36 @@ class LostPartsTest {
     Files.delete(part("day=4/part-00000-RUN.c000.jsonl", true));
     Files.createFile(table.resolve("day=5/._SUCCESS.crc"));
     assertThat(publish(table.resolve("day=5")).code()).isZero();
+  }
+
+  private void summarize(String... names) throws IOException {
+    List<String> urls = Stream.of(names).map(name -> "abfs://b@a/night/" + name).toList();
+    Files.write(table.resolve("_SUCCESS"), Json.bytes(Map.of("filenames", urls)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"part-0000%d.jsonl", "country=c%d/part-00000.jsonl"})
+  void aCommittersSummaryShowsEvenTheLastPartToBeLost(String name) throws IOException {
+    part(name.formatted(0), false);
+    Path last = part(name.formatted(1), false);
+    summarize(name.formatted(0), name.formatted(1));
+    assertThat(publish(table).code()).isZero();
+
+    Files.delete(last);
+    assertThat(publish(table).err()).contains("a part is missing", last.getFileName().toString());
+  }
+
+  @Test
+  void butNotIfThePartsWereRenamedSinceOrItIsNoSummary() throws IOException {
+    part("a.jsonl", false);
+    summarize("part-00000.jsonl", "part-00001.jsonl");
+    assertThat(publish(table).code()).isZero();
+
+    part("part-00001.jsonl", false);
+    assertThat(publish(table).code()).isZero();
+
+    Files.writeString(table.resolve("_SUCCESS"), "done at 04:12");
+    assertThat(publish(table).code()).isZero();
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.tidemark.transfer.upload;
 
+import io.tidemark.formats.Json;
+import java.io.InputStream;
+import java.util.ArrayList;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.formats.table.TableFile;
@@ -43,6 +48,36 @@ public final class LostParts {
       checkSums(folder, runs);
     }
     checkCounters(files);
+    for (Path path : given) {
+      checkSummary(path, files.stream().filter(file -> file.startsWith(path)).toList());
+    }
+  }
+
+  /**
+   * Hadoop's committers for object stores list the job's files in {@code _SUCCESS}. A part that is
+   * not listed shows that the folder was reworked since, or that the list is cut short.
+   */
+  private static void checkSummary(Path folder, List<Path> files) throws IOException {
+    List<String> left = summarized(folder.resolve("_SUCCESS"));
+    if (files.stream().allMatch(file -> left.remove(file.getFileName().toString()))
+        && !left.isEmpty()) {
+      throw NumberedParts.missing(folder, "lacks a %s that its _SUCCESS lists".formatted(left.getFirst()));
+    }
+  }
+
+  /** Without their folders, which are those of the store. */
+  private static List<String> summarized(Path summary) throws IOException {
+    var names = new ArrayList<String>();
+    if (Files.isRegularFile(summary)) {
+      try (InputStream in = Files.newInputStream(summary)) {
+        for (JsonNode url : Json.mapper().readTree(in).path("filenames")) {
+          names.add(url.asString().replaceFirst(".*/", ""));
+        }
+      } catch (JacksonException e) {
+        names.clear(); // Other jobs write what they like there.
+      }
+    }
+    return names;
   }
 
   /** Hadoop writes a checksum beside each part, which outlasts a part that is lost. */

@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.backup.BackupCommand;
@@ -40,6 +39,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -155,7 +155,7 @@ public final class Main {
             .setDefaultValueProvider(new EnvironmentDefaults(environment, List.of(args)))
             .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
             .registerConverter(Path.class, Quantities.converter(LocalPaths::parse))
-.registerConverter(Address.class, Quantities.converter(Address::parse))
+            .registerConverter(Address.class, Quantities.converter(Address::parse))
             .setExecutionStrategy(parsed -> {
               headStart.await();
               return new CommandLine.RunLast().execute(parsed);

@@ -1,16 +1,14 @@
 package io.tidemark.transfer.upload;
 
-import io.tidemark.formats.Json;
-import java.io.InputStream;
-import java.util.ArrayList;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import static java.util.stream.Collectors.toSet;
 
+import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Finds a part of a Spark or Hadoop job that the names in its folders show to be lost. */
 public final class LostParts {
@@ -61,7 +61,8 @@ public final class LostParts {
     List<String> left = summarized(folder.resolve("_SUCCESS"));
     if (files.stream().allMatch(file -> left.remove(file.getFileName().toString()))
         && !left.isEmpty()) {
-      throw NumberedParts.missing(folder, "lacks a %s that its _SUCCESS lists".formatted(left.getFirst()));
+      throw NumberedParts.missing(
+          folder, "lacks a %s that its _SUCCESS lists".formatted(left.getFirst()));
     }
   }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What a list knows of when its keys were erased, by which a restore tells which erasures a backup
  * holds already.
  *
- * @param since the occasions are all those after this position. Release 0.2.0 noted none
- * @param occasions in order
+ * @param since the events are all those after this position. Release 0.2.0 noted none
+ * @param events in order
  * @param watches in order
  * @param seeded in a standby's backup, stands for the erasures that came with its seed
  * @param offsets in a backup, where each source and named writer stood at the list's position or

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a backup and its erasures put into a cluster, beside the rows.
  *
  * @param id names this very state
- * @param erasures as {@link ErasureTransfer#sow} takes them; null if there are none
+ * @param erasures as {@link ErasureTransfer#startRestore} takes them; null if there are none
  * @param caveat for people; empty unless the list may lack some erasures
  */
 public record Restoration(

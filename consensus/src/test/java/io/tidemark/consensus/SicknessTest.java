@@ -279,7 +279,7 @@ class SicknessTest {
             fleet.sim.schedule(ofMillis(random.nextInt(70)), origin.host::resume);
           });
     }
-    fleet.sim.runFor(Boolean.getBoolean("long") ? Duration.ofHours(1) : ofSeconds(60));
+    fleet.sim.runFor(Boolean.getBoolean("soak") ? Duration.ofHours(1) : ofSeconds(60));
     assertThat(fleet.term()).isEqualTo(term);
   }
 

@@ -37,7 +37,7 @@ class StormTest {
 
   @Test
   void theInvariantsHoldAndProgressFollowsHealing() {
-    long seeds = Long.getLong("raft.seeds", Boolean.getBoolean("long") ? 100_000 : 100);
+    long seeds = Long.getLong("raft.seeds", Boolean.getBoolean("soak") ? 100_000 : 100);
     Map<String, Long> counts = run(Seed.fresh(), seeds);
     counts.forEach((what, times) -> System.out.printf("%,15d %s%n", times, what));
     assertThat(counts.get("committed entries")).isGreaterThan(seeds);

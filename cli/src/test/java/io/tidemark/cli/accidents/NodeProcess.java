@@ -62,7 +62,11 @@ final class NodeProcess implements AutoCloseable {
   }
 
   JsonNode firstLine(String path) throws IOException, InterruptedException {
-    return JSON.readTree(send(request(path)).body().lines().findFirst().orElseThrow());
+    return JSON.readTree(lines(path).getFirst());
+  }
+
+  List<String> lines(String path) throws IOException, InterruptedException {
+    return send(request(path)).body().lines().toList();
   }
 
   JsonNode get(String path) throws IOException, InterruptedException {

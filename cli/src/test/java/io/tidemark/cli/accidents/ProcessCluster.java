@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Origins and subscribers whose command lines a test may change before it starts them. */
 final class ProcessCluster implements AutoCloseable {
   final List<NodeProcess> origins = new ArrayList<>();
-  private final List<NodeProcess> subscribers = new ArrayList<>();
+  private final List<NodeProcess> children = new ArrayList<>();
   private final Path dir;
 
   ProcessCluster(Path dir, int members) throws IOException {
@@ -50,11 +50,21 @@ final class ProcessCluster implements AutoCloseable {
 
   /** A sidecar that has yet to be started. Its second port is for Redis. */
   NodeProcess subscriber(String name, String folder) {
-    var node = new NodeProcess("subscriber", name, dir.resolve(folder), Ports.three());
+    NodeProcess node = child("subscriber", name, folder);
+    node.args.addAll(List.of("--resp", "127.0.0.1:" + (node.port + 1)));
+    return node;
+  }
+
+  /** A relay that has yet to be started. */
+  NodeProcess relay(String name) {
+    return child("relay", name, name);
+  }
+
+  private NodeProcess child(String role, String name, String folder) {
+    var node = new NodeProcess(role, name, dir.resolve(folder), Ports.three());
     node.args.addAll(
         List.of("--origin", origins.stream().map(NodeProcess::url).collect(joining(","))));
-    node.args.addAll(List.of("--resp", "127.0.0.1:" + (node.port + 1)));
-    subscribers.add(node);
+    children.add(node);
     return node;
   }
 
@@ -112,7 +122,7 @@ final class ProcessCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    subscribers.forEach(NodeProcess::close);
+    children.forEach(NodeProcess::close);
     origins.forEach(NodeProcess::close);
   }
 }

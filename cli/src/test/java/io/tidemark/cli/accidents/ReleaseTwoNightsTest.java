@@ -2,60 +2,22 @@ package io.tidemark.cli.accidents;
 
 import static io.tidemark.cli.accidents.NodeProcess.JSON;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cli.Main;
-import io.tidemark.cli.local.Jvm;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Opens all that release 0.2.0 (9d193e5a) left on disk: see {@code released/make.py}. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
-class ReleaseTwoNightsTest {
-  @TempDir Path dir;
-  JsonNode facts;
-
-  @BeforeEach
-  void unpack() throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/site-9d193e5a.tgz").toURI());
-    var tar = new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString());
-    assertThat(tar.start().waitFor()).isZero();
-    facts = JSON.readTree(dir.resolve("facts.json"));
-  }
-
-  /** The files only grow older, and their log must still be there. */
-  private static ProcessCluster origins(Path folder, int members) throws IOException {
-    var cluster = new ProcessCluster(folder, members);
-    cluster.origins.forEach(origin -> origin.args.addAll(List.of("--log-retention", "36500d")));
-    return cluster;
-  }
-
-  private List<String> fact(String name) {
-    return facts.get(name).valueStream().map(JsonNode::asString).toList();
-  }
-
-  private static List<String> rows(ProcessCluster cluster) {
-    String head = cluster.run("cut", "--quiet").out().strip();
-    return cluster.run("export", "--at", head).out().lines().toList();
-  }
-
-  private static String read(NodeProcess node, String key) throws Exception {
-    return node.post("/v1/read", "{\"keys\": [\"" + key + "\"]}").body();
+class ReleaseTwoNightsTest extends ReleasedSite {
+  ReleaseTwoNightsTest() {
+    super("9d193e5a");
   }
 
   private static void requireSenders(ProcessCluster cluster, int nextSeq) throws Exception {
@@ -64,46 +26,6 @@ class ReleaseTwoNightsTest {
     assertThat(source.path("identity").asString()).isEqualTo("topic");
     assertThat(cluster.write("clerk", nextSeq - 1, "b", "doubled")).isEqualTo(409);
     assertThat(cluster.write("clerk", nextSeq, "b", "new")).isEqualTo(200);
-  }
-
-  /** The erased key stays so through a build that has it. */
-  private static void requireErasure(ProcessCluster cluster) throws Exception {
-    cluster.publish(3, "later", "--wait");
-    soon().until(() -> read(cluster.origins.getFirst(), "user-2").contains("later"));
-    assertThat(read(cluster.origins.getFirst(), "user-1")).contains("[null]");
-  }
-
-  /** {@code write --follow} goes on after the three lines that its bookmark counts. */
-  private void requireBookmark(ProcessCluster cluster) throws Exception {
-    // Two runs on one machine take turns at the one path that the bookmark is for.
-    try (var turn = FileChannel.open(Path.of("/tmp/tidemark-9d193e5a.lock"), CREATE, WRITE);
-        var _ = turn.lock()) {
-      Path file = Path.of("/tmp/tidemark-9d193e5a-lines.jsonl");
-      try {
-        follow(Files.copy(dir.resolve("lines.jsonl"), file, REPLACE_EXISTING), cluster);
-      } finally {
-        Files.deleteIfExists(file);
-      }
-    }
-  }
-
-  private void follow(Path file, ProcessCluster cluster) throws Exception {
-    String line = "{\"op\": \"put\", \"key\": \"fourth\", \"tags\": {\"t\": \"line\"}}\n";
-    Files.writeString(file, line, APPEND);
-    NodeProcess origin = cluster.origins.getFirst();
-    var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class));
-    command.addAll(List.of("write", "--follow", file.toString(), "--name", "lines"));
-    command.addAll(List.of("--origin", origin.url()));
-    Path said = dir.resolve("write.log");
-    Process writer =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(said.toFile()).start();
-    try {
-      soon().until(() -> !writer.isAlive() || read(origin, "fourth").contains("line"));
-      assertThat(writer.isAlive()).as(Files.readString(said)).isTrue();
-    } finally {
-      writer.destroyForcibly().onExit().join();
-    }
-    assertThat(read(origin, "lines")).contains("{\"n\":\"3\"}");
   }
 
   @Test

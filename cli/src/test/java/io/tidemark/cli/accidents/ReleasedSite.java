@@ -1,0 +1,102 @@
+package io.tidemark.cli.accidents;
+
+import static io.tidemark.cli.accidents.NodeProcess.JSON;
+import static io.tidemark.cli.accidents.NodeProcess.soon;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.Main;
+import io.tidemark.cli.local.Jvm;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Each story begins with all that a release left on disk: see the scripts in {@code released/}. */
+abstract class ReleasedSite {
+  private final String commit;
+
+  @TempDir Path dir;
+  JsonNode facts;
+
+  ReleasedSite(String commit) {
+    this.commit = commit;
+  }
+
+  @BeforeEach
+  void unpack() throws Exception {
+    Path archive = Path.of(getClass().getResource("/released/site-" + commit + ".tgz").toURI());
+    var tar = new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString());
+    assertThat(tar.start().waitFor()).isZero();
+    facts = JSON.readTree(dir.resolve("facts.json"));
+  }
+
+  /** The files only grow older, and their log must still be there. */
+  static ProcessCluster origins(Path folder, int members) throws IOException {
+    var cluster = new ProcessCluster(folder, members);
+    cluster.origins.forEach(origin -> origin.args.addAll(List.of("--log-retention", "36500d")));
+    return cluster;
+  }
+
+  /** The list of lines at this path in the facts. */
+  List<String> fact(String path) {
+    return facts.requiredAt("/" + path).valueStream().map(JsonNode::asString).toList();
+  }
+
+  static List<String> rows(ProcessCluster cluster) {
+    String head = cluster.run("cut", "--quiet").out().strip();
+    return cluster.run("export", "--at", head).out().lines().toList();
+  }
+
+  static String read(NodeProcess node, String key) throws Exception {
+    return node.post("/v1/read", "{\"keys\": [\"" + key + "\"]}").body();
+  }
+
+  /** The erased key stays so through a build that has it. */
+  static void requireErasure(ProcessCluster cluster) throws Exception {
+    cluster.publish(3, "later", "--wait");
+    soon().until(() -> read(cluster.origins.getFirst(), "user-2").contains("later"));
+    assertThat(read(cluster.origins.getFirst(), "user-1")).contains("[null]");
+  }
+
+  /** {@code write --follow} goes on after the three lines that its bookmark counts. */
+  void requireBookmark(ProcessCluster cluster) throws Exception {
+    // Two runs on one machine take turns at the one path that the bookmark is for.
+    try (var turn = FileChannel.open(Path.of("/tmp/tidemark-" + commit + ".lock"), CREATE, WRITE);
+        var _ = turn.lock()) {
+      Path file = Path.of("/tmp/tidemark-" + commit + "-lines.jsonl");
+      try {
+        follow(Files.copy(dir.resolve("lines.jsonl"), file, REPLACE_EXISTING), cluster);
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private void follow(Path file, ProcessCluster cluster) throws Exception {
+    String line = "{\"op\": \"put\", \"key\": \"fourth\", \"tags\": {\"t\": \"line\"}}\n";
+    Files.writeString(file, line, APPEND);
+    NodeProcess origin = cluster.origins.getFirst();
+    var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class));
+    command.addAll(List.of("write", "--follow", file.toString(), "--name", "lines"));
+    command.addAll(List.of("--origin", origin.url()));
+    Path said = dir.resolve("write.log");
+    Process writer =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(said.toFile()).start();
+    try {
+      soon().until(() -> !writer.isAlive() || read(origin, "fourth").contains("line"));
+      assertThat(writer.isAlive()).as(Files.readString(said)).isTrue();
+    } finally {
+      writer.destroyForcibly().onExit().join();
+    }
+    assertThat(read(origin, "lines")).contains("{\"n\":\"3\"}");
+  }
+}

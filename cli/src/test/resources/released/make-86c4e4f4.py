@@ -150,14 +150,22 @@ def versions():
 def senders():
     named = unusable(3, key="user-3", value=json.dumps({"op": "odd", "key": "user-3"}))
     tags = {"source": "tags-0", "identity": "topic"}
-    write(**tags, after=0, through=5, changes=[add("tags", offset=1)], unusable=[unusable(2), named, *map(unusable, [4, 5])])
+    write(
+        **tags,
+        after=0,
+        through=5,
+        changes=[add("tags", offset=1)],
+        unusable=[unusable(2), named, *map(unusable, [4, 5])],
+    )
     ids = {each["offset"]: each["id"] for each in call("origin-1", "/v1/set-aside")["records"]}
     run("set-aside", "replay", str(ids[4]), "--value", lines("mended.json", add("tags")))
     run("set-aside", "dismiss", str(ids[5]))
     run("sources", "retire", "ended-0")
     write(source="rewound-0", after=-1, through=9, changes=[add("rewound", offset=9)], mark="first")
     write(source="rewound-0", after=9, through=4, rewind=True, generation=0, changes=[])
-    write(source="rewound-0", after=4, through=5, changes=[add("rewound", offset=5)], mark="second", passed_over={"at": 1})
+    write(
+        source="rewound-0", after=4, through=5, changes=[add("rewound", offset=5)], mark="second", passed_over={"at": 1}
+    )
     erasures = [{"op": op, "key": key} for op, key in [("erase", "user-3"), ("erase", "user-4"), ("unerase", "user-4")]]
     write(writer="clerk", seq=2, changes=[add("clerk"), *erasures, {"op": "put", "key": "word", "tags": {"n": "one"}}])
     try:

@@ -47,22 +47,13 @@ class CutOffStreamsTest {
             .formatted(++seq));
   }
 
-  private static HttpProxy proxy(boolean old) throws IOException {
-    var proxy = new HttpProxy(origin.url());
-    return old ? proxy.asRelease2() : proxy;
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anExportOrALogThatIsCutOffLeavesNoFile(boolean old) throws IOException {
-    try (var proxy = proxy(old)) {
+  @Test
+  void anExportOrALogThatIsCutOffLeavesNoFile() throws IOException {
+    try (var proxy = new HttpProxy(origin.url())) {
       for (String command : List.of("export", "log")) {
         Path file = dir.resolve(command);
         boolean rows = command.equals("export");
         String[] args = {command, rows ? "--at=" + origin.head() : "--after=0", "-o=" + file};
-        if (old && !rows) {
-          proxy.edit("/v1/log", body -> body); // This answer only shows the release.
-        }
         proxy.cut("/v1/" + command);
         assertThat(Outcome.at(proxy.url(), args).err()).contains("the output is incomplete");
         assertThat(file).doesNotExist();
@@ -73,20 +64,18 @@ class CutOffStreamsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBackupThatIsCutOffStartsAgain(boolean old) throws IOException {
-    try (var proxy = proxy(old)) {
+  @Test
+  void aBackupThatIsCutOffStartsAgain() throws IOException {
+    try (var proxy = new HttpProxy(origin.url())) {
       proxy.cut("/v1/export");
       Outcome taken = Outcome.at(proxy.url(), "backup", "--to=" + dir.resolve("b"), "--json");
       assertThat(taken.json().path("rows").asLong()).as(taken.err()).isEqualTo(3);
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFollowerTakesNoPartOfATableOrOfAWrite(boolean old) throws IOException {
-    try (var proxy = proxy(old);
+  @Test
+  void aFollowerTakesNoPartOfATableOrOfAWrite() throws IOException {
+    try (var proxy = new HttpProxy(origin.url());
         var standby = new OneOrigin(dir)) {
       Object[] follow = {"follow", "--from", proxy.url(), "--until-end"};
       proxy.cut("/v1/export");
@@ -97,19 +86,6 @@ class CutOffStreamsTest {
       proxy.cut("/v1/log");
       assertThat(standby.run(follow).err()).contains("retrying");
       assertThat(standby.rows()).containsExactlyInAnyOrderElementsOf(origin.rows());
-    }
-  }
-
-  @Test
-  void theLogOfAnEarlierReleaseIsReadWhileItGrows() throws IOException {
-    try (var proxy = proxy(true)) {
-      long before = origin.head();
-      for (int i = 0; i < 3; i++) {
-        proxy.before("/v1/log", CutOffStreamsTest::writeTwo);
-      }
-      Outcome log = Outcome.at(proxy.url(), "log", "--after=" + before);
-      assertThat(log.code()).as(log.err()).isZero();
-      assertThat(log.out()).hasLineCount(2);
     }
   }
 

@@ -30,8 +30,6 @@ final class HttpProxy implements AutoCloseable {
   private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
   private final Map<String, Call> seen = new ConcurrentHashMap<>();
   private volatile String target;
-  private volatile boolean old;
-  private volatile boolean feedless;
 
   HttpProxy(String target) throws IOException {
     this.target = target;
@@ -46,17 +44,6 @@ final class HttpProxy implements AutoCloseable {
 
   void leadTo(String url) {
     target = url;
-  }
-
-  /** Hides what release 0.2.0 lacks: counts and chains. */
-  HttpProxy asRelease2() {
-    old = true;
-    return this;
-  }
-
-  /** Hides the feeds, which release 0.1 does not know. */
-  void hideFeeds() {
-    feedless = true;
   }
 
   /** Runs this before the next request for the path is passed on. */
@@ -90,15 +77,6 @@ final class HttpProxy implements AutoCloseable {
       next(before, path, () -> {}).run();
       String asked = exchange.getRequestURI().toString();
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
-      if (old) {
-        asked =
-            asked
-                .replace("count=true", "x=y")
-                .replaceAll("/v1/(chain|following|runs)", "/v1/unknown");
-      }
-      if (feedless) {
-        asked = asked.replace("/v1/feeds", "/v1/unknown");
-      }
       var content =
           HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
       var answer =
@@ -107,15 +85,8 @@ final class HttpProxy implements AutoCloseable {
                   .method(exchange.getRequestMethod(), content)
                   .build(),
               HttpResponse.BodyHandlers.ofByteArray());
-      byte[] body = answer.body();
-      if (old && !path.equals("/v1/erasures")) {
-        body =
-            new String(body, ISO_8859_1)
-                .replaceAll(",\"(chain|bookmarks)\":\"[^\"]+\"", "")
-                .getBytes(ISO_8859_1);
-      }
-      body = next(edits, path, UnaryOperator.identity()).apply(body);
-      answer
+      byte[] body = next(edits, path, UnaryOperator.identity()).apply(answer.body());
+answer
           .headers()
           .map()
           .forEach((name, values) -> {

@@ -97,12 +97,12 @@ class OldCopiesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "3, false", "2, true", "3, true"})
-  void aFollowerStopsAtALogThatHasTakenOtherChanges(int others, boolean old) throws IOException {
+  @CsvSource({"2", "3"})
+  void aFollowerStopsAtALogThatHasTakenOtherChanges(int others) throws IOException {
     try (var standby = new OneOrigin(dir.resolve("standby"));
         var primary = new HttpProxy(lost.url())) {
       Object[] follow = {
-        "follow", "--from", (old ? primary.asRelease2() : primary).url(), "--until-end"
+        "follow", "--from", primary.url(), "--until-end"
       };
       ok(standby.run(follow));
       write(lost, add("ann"), add("ann"));

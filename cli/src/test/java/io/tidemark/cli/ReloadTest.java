@@ -271,18 +271,13 @@ class ReloadTest {
   }
 
   @Test
-  void aFollowedFileGoesOnAfterAMoveFromTheFormerRelease() throws Exception {
-    Path feed = dir.resolve("feed.jsonl");
-    followFile(feed, primary, 3);
-    try (var old = new HttpProxy(primary.url());
-        var next = new OneOrigin(dir.resolve("next"))) {
-      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
-      ok(next.run(follow));
-      followFile(feed, primary, 5);
-      ok(next.run(follow));
-      ok(next.run("sources", "retire", "tidemark.followed"));
-      followFile(feed, next, 6);
-      assertThat(next.rows()).containsExactly(row("good", 6));
+  void aClusterOfAReleaseBeforeThreeIsRefusedBeforeAnythingIsCopied() throws IOException {
+    link.edit(
+        "/v1/status",
+        status -> new String(status, UTF_8).replaceAll("(release.:.)[^\"]+", "$10.2.0").getBytes(UTF_8));
+    try (var next = new OneOrigin(dir.resolve("next"))) {
+      assertThat(next.run("follow", "--from", link.url()).err()).contains("upgrade that cluster in place");
+      assertThat(next.call(Call.get("/v1/seed")).path("seed").isNull()).isTrue();
     }
   }
 
@@ -310,8 +305,8 @@ class ReloadTest {
     try (var old = new HttpProxy(primary.url());
         var next = new OneOrigin(dir.resolve("next"))) {
       hideFiles(old);
-      ok(next.run("follow", "--from", old.asRelease2().url(), "--until-end"));
-      assertThat(next.call(Call.get("/v1/cursors")).toString()).doesNotContain("follow/");
+      ok(next.run("follow", "--from", old.url(), "--until-end"));
+      assertThat(next.call(Call.get("/v1/cursors")).findValuesAsString("name")).noneMatch(name -> name.startsWith("follow/"));
       ok(next.run("follow", "--from", primary.url(), "--until-end"));
       assertTakeoverCountsOnce(feed, next, 4);
     }
@@ -330,22 +325,6 @@ class ReloadTest {
           hideFiles(proxy);
           return new String(cursors, UTF_8).replace("follow/", "other/").getBytes(UTF_8);
         });
-  }
-
-  @Test
-  void aCopyFromReleaseTwoEndsWhereItsFilesPlacesAreKnown() throws Exception {
-    Path feed = dir.resolve("feed.jsonl");
-    followFile(feed, primary, 3);
-    try (var old = new HttpProxy(primary.url());
-        var next = new OneOrigin(dir.resolve("next"))) {
-      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
-      ok(next.run(follow));
-      String early = primary.call(Call.get("/v1/cursors")).toString();
-      followFile(feed, primary, 5);
-      old.edit("/v1/cursors", _ -> early.replaceAll(",\"chain\":\"\\w+\"", "").getBytes(UTF_8));
-      ok(next.run(follow));
-      assertTakeoverCountsOnce(feed, next, 6);
-    }
   }
 
   @Test
@@ -413,45 +392,6 @@ class ReloadTest {
     followFile(feed, primary, 4);
     assertThat(reload(link.url()).err()).contains("would count twice");
     assertThat(standby.rows()).containsExactly(row("good", 4));
-  }
-
-  @Test
-  void aTakeoverInsideABacklogOfReleaseTwoAsksAboutTheFile() throws Exception {
-    Path feed = dir.resolve("feed.jsonl");
-    followFile(feed, primary, 3);
-    try (var old = new HttpProxy(primary.url());
-        var next = new OneOrigin(dir.resolve("next"))) {
-      Object[] follow = {"follow", "--from", old.asRelease2().url(), "--until-end"};
-      ok(next.run(follow));
-      followFile(feed, primary, 5);
-      String large =
-          "\"op\": \"put\", \"key\": \"w\", \"tags\": {\"t\": \"%s\"}"
-              .formatted("x".repeat(600_000));
-      primary.write("{\"writer\": \"clerk\", \"seq\": 1, \"changes\": [{" + large + "}]}");
-      primary.write(
-          "{\"writer\": \"clerk\", \"seq\": 2, \"changes\": [{\"op\": \"delete\", \"key\": \"w\"}]}");
-      followFile(feed, primary, 6);
-      old.edit(
-          "/v1/log",
-          log ->
-              new String(log, UTF_8).replace("\"position\":8", "\"position\":9").getBytes(UTF_8));
-      assertThat(next.run(follow).err()).contains("has a gap");
-      assertThat(next.rows()).contains(row("good", 5));
-
-      List<String> words = List.of("write", "--follow", feed.toString(), "--origin", next.url());
-      Process writer = Launcher.launch(words, dir.resolve("asked"));
-      try {
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> !writer.isAlive() || !next.rows().contains(row("good", 5)));
-      } finally {
-        writer.destroyForcibly().waitFor();
-      }
-      assertThat(dir.resolve("asked")).content().contains("after line 3", "--again");
-
-      ok(next.run(follow));
-      assertTakeoverCountsOnce(feed, next, 7);
-    }
   }
 
   /** Fills the file up to so many lines, and follows it until they are saved, as one write. */
@@ -938,44 +878,6 @@ class ReloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.1 cannot say how far its connector is behind, and that counts as no lag",
-      withExceptions = AssertionError.class)
-  void aLateConnectorBehindTheFirstReleaseLeavesStalenessUnknown() throws Exception {
-    count(primary, 0);
-    declareFeed(primary, "t", "t-0");
-    link.hideFeeds();
-    List<String> words = List.of("follow", "--from", link.url(), "--origin", standby.url());
-    Process follower = Launcher.launch(words, dir.resolve("said"));
-    try {
-      assertThatThrownBy(() -> await().atMost(Duration.ofMinutes(1)).until(() -> lagMs() < 1000))
-          .isInstanceOf(ConditionTimeoutException.class);
-    } finally {
-      follower.destroyForcibly().waitFor();
-    }
-  }
-
-  @Test
-  void oneThatHasFallenSilentThereMakesStalenessGrow() throws Exception {
-    String touch =
-        "{\"source\": \"t-0\", \"identity\": \"YmFycy1rYWZrYS1jaGVjaw\", \"after\": -1, \"through\": -1, \"changes\": []}";
-    link.hideFeeds();
-    List<String> words = List.of("follow", "--from", link.url(), "--origin", standby.url());
-    Process follower = Launcher.launch(words, dir.resolve("said"));
-    try {
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> {
-            primary.write(touch);
-            return lagMs() < 1000;
-          });
-      await().atMost(Duration.ofSeconds(30)).until(() -> lagMs() > 4000);
-    } finally {
-      follower.destroyForcibly().waitFor();
-    }
-  }
-
-  @Test
   void thePrimarysOwnFollowerNeverCountsAsMoved() throws Exception {
     List<String> words = List.of("follow", "--from", primary.url(), "--origin", standby.url());
     Process follower = Launcher.launch(words, dir.resolve("said"));
@@ -998,30 +900,6 @@ class ReloadTest {
     Path file = Files.writeString(dir.resolve("night.jsonl"), row("next", 0));
     primary.run("publish", file, "--at-offsets", offsets, "--wait");
     assertThat(primary.rows()).doesNotContain(row("next", 0));
-  }
-
-  @Test
-  void aFileThatAWriterOfReleaseTwoTookOnHereStopsTheCopyToo() throws Exception {
-    Path feed = dir.resolve("feed.jsonl");
-    followFile(feed, primary, 3);
-    ok(reload(link.url()));
-    JsonNode at = standby.call(Call.get("/v1/cursors")).at("/cursors/bookmarks/0");
-    List<Change> line = List.of(Change.increment("u", "n", 1));
-    var write =
-        new BookmarkedWrite(
-            at.path("name").asString(),
-            at.path("seq").asLong() + 1,
-            null,
-            "line 4",
-            1,
-            Erased.ASK,
-            line);
-    try (var origins = new Origins(List.of(standby.url()), null)) {
-      origins.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
-    }
-    followFile(feed, primary, 4);
-    assertThat(reload(link.url()).err()).contains("would count twice");
-    assertThat(standby.rows()).containsExactly(row("good", 4));
   }
 
   @Test

@@ -286,13 +286,8 @@ class RewindBacklogTest {
     }
   }
 
-  /** Behind that release a round ends where the log did before the look. */
   @Test
-  void aSourceThatMovesBeforeEveryLookAtReleaseTwoDoesNotStayAdrift() throws Exception {
-    standby.close();
-    standby = new OneOrigin(dir.resolve("of-release-two"));
-    link.asRelease2();
-    copy();
+  void aSourceThatMovesBeforeEveryLookDoesNotStayAdrift() throws Exception {
     count("3@0");
     rewind("3@0");
     countBeforeEveryLook();

@@ -125,22 +125,9 @@ class StoppedCommandsTest {
   }
 
   @Test
-  void theCommandOfAnEarlierReleaseIsNotAsked() throws IOException {
-    try (Reply reply = open(null)) {
-      Iterator<JsonNode> events = events(reply);
-      endUpload(events);
-      assertThat(nextBesidesProgress(events).at("/result/version").asInt(0)).isEqualTo(2);
-    }
-  }
-
-  @Test
-  @ExpectedToFail("the command of 0.2.0 cannot be asked whether it is still there")
-  void theBuildOfAnEarlierReleasesCommandThatHasGoneIsNotCommitted() throws IOException {
-    try (Reply reply = open(null)) {
-      Iterator<JsonNode> events = events(reply);
-      endUpload(events);
-      assertThat(nextBesidesProgress(events).has("result")).isFalse();
-    }
+  void aCommandThatCannotConfirmItsCommitIsRefusedAtOnce() {
+    assertThatThrownBy(() -> open(null).close()).hasMessageContaining("upgrade the command");
+    assertThat(versions()).isOne();
   }
 
   @Test

@@ -97,21 +97,6 @@ class WriteTakeoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the log of release 0.2.0 names no bookmark",
-      withExceptions = AssertionError.class)
-  void soIsOneBehindRelease2() throws IOException {
-    try (var old = new HttpProxy(primary.url()).asRelease2()) {
-      ok(standby.run("follow", "--from", old.url(), "--until-end"));
-      ok(primary.run("write", file));
-      ok(standby.run("follow", "--from", old.url(), "--until-end"));
-      takeOver(standby);
-
-      assertIsFinishedAt(standby);
-    }
-  }
-
-  @Test
   void aGrownFileGoesOnAfterTheCopiedLines() throws IOException {
     level(standby, primary);
     ok(primary.run("write", file));

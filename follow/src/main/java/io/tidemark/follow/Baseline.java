@@ -41,61 +41,34 @@ record Baseline(
     return place.position();
   }
 
-  static Baseline take(Upstream upstream) throws IOException {
+  static Baseline take(Upstream upstream)  {
     String name = "cut-follow-" + UUID.randomUUID();
     try {
       return take(upstream, name);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       release(name, upstream.origins());
       throw e;
     }
   }
 
-  private static Baseline take(Upstream upstream, String name) throws IOException {
-    long before = upstream.look().head();
+  private static Baseline take(Upstream upstream, String name)  {
     Upstream.Look look = upstream.look();
     JsonNode cut = Replies.tree(upstream.origins().call(cut(name)));
     if (cut.path("version").isNull()) {
       throw new Failure("the followed cluster has no table yet: publish one there first");
     }
     long version = cut.path("version").asLong();
-    JsonNode exact = upstream.getIfKnown("/v1/cursors");
-    if (exact != null) {
-      LogCursors head = Replies.as(LogCursors.class, exact);
-      Upstream.requireLog(look.log(), head.logId());
-      Place place = Place.ofChain(head.cursors().position(), head.chain());
-      Cursors cursors = head.cursors();
-
-      List<Cursors.Bookmark> bookmarks =
-          cursors.bookmarks().stream().filter(Copy::isPlace).toList();
-      return of(
-          name, look.log(), version, place, cursors.sources(), bookmarks, cursors.sourceless());
-    }
-    // Before 0.2.0 the sources are listed at no stated position, so the log must bring them level.
-    var sources = new TreeMap<String, Cursors.Source>();
-    for (Upstream.Source each : look.sources()) {
-      long offset = each.offset();
-      sources.put(
-          each.name(),
-          new Cursors.Source(
-              each.name(), each.identity(), offset, offset, 0, each.retired(), "", "", List.of()));
-    }
-    long position = cut.path("position").asLong();
-    try (Reply log = upstream.log(look, before, position)) {
-      LoggedChange.forEach(
-          WholeLines.exactly(position - before, log.body()),
-          change ->
-              sources.merge(
-                  change.source(),
-                  Cursors.Source.at(change.source(), "", change.offset()),
-                  (listed, logged) ->
-                      listed.offset() >= logged.offset()
-                          ? listed
-                          : Cursors.Source.at(listed.name(), listed.identity(), logged.offset())));
-    }
-    sources.remove("");
-    return of(
-        name, look.log(), version, new Place(position, ""), sources.values(), List.of(), null);
+    LogCursors head = upstream.cursors();
+    Upstream.requireLog(look.log(), head.logId());
+    Cursors cursors = head.cursors();
+    return new Baseline(
+        look.log(),
+        version,
+        Place.ofChain(cursors.position(), head.chain()),
+        cursors.sources().stream().filter(each -> !each.name().equals(Copy.SOURCE)).map(Baseline::copied).toList(),
+        cursors.bookmarks().stream().filter(Copy::isPlace).toList(),
+        cursors.sourceless(),
+        name);
   }
 
   /** The call that takes a cut under this name. */
@@ -121,35 +94,8 @@ record Baseline(
   }
 
   /** Keeps only what copies keep current: not a source's feed or unusable records. */
-  private static Baseline of(
-      String cut,
-      UUID log,
-      long version,
-      Place place,
-      Collection<Cursors.Source> all,
-      List<Cursors.Bookmark> bookmarks,
-      @Nullable Boolean sourceless) {
-    return new Baseline(
-        log,
-        version,
-        place,
-        all.stream()
-            .filter(each -> !each.name().equals(Copy.SOURCE))
-            .map(each ->
-                new Cursors.Source(
-                    each.name(),
-                    each.identity(),
-                    each.offset(),
-                    each.lastChange(),
-                    0,
-                    each.retired(),
-                    Copy.copied(each.mark()),
-                    "",
-                    List.of(),
-                    each.past()))
-            .toList(),
-        bookmarks,
-        sourceless,
-        cut);
+  private static Cursors.Source copied(Cursors.Source source) {
+    return new Cursors.Source(
+        source.name(), source.identity(), source.offset(), source.lastChange(), 0, source.retired(), Copy.copied(source.mark()), "", List.of(), source.past());
   }
 }

@@ -49,7 +49,7 @@ public final class ClusterFollower {
    * @param allowDoubles see {@link Copy#allowsDoubles}
    */
   public record Options(
-      boolean reload, boolean splitWrites, boolean dropDirectWrites, boolean allowDoubles) {}
+      boolean reload,  boolean dropDirectWrites, boolean allowDoubles) {}
 
   private final Upstream upstream;
   private final Origins origins;
@@ -184,7 +184,7 @@ public final class ClusterFollower {
   }
 
   private boolean isCopied(String bookmark) {
-    return Bookmark.decode(FarBookmark.read(origins, bookmark)).restored();
+    return FarBookmark.read(origins, bookmark).restored();
   }
 
   /** Returns what this cluster has taken since. */
@@ -209,13 +209,13 @@ public final class ClusterFollower {
   }
 
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
-  private boolean round(Taken taken) throws IOException, InterruptedException {
+  private boolean round(Taken taken) throws IOException {
     if (copier == null) {
       copier = new Copier(upstream, origins, writeSender, savedPlace(), options);
     }
     word.begin();
     copier.runs().ask(log, taken.version() == 0);
-    OptionalLong end = copier.bookmarks().ask(log);
+     copier.bookmarks().ask(log);
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();
@@ -230,7 +230,7 @@ public final class ClusterFollower {
     if (newer && reloading == null && System.nanoTime() - pausedUntilNanos >= 0) {
       beginReload(copier, taken);
     } else {
-      copier.copy(look, end.orElse(look.head()), reloading != null && reloadingByOffsets);
+      copier.copy(look, look.head(), reloading != null && reloadingByOffsets);
       word.give(look, copier.place().position());
     }
     sentBack = List.of();

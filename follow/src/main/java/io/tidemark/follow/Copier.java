@@ -29,8 +29,6 @@ final class Copier {
 
   private List<Standing> standings = List.of();
   private @Nullable List<Standing> sent;
-  private long startsBy;
-  private long sentStartsBy;
   private Place place;
 
   /**
@@ -42,7 +40,7 @@ final class Copier {
       WriteSender writeSender,
       Place place,
       ClusterFollower.Options options) {
-    reaches = new Reaches(upstream, new Upstream(origins).look().sources());
+    reaches = new Reaches( new Upstream(origins).look().sources());
     this.upstream = upstream;
     this.writeSender = writeSender;
     this.place = place;
@@ -72,18 +70,15 @@ final class Copier {
    */
   void copy(Upstream.Look look, long through, boolean repeatsWait) throws IOException {
     long position = place.position();
-    if (place.mark().isEmpty() && position <= look.head()) {
+    if (!place.hasChain() && position <= look.head()) {
       place = Place.find(position, upstream, look);
     }
     if (through > position) {
       // A look's sources are older than its head, and say nothing of later offsets.
       Upstream.Look later = upstream.look();
       standings = upstream.standings(later);
-      startsBy = upstream.startsBy(later);
       var stretch =
           new Stretch(
-              upstream::wasHead,
-              options.splitWrites(),
               piece -> {
                 if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
                   throw new UnavailableException(
@@ -97,15 +92,12 @@ final class Copier {
         LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
-      upstream.forgetHeadsThrough(place.position());
     } else {
       place.require(upstream, look);
       standings = upstream.standings(look);
-      startsBy = upstream.startsBy(look);
       if (bookmarks.areDue(position)
           || runs.areDue(position)
           || !standings.equals(sent)
-          || startsBy != sentStartsBy
           || reaches.areDue(look, position)) {
         save(look, look.sources(), List.of());
       }
@@ -133,7 +125,7 @@ final class Copier {
                 .toList(),
             options.allowDoubles(),
             standings.equals(sent) ? null : standings,
-            startsBy,
+            0,
             reaches.takeRetired(later, through));
     writeSender.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),
@@ -141,6 +133,5 @@ final class Copier {
         () -> {});
     place = end;
     sent = standings;
-    sentStartsBy = startsBy;
   }
 }

@@ -36,12 +36,9 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
 
   public Result send() throws IOException {
     LogCursors head =
-        Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
-    if (head.cursors().lastErasure() == null) {
+        new Upstream(origins).cursors();
+if (head.cursors().lastErasure() == null) {
       return new Result(0, 0);
-    } else if (upstream.getIfKnown("/v1/cursors") == null) {
-      throw new Failure(
-          "the followed cluster is of release 0.1, which cannot erase: keep erased keys out of its builds");
     }
     Upstream.Look look = upstream.look();
     long copied = copied(head.cursors(), look);

@@ -29,7 +29,7 @@ interface ExportedRows {
             .patience(Duration.ofMinutes(5));
     return action -> {
       try (Reply reply = cluster.open(export)) {
-        read(WholeLines.of(cluster, export, reply), action);
+        read(WholeLines.of(reply), action);
       }
     };
   }

@@ -16,39 +16,39 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A bookmark of the followed cluster, read and moved in the form that release 0.2.0 knows too. */
+/** A cluster's bookmark, which is read once and then moved. */
 final class FarBookmark {
   private static final Duration RETRY = Duration.ofMinutes(1);
 
   private final Origins cluster;
   private final String name;
   private long seq;
-  private String note;
+  private @Nullable String note;
 
   FarBookmark(Upstream upstream, String name) {
     cluster = upstream.origins();
     this.name = name;
-    Decoder answer = read(cluster, name);
-    seq = answer.varint();
-    note = Objects.requireNonNullElse(answer.optional(Decoder::string), Bookmark.FINISHED);
-  }
+    Bookmark now = read(cluster, name);
+seq = now.seq();
+note = now.note();
+}
 
   /** Empty if it is finished or unknown. */
   String note() {
-    return note;
+    return Objects.requireNonNullElse(note, Bookmark.FINISHED);
   }
 
   /** Saves the changes and the note together. */
   Receipt move(String next, List<Change> changes) {
-    return move(null, next, changes);
+    return move(Follows.of(note), next, changes);
   }
 
-  /** Gives the file up to the other cluster. Release 0.2.0 cannot be asked this. */
+  /** Gives the file up to the other cluster.  */
   void handOver(String next) {
     move(Follows.HANDOVER, next, List.of());
   }
 
-  private Receipt move(@Nullable Follows follows, String next, List<Change> changes) {
+  private Receipt move(Follows follows, String next, List<Change> changes) {
     Decoder answer = send(cluster, name, seq + 1, follows, next, changes);
     if (!answer.bool()) {
       throw new Failure(
@@ -60,18 +60,17 @@ final class FarBookmark {
     return Receipt.decode(answer);
   }
 
-  /** An encoded {@link Bookmark}, of which release 0.2.0 gives two fields. */
-  static Decoder read(Origins cluster, String name) {
-    Decoder answer = send(cluster, name, 0, null, "", List.of());
+  static Bookmark read(Origins cluster, String name) {
+    Decoder answer = send(cluster, name, 0, Follows.of(null), "", List.of());
     Decoder.require(!answer.bool(), "a write numbered 0 was saved");
-    return answer;
+    return Bookmark.decode(answer);
   }
 
   private static Decoder send(
       Origins cluster,
       String name,
       long seq,
-      @Nullable Follows follows,
+      Follows follows,
       String note,
       List<Change> changes) {
     long sender = ThreadLocalRandom.current().nextLong();

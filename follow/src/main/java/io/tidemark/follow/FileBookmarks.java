@@ -17,46 +17,28 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Finds where the followed files stand at the end of each copy. The head's cursors list them all,
- * and are used once the copy has reached them. From there the log names each move. That of release
- * 0.2.0 does not, so there the cursors are asked for in every round, which ends where they stand.
- * If that takes several copies, the files that move are unsure from the first until the last.
+ * and are used once the copy has reached them. From there the log names each move. 
  */
 final class FileBookmarks {
-  /** A long list is asked for less often: the pause is this many times what the last one took. */
-  private static final int PAUSES = 3;
-
-  /** A longer wait for it was an outage, and says nothing of its length. */
-  private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private final Upstream upstream;
   private final Map<String, Cursors.Bookmark> carried = new HashMap<>();
   private List<Cursors.Bookmark> listed = List.of();
   private long listedAt;
   private List<Cursors.Bookmark> sentBack = List.of();
-  private boolean needsAsking = true;
-  private long askAtNanos = System.nanoTime();
+  private boolean asked;
 
   FileBookmarks(Upstream upstream) {
     this.upstream = upstream;
   }
 
-  /** Comes before a look. Returns where the round must end, if not at the head. */
-  OptionalLong ask(UUID log) throws InterruptedException {
-    if (!needsAsking) {
-      return OptionalLong.empty();
-    }
-    TimeUnit.NANOSECONDS.sleep(askAtNanos - System.nanoTime());
-    long startNanos = System.nanoTime();
-    JsonNode answer = upstream.getIfKnown("/v1/cursors");
-    long tookNanos = Math.min(System.nanoTime() - startNanos, LONGEST_NANOS);
-    askAtNanos = System.nanoTime() + PAUSES * tookNanos;
-    needsAsking = answer != null && !answer.hasNonNull("chain");
-    if (answer != null) {
-      LogCursors head = Replies.as(LogCursors.class, answer);
+  /** Comes before a look. */
+  void ask(UUID log) {
+    if (!asked) {
+      LogCursors head = upstream.cursors();
       Upstream.requireLog(log, head.logId());
       list(head.cursors().position(), head.cursors().bookmarks());
+      asked = true;
     }
-    return needsAsking ? OptionalLong.of(listedAt) : OptionalLong.empty();
   }
 
   /** Takes all the bookmarks at a position that the copy has not passed. */
@@ -67,10 +49,6 @@ final class FileBookmarks {
 
   private boolean isNews(Cursors.Bookmark bookmark) {
     return !bookmark.equals(carried.get(bookmark.name()));
-  }
-
-  private static Cursors.Bookmark unsure(Cursors.Bookmark ahead) {
-    return new Cursors.Bookmark(ahead.name(), ahead.seq(), Bookmark.UNSURE + ahead.note());
   }
 
   /** Has the next copy bring these, which {@link PlacesBack} gave. */
@@ -92,8 +70,6 @@ final class FileBookmarks {
     if (listedAt <= through) {
       moved = Stream.concat(moved, listed.stream());
       listed = List.of();
-    } else if (needsAsking && piece.stream().anyMatch(change -> change.source().isEmpty())) {
-      moved = listed.stream().map(FileBookmarks::unsure).filter(this::isNews);
     }
     var latest = new TreeMap<String, Cursors.Bookmark>();
     moved

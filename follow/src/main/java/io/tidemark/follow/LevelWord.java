@@ -37,20 +37,9 @@ final class LevelWord {
     lagMillis = chained ? upstreamsLag() : OptionalLong.of(0);
   }
 
-  /**
-   * Release 0.2.0 gives only the lag of its follower's feed, which covers the third's feeds too.
-   */
   private OptionalLong upstreamsLag() {
-    JsonNode copy = upstream.getIfKnown("/v1/following");
-    Stream<JsonNode> said =
-        copy != null
-            ? Stream.of(copy)
-            : upstream.feeds().stream()
-                .filter(feed -> feed.path("name").asString().equals(Copy.SOURCE));
-    return said.map(feed -> feed.path("lag_ms"))
-        .map(lag -> lag.isNumber() ? OptionalLong.of(lag.asLong()) : OptionalLong.empty())
-        .findAny()
-        .orElse(OptionalLong.of(0));
+    JsonNode lag = upstream.get("/v1/following").path("lag_ms");
+    return lag.isNumber() ? OptionalLong.of(lag.asLong()) : OptionalLong.empty();
   }
 
   /** Comes once the log is copied through that end. */

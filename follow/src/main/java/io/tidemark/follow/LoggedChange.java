@@ -19,11 +19,11 @@ import tools.jackson.core.JsonParser;
  * One line of {@code GET /v1/log} with positions.
  *
  * @param source empty if it has none
- * @param endsWrite whether it is known to be the last of its write; before 0.2.0 that is not said
+ * @param endsWrite whether it is the last of its write
  * @param repeated whether it starts a write whose first offset is not past every earlier change's
  * @param rewound whether that is because its source had gone back, rather than a replay
- * @param chain the log's, if it ends a write; before 0.3.0 that is not said
- * @param bookmarks those that its batch moves, if it ends one; before 0.3.0 that is not said
+ * @param chain the log's, if it ends a write
+ * @param bookmarks those that its batch moves, if it ends one
  */
 record LoggedChange(
     Change change,

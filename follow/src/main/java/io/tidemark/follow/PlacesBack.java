@@ -28,27 +28,21 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
    * so that no place is sent twice.
    */
   public List<Cursors.Bookmark> send() {
-    JsonNode theirs = upstream.getIfKnown("/v1/cursors");
     var sent = new ArrayList<Cursors.Bookmark>();
-    if (theirs == null) {
-      return sent; // Release 0.1 keeps none.
-    }
-    LogCursors head =
-        Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
-    List<String> feeds =
+LogCursors head = new Upstream(origins).cursors();
+List<String> feeds =
         new Upstream(origins).feeds().stream().map(feed -> feed.path("name").asString()).toList();
     for (Cursors.Bookmark listed : head.cursors().bookmarks()) {
       if (Copy.isPlace(listed)) {
-        Bookmark here = Bookmark.decode(FarBookmark.read(origins, listed.name()));
+        Bookmark here = FarBookmark.read(origins, listed.name());
         String note = here.place();
         if (note != null && !here.restored()) {
-          String told = theirs.hasNonNull("chain") ? note : FileNotes.forRelease2(note);
-          String there = move(listed.name(), note, told);
+          String there = move(listed.name(), note);
           sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 2, there));
         }
         feeds.stream()
             .filter(feed -> FeedProof.isOf(feed, listed.name()))
-            .forEach(feed -> moveFeed(feed, theirs.hasNonNull("chain")));
+            .forEach(this::moveFeed);
       }
     }
     return sent;
@@ -56,14 +50,11 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
 
   /**
    * A file's feed goes with its place, or staleness here would grow until its writer came back.
-   *
-   * @param provesThere false for release 0.2.0, whose writers prove nothing
    */
-  private void moveFeed(String feed, boolean provesThere) {
-    if (provesThere) {
+  private void moveFeed(String feed) {
+    
       byte[] declared = Json.bytes(Json.object("feed", feed, "ends", Map.of(feed, -1)));
       upstream.origins().call(Call.post("/v1/feeds/proof").json(declared));
-    }
     try {
       Ticket.once(origins, Call.post("/v1/sources/retire").query("name", feed));
     } catch (RefusedException e) {
@@ -74,7 +65,7 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
   }
 
   /** Returns the note that the followed cluster then has. */
-  private String move(String name, String note, String told) {
+  private String move(String name, String note) {
     var there = new FarBookmark(upstream, name);
     boolean past = !there.note().isEmpty() && FileNotes.isPast(there.note(), note);
     if (past && !allowDoubles) {
@@ -82,7 +73,7 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
           "the followed cluster has gone on with a file (bookmark %s) before it knew which lines were saved here. This cluster's table can hold those twice: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
               .formatted(name));
     }
-    String agreed = past ? there.note() : told;
+    String agreed = past ? there.note() : note;
     // Or a running follower would take the move there for a writer's.
     new FarBookmark(new Upstream(origins), name).handOver(agreed);
     if (!past) {

@@ -25,7 +25,6 @@ final class Reaches {
   /** How often a source that is alive there is shown to be alive here. */
   private static final Duration CONTACT = Duration.ofSeconds(2);
 
-  private final Upstream upstream;
 
   /** The sources that this cluster has. A stamp can start one that never writes. */
   private final Set<String> known = new HashSet<>();
@@ -47,8 +46,7 @@ final class Reaches {
   /**
    * @param own the sources of this cluster
    */
-  Reaches(Upstream upstream, List<Upstream.Source> own) {
-    this.upstream = upstream;
+  Reaches(List<Upstream.Source> own) {
     own.forEach(source -> told.put(source.name(), source));
     known.addAll(told.keySet());
     own.stream().filter(Upstream.Source::retired).forEach(source -> retired.add(source.name()));
@@ -92,10 +90,9 @@ final class Reaches {
 
   /** A source can move, and its past can change, with no change in the log. */
   private Set<Upstream.Source> news(Upstream.Look look, long through) {
-    Predicate<Upstream.Source> served = upstream.servesStarts(look);
     return look.sources().stream()
         .filter(source -> isLevel(source, through))
-        .filter(source -> hasMovedOn(source) ? served.test(source) : hasAnotherPast(source))
+        .filter(source -> hasMovedOn(source) ? look.servesStartOf(source) : hasAnotherPast(source))
         .collect(Collectors.toSet());
   }
 

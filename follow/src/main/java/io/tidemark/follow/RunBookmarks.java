@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  * Finds where the runs of {@code write}, and the lists that lead to them, stand at the end of each
  * copy. The log names each move, but one with no change only along with a later change. A run's end
  * is such a move, so while a run is open and the log says no more of it, the unfinished bookmarks
- * are asked for, ever less often. Release 0.2.0 tells neither.
+ * are asked for, ever less often. 
  */
 final class RunBookmarks {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
@@ -41,17 +41,13 @@ final class RunBookmarks {
 
   RunBookmarks(Upstream upstream, Upstream own) {
     this.upstream = upstream;
-    LogCursors here = list(own, false);
-    if (here != null) {
-      here.cursors().bookmarks().stream()
+    list(own, false).cursors().bookmarks().stream()
           .filter(each -> !Copy.isOfFile(each))
           .forEach(each -> open.put(each.name(), each));
-    }
   }
 
-  private static @Nullable LogCursors list(Upstream cluster, boolean finishedToo) {
-    JsonNode answer = cluster.getIfKnown(finishedToo ? "/v1/runs?finished=true" : "/v1/runs");
-    return answer == null ? null : Replies.as(LogCursors.class, answer);
+  private static LogCursors list(Upstream cluster, boolean finishedToo) {
+    return Replies.as(LogCursors.class, cluster.get("/v1/runs?finished=" + finishedToo));
   }
 
   /**
@@ -67,11 +63,9 @@ final class RunBookmarks {
       return;
     }
     LogCursors head = list(upstream, beginning && !asked);
-    if (head != null) {
-      Upstream.requireLog(log, head.logId());
-      listed = head.cursors();
-    }
-    asked = true;
+    Upstream.requireLog(log, head.logId());
+listed = head.cursors();
+asked = true;
     pause(Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos()));
   }
 

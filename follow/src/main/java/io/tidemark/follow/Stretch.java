@@ -18,8 +18,6 @@ final class Stretch {
   /** Small enough to hold up no tick, and large enough to catch up quickly. */
   private static final int PIECE_BYTES = 512 << 10;
 
-  private final LongPredicate wasHead;
-  private final boolean splitWrites;
   private final Consumer<List<LoggedChange>> pieces;
   private final List<LoggedChange> pending = new ArrayList<>();
   private long bytes;
@@ -27,34 +25,23 @@ final class Stretch {
   /** How many of the pending changes are whole writes. */
   private int whole;
 
-  /** How many of them are whole batches, or whole writes of a release that marks no batch. */
+  /** How many of them are whole batches. */
   private int settled;
 
-  Stretch(LongPredicate wasHead, boolean splitWrites, Consumer<List<LoggedChange>> pieces) {
-    this.wasHead = wasHead;
-    this.splitWrites = splitWrites;
+  Stretch( Consumer<List<LoggedChange>> pieces) {
     this.pieces = pieces;
   }
 
   void add(LoggedChange next) {
-    if (!pending.isEmpty() && startsWrite(pending.getLast(), next)) {
+    if (!pending.isEmpty() && pending.getLast().endsWrite()) {
       whole = pending.size();
-      LoggedChange last = pending.getLast();
-      settled = last.chain() == null || last.bookmarks() != null ? whole : settled;
+      settled = pending.getLast().bookmarks() != null ? whole : settled;
     }
     if (settled > 0 && (bytes >= PIECE_BYTES || !fits(next))) {
       emit(settled);
     }
     if (whole > 0 && !fits(next)) {
       emit(whole);
-    }
-    if (!fits(next)) {
-      if (!splitWrites) {
-        throw new Failure(
-            "the followed cluster does not say where its writes end, and the changes after position %d are more than one write here can hold. With --split-writes, subscribers may show part of a write for a moment while this catches up"
-                .formatted(pending.getFirst().position() - 1));
-      }
-      emit(beforeRecordOf(next));
     }
     pending.add(next);
     bytes += next.change().size();
@@ -65,23 +52,6 @@ final class Stretch {
     if (!pending.isEmpty()) {
       emit(pending.size());
     }
-  }
-
-  private boolean startsWrite(LoggedChange before, LoggedChange next) {
-    return before.endsWrite()
-        || !before.source().equals(next.source())
-        || wasHead.test(before.position());
-  }
-
-  /** The changes at one offset stay together even so: a second piece would pass for a repeat. */
-  private int beforeRecordOf(LoggedChange next) {
-    int count = pending.size();
-    while (!next.source().isEmpty()
-        && count > 1
-        && pending.get(count - 1).offset() == next.offset()) {
-      count--;
-    }
-    return count;
   }
 
   private boolean fits(LoggedChange next) {

@@ -47,8 +47,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       Baseline first = Baseline.take(upstream);
-      Upstream.Look look = upstream.look();
-      if (upstream.mayBeStarting(look) || upstream.look().version() != first.version()) {
+      if ( upstream.look().version() != first.version()) {
         first.releaseAt(upstream.origins());
         throw new UnavailableException(
             "the followed cluster is changing its version, and following begins once that is done",
@@ -89,9 +88,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
 
   /** The list may be ahead of the seed: the copied log brings its last erasures again. */
   private void copyErasures(UUID log) throws IOException {
-    JsonNode head = upstream.getIfKnown("/v1/cursors");
-    if (head != null && head.path("cursors").hasNonNull("last_erasure")) {
-      ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
+    if (upstream.cursors().cursors().lastErasure() != null) {
+ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
       Withheld withheld = list.erasureHistory().withheld().withoutNumbers();
       ErasureTransfer.startRestore(origins, SEED, list.with(ErasureHistory.from(0, withheld)));
     }
@@ -170,7 +168,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       if (!Long.toString(state.version()).equals(reply.header("Tidemark-Version"))) {
         return false;
       }
-      WholeLines.of(upstream.origins(), export, reply).transferTo(out);
+      WholeLines.of(reply).transferTo(out);
       return true;
     } catch (RefusedException e) {
       if (!e.code().equals("state_gone")) {

@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -37,18 +38,13 @@ public final class Upstream {
 
   private static final Duration LOG_PATIENCE = Duration.ofSeconds(2);
 
-  /** Heads closer together than this are not worth remembering. */
-  private static final long HEAD_SPACING = 1_000;
-
-  /** The connector of release 0.1 touches an idle partition every 2 s, under its topic's id. */
-  private static final Duration TOUCHED_WITHIN = Duration.ofSeconds(2);
-
-  private static final Pattern TOPIC_ID = Pattern.compile("[A-Za-z0-9_-]{22}");
+  /** Those before 0.3.0 say too little of their log. The first of them does not name itself. */
+  private static final Pattern TOO_OLD = Pattern.compile("|0\\.[12]\\..*");
 
   /**
    * One of its sources, as of that source's latest write.
    *
-   * @param startedBy see {@link SourcePast}, as for the floor; null before release 0.3.0
+   * @param startedBy see {@link SourcePast}, as for the floor
    * @param past see {@link Copy.Reach#past}
    */
   record Source(
@@ -60,12 +56,17 @@ public final class Upstream {
       boolean retired,
       String mark,
       long unresolved,
-      @Nullable Long startedBy,
+      long startedBy,
       long floor,
       SourcePast past) {}
 
   /** One origin's view, which holds all that was saved before it was asked for. */
   record Look(URI origin, UUID log, long version, long head, List<Source> sources) {
+    /** Whether the live table holds the records that a build may have started a source past. */
+    boolean servesStartOf(Source source) {
+      return source.startedBy() <= version;
+    }
+
     /** Whether that cluster itself follows a third. */
     boolean follows() {
       return sources.stream().anyMatch(each -> each.name().equals(Copy.SOURCE) && !each.retired());
@@ -73,7 +74,6 @@ public final class Upstream {
   }
 
   private final Origins origins;
-  private final NavigableSet<Long> heads = new ConcurrentSkipListSet<>();
   private volatile int preferred;
 
   public Upstream(Origins origins) {
@@ -104,8 +104,10 @@ public final class Upstream {
 
   private Look lookAt(URI origin) {
     // The list of sources goes through the log, so the status after it is not behind.
+    JsonNode listed = get(origin, "/v1/sources").path("sources");
+    JsonNode status = status(origin);
     var sources = new ArrayList<Source>();
-    for (JsonNode source : get(origin, "/v1/sources").path("sources")) {
+    for (JsonNode source : listed) {
       sources.add(
           new Source(
               source.path("name").asString(),
@@ -120,36 +122,26 @@ public final class Upstream {
               source.path("started_at").asLong(-1),
               past(source)));
     }
-    JsonNode status = status(origin);
     long head = status.path("head").asLong();
-    Long before = heads.floor(head);
-    if (before == null || head - before >= HEAD_SPACING) {
-      heads.add(head);
-    }
     return new Look(origin, logOf(status), status.path("version").asLong(0), head, sources);
   }
 
-  /** Before release 0.3.0 only the number of rewinds is said, so any offset may be reused. */
   private static SourcePast past(JsonNode source) {
-    long generation = source.path("generation").asLong(0);
-    List<Span> reused =
-        source.has("reused") || generation == 0
-            ? source.path("reused").valueStream().map(Upstream::span).toList()
-            : List.of(new Span(0, Math.max(0, source.path("offset").asLong())));
-    Span replayed = source.hasNonNull("replayed") ? span(source.path("replayed")) : null;
     return new SourcePast(
-        generation, reused, source.path("started_at").asLong(-1), Holders.ALL, -1, replayed);
+        source.path("generation").asLong(),
+        source.path("reused").valueStream().map(Upstream::span).toList(),
+        source.path("started_at").asLong(),
+        Holders.ALL,
+        -1,
+        source.hasNonNull("replayed") ? span(source.path("replayed")) : null);
   }
 
   private static Span span(JsonNode span) {
     return new Span(span.path("from").asLong(), span.path("through").asLong());
   }
 
-  private static @Nullable Long startedBy(JsonNode version) {
-    if (!version.isNumber()) {
-      return null;
-    }
-    return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
+  private static long startedBy(JsonNode version) {
+return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
   }
 
   /** Of its sources and those of its feeds, the ones of which there is anything to say. */
@@ -157,15 +149,14 @@ public final class Upstream {
     var all = new TreeMap<String, Standing>();
     var feeds = new HashMap<String, String>();
     // First, or a takeover there could move a feed from one answer to the other unseen.
-    JsonNode third = look.follows() ? getIfKnown(look, "/v1/following") : null;
-    JsonNode answer = getIfKnown(look, "/v1/feeds");
-    for (JsonNode feed : answer == null ? List.<JsonNode>of() : answer.path("feeds")) {
-      feed.path("sources")
+    JsonNode third = look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
+    for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
+feed.path("sources")
           .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
     feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
     for (Source each : look.sources()) {
-      long startedBy = Objects.requireNonNullElse(each.startedBy(), 0L);
+      long startedBy = each.startedBy();
       if (each.unresolved() > 0 || startedBy > 0) {
         String feed = feeds.getOrDefault(each.name(), "");
         all.put(
@@ -173,7 +164,7 @@ public final class Upstream {
             new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
-    for (JsonNode each : third == null ? List.<JsonNode>of() : third.path("standings")) {
+    for (JsonNode each :  third.path("standings")) {
       Standing there = Replies.as(Standing.class, each);
       all.merge(there.source(), there, Upstream::joined);
     }
@@ -190,26 +181,6 @@ public final class Upstream {
         own.unresolved() + third.unresolved(),
         start.startedBy(),
         start.floor());
-  }
-
-  /** Whether the live table holds the records that a build may have started a source past. */
-  Predicate<Source> servesStarts(Look look) {
-    boolean newest = !notesStarts(look) && servesNewestBuild(look);
-    return source -> source.startedBy() == null ? newest : source.startedBy() <= look.version();
-  }
-
-  /** See {@link Copy#startsBy}. It is asked after the look, and so covers that one's sources. */
-  long startsBy(Look look) {
-    if (notesStarts(look)) {
-      return 0;
-    }
-    JsonNode newest = newest(look);
-    return newest.path("version").asLong(0) + (newest.hasNonNull("rollback_of") ? 1 : 0);
-  }
-
-  /** Whether a build that is not live yet may have started a source, which nothing there says. */
-  boolean mayBeStarting(Look look) {
-    return !notesStarts(look) && isOnItsWay(newest(look));
   }
 
   private static boolean isOnItsWay(JsonNode version) {
@@ -244,17 +215,12 @@ public final class Upstream {
     return Replies.tree(origins.call(call)).path("versions").valueStream().toList();
   }
 
-  private static boolean notesStarts(Look look) {
-    return look.sources().stream().allMatch(source -> source.startedBy() != null);
-  }
-
-  private JsonNode newest(Look look) {
-    JsonNode versions = get(look.origin(), "/v1/versions?last=1").path("versions");
-    return versions.path(versions.size() - 1);
-  }
-
   private JsonNode status(URI origin) {
     JsonNode status = get(origin, "/v1/status");
+    if (TOO_OLD.matcher(status.path("release").asString("")).matches()) {
+      throw new Failure(
+          origin + " runs a release before 0.3.0, which cannot be followed: upgrade that cluster in place, as docs/upgrading.md says");
+    }
     if (!status.path("ready").asBoolean(false)) {
       throw new UnavailableException(origin + " is not ready", null);
     }
@@ -273,15 +239,6 @@ public final class Upstream {
   /** Its log has the changes after this position. */
   long logAfter() {
     return status(look().origin()).path("log_after").asLong();
-  }
-
-  /** Whether this position was seen as the head, which is always the end of a write. */
-  boolean wasHead(long position) {
-    return heads.contains(position);
-  }
-
-  void forgetHeadsThrough(long position) {
-    heads.headSet(position).clear();
   }
 
   /** The changes in a range of the log that the look saw. */
@@ -303,24 +260,11 @@ public final class Upstream {
     }
   }
 
-  /** What the look's origin says of its chain at a position; null before release 0.3.0. */
-  @Nullable JsonNode chain(Look look, long position) {
-    JsonNode answer = getIfKnown(look, "/v1/chain?at=" + position);
-    if (answer != null) {
-      requireLog(look.log(), logOf(answer));
-    }
+  /** What the look's origin says of its chain at a position. */
+  JsonNode chain(Look look, long position) {
+    JsonNode answer = get(look.origin(), "/v1/chain?at=" + position);
+    requireLog(look.log(), logOf(answer));
     return answer;
-  }
-
-  private @Nullable JsonNode getIfKnown(Look look, String path) {
-    try {
-      return get(look.origin(), path);
-    } catch (RefusedException e) {
-      if (e.status() != 404) {
-        throw e;
-      }
-      return null;
-    }
   }
 
   /** When a version was published there; null if there is no such version. */
@@ -348,12 +292,6 @@ public final class Upstream {
       }
     }
     return oldest;
-  }
-
-  /** Whether its live version is its newest, and no rollback. */
-  private boolean servesNewestBuild(Look look) {
-    JsonNode newest = newest(look);
-    return newest.path("version").asLong(0) == look.version() && !newest.hasNonNull("rollback_of");
   }
 
   private JsonNode version(Look look, long version) {
@@ -393,33 +331,17 @@ public final class Upstream {
     }
   }
 
-  /** Its continuous feeds. Release 0.1 has none, so its connectors' partitions stand for them. */
+  /** Its continuous feeds. */
   List<JsonNode> feeds() {
-    JsonNode answer = getIfKnown("/v1/feeds");
-    return answer != null
-        ? answer.path("feeds").valueStream().toList()
-        : look().sources().stream()
-            .filter(source -> !source.retired() && TOPIC_ID.matcher(source.identity()).matches())
-            .map(Upstream::asFeed)
-            .toList();
+    return get("/v1/feeds").path("feeds").valueStream().toList();
   }
 
-  /** This shows a connector that is dead or cut off, and not one that is only behind. */
-  private static JsonNode asFeed(Source source) {
-    long lagMs = Math.max(0, source.silentMs() - TOUCHED_WITHIN.toMillis());
-    return Json.mapper()
-        .valueToTree(Json.object("sources", List.of(source.name()), "lag_ms", lagMs));
+  /** The cursors at its head. */
+  LogCursors cursors() {
+    return Replies.as(LogCursors.class, get("/v1/cursors"));
   }
 
-  /** Null if its release lacks the path. */
-  @Nullable JsonNode getIfKnown(String path) {
-    try {
-      return Replies.tree(origins.call(Call.get(path).patience(PATIENCE)));
-    } catch (RefusedException e) {
-      if (e.status() != 404) {
-        throw e;
-      }
-      return null;
-    }
+  JsonNode get(String path) {
+    return Replies.tree(origins.call(Call.get(path).patience(PATIENCE)));
   }
 }

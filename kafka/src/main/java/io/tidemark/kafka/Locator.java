@@ -203,7 +203,7 @@ public final class Locator {
   private @Nullable Instant lastPublished() {
     VersionList list = versions();
     Duration behind =
-        list.now() == null ? Duration.ZERO : Duration.between(list.now(), Instant.now());
+         Duration.between(list.now(), Instant.now());
     return list.versions().stream()
         .map(VersionList.Entry::published)
         .max(Instant::compareTo)

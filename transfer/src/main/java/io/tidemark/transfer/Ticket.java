@@ -22,8 +22,7 @@ public final class Ticket implements AutoCloseable {
   private final Duration retryFor;
   private final Duration term;
 
-  /** Null at origins of release 0.2.0, which have no tickets. */
-  private volatile @Nullable String name;
+  private volatile String name;
 
   private final Thread onStop = new Thread(this::end, "tidemark-end-ticket");
   private volatile boolean ended;
@@ -44,7 +43,7 @@ public final class Ticket implements AutoCloseable {
     retryFor = longest.retryFor();
     term = retryFor.plus(longest.patience());
     lifetime = term;
-    open();
+    name = open();
     try {
       Runtime.getRuntime().addShutdownHook(onStop);
     } catch (IllegalStateException stopping) {
@@ -63,21 +62,15 @@ public final class Ticket implements AutoCloseable {
     }
   }
 
-  private void open() {
+  private String open() {
     opened++;
     lapsedEarly = false;
     lifetime = term;
     askedNanos = System.nanoTime();
     Call call = Call.post("/v1/tickets").retryFor(retryFor).query("lifetime_ms", term.toMillis());
-    try {
-      String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
-      openedNanos = System.nanoTime();
-      name = UUID.fromString(drawn).toString();
-    } catch (RefusedException e) {
-      if (e.status() != 404) {
-        throw e;
-      }
-    }
+    String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
+    openedNanos = System.nanoTime();
+    return UUID.fromString(drawn).toString();
   }
 
   /** The call as one under this ticket, for a caller that sends it itself. */
@@ -92,7 +85,7 @@ public final class Ticket implements AutoCloseable {
 
   public JsonNode call(Call call) {
     while (true) {
-      if (name != null && term.plus(age()).minus(lifetime).compareTo(term.dividedBy(10)) > 0) {
+      if (term.plus(age()).minus(lifetime).compareTo(term.dividedBy(10)) > 0) {
         renew(call);
       }
       try {
@@ -106,7 +99,7 @@ public final class Ticket implements AutoCloseable {
         if (!lapsedEarly) {
           throw e;
         }
-        open();
+        name = open();
       }
     }
   }
@@ -150,15 +143,13 @@ public final class Ticket implements AutoCloseable {
 
   private void end() {
     ended = true;
-    if (name != null) {
-      // The origins' time may run a tenth slow.
+    // The origins' time may run a tenth slow.
       Duration left =
           lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
       try {
         origins.call(Call.of("DELETE", "/v1/tickets/" + name).retryFor(left));
       } catch (UnavailableException lapsed) {
         // The command's own outcome is the one to report.
-      }
-    }
+}
   }
 }

@@ -11,16 +11,11 @@ import java.io.OutputStream;
 
 /** The lines of an export or of the log. Reading them throws, and never ends, if any is missing. */
 public final class WholeLines extends InputStream {
-  private interface Expectation {
-    long lines() throws IOException;
-  }
-
   private final InputStream in;
-  private final Expectation expected;
+  private final long expected;
   private long lines;
-  private boolean whole;
 
-  private WholeLines(InputStream in, Expectation expected) {
+  private WholeLines(InputStream in, long expected) {
     this.in = in;
     this.expected = expected;
   }
@@ -30,29 +25,14 @@ public final class WholeLines extends InputStream {
     return call.query(CountedLines.FLAG, true);
   }
 
-  /**
-   * The body of the reply to a {@link #counted} call. A release before 0.3.0 states no end, so it
-   * is asked a second time, and must give as many lines.
-   */
-  public static InputStream of(Origins origins, Call call, Reply reply) {
-    if (reply.header(CountedLines.HEADER) != null) {
-      return new CountedLines.Receiver(reply.body());
-    }
-    return new WholeLines(
-        reply.body(),
-        () -> {
-          try (Reply again = origins.openAt(reply.server(), call)) {
-            var second = new WholeLines(again.body(), () -> 0);
-            second.whole = true;
-            second.transferTo(OutputStream.nullOutputStream());
-            return second.lines;
-          }
-        });
+  /** The body of the reply to a {@link #counted} call. */
+  public static InputStream of(Reply reply) {
+    return new CountedLines.Receiver(reply.body());
   }
 
   /** A body whose number of lines is known beforehand. */
   public static InputStream exactly(long lines, InputStream body) {
-    return new WholeLines(body, () -> lines);
+    return new WholeLines(body, lines);
   }
 
   @Override
@@ -66,12 +46,8 @@ public final class WholeLines extends InputStream {
     int count = in.read(into, offset, length);
     if (count >= 0) {
       lines += CountedLines.count(into, offset, count);
-    } else if (!whole) {
-      long all = expected.lines();
-      if (lines != all) {
-        throw new EOFException(lines + " lines came, where " + all + " were expected");
-      }
-      whole = true;
+    } else if (lines != expected) {
+      throw new EOFException(lines + " lines came, where " + expected + " were expected");
     }
     return count;
   }

@@ -162,10 +162,5 @@ public record FleetStatus(
       boolean leftBehind,
       boolean loading,
       String reason,
-      List<String> problems) {
-    public Member {
-      // Origins of 0.2.0 send none.
-      problems = Objects.requireNonNullElse(problems, List.of());
-    }
-  }
+      List<String> problems) {}
 }

@@ -7,10 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer of {@code GET /v1/versions}, oldest first.
  *
- * @param now on the clock that dates the versions, which stands still while a lone origin is down;
- *     null from 0.2.0
+ * @param now on the clock that dates the versions, which stands still while a lone origin is down
  */
-public record VersionList(List<Entry> versions, @Nullable Instant now) {
+public record VersionList(List<Entry> versions, Instant now) {
   /**
    * One version.
    *

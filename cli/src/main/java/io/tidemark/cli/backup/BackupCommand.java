@@ -167,7 +167,7 @@ public final class BackupCommand extends Action {
       }
       long version = Long.parseLong(Objects.requireNonNull(reply.header("Tidemark-Version")));
       long builtNanos = System.nanoTime() - 1_000_000 * TableAge.millis(origins, reply.server());
-      long rows = folder.writeRows(WholeLines.of(origins, export, reply));
+      long rows = folder.writeRows(WholeLines.of(reply));
       return describe(
           head, version, rows, erased, (System.nanoTime() - builtNanos) / 1_000_000, reply);
     }
@@ -183,9 +183,6 @@ public final class BackupCommand extends Action {
     try (Reply reply = node.open(dump)) {
       var lines = new BufferedInputStream(reply.body());
       JsonNode header = Replies.tree(firstLine(lines));
-      if (!header.hasNonNull("cursors")) {
-        throw new Failure("this subscriber is of release 0.1, and knows no source's offset");
-      }
       long rows = folder.writeRows(WholeLines.exactly(header.path("rows").asLong(), lines));
       var at = Replies.as(LogCursors.class, header);
       Long built = at.cursors().builtMillis();

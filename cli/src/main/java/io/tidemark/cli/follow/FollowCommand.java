@@ -60,13 +60,6 @@ public final class FollowCommand extends Action {
       description = "Take a table although it lacks writes with no source that were made here.")
   boolean dropDirectWrites;
 
-  // Off, as it shows half a write for a moment. Needed only after a long stop behind a cluster of
-  // release 0.1, and the refusal then says so. See journal/following.md.
-  @Option(
-      names = "--split-writes",
-      description = "Catch up even where that cuts a write of release 0.1 in two.")
-  boolean splitWrites;
-
   @Option(
       names = "--allow-doubled-lines",
       description = "Go on although `write --follow` has saved a file's lines in both clusters.")
@@ -92,7 +85,7 @@ public final class FollowCommand extends Action {
         List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
       }
       var options =
-          new ClusterFollower.Options(reload, splitWrites, dropDirectWrites, allowDoubles);
+          new ClusterFollower.Options(reload,  dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
       if (erasuresBack) {
         return sendBack(follower, new Upstream(followed), origins);

@@ -78,14 +78,6 @@ abstract class LinesCommand extends Action {
     return file.position();
   }
 
-  /**
-   * For a release that states no end, and so is asked twice: a call whose answer does not change.
-   * If that is another, the reply is closed.
-   */
-  Call repeatable(Call call, Origins origins, Reply reply) {
-    return call;
-  }
-
   /** Copies the answer to the output, and returns the exit code. */
   final int print(Call plain) throws IOException {
     Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
@@ -94,15 +86,12 @@ abstract class LinesCommand extends Action {
     }
     try (Origins origins = cluster.connect()) {
       origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.
-      Reply first = origins.open(call);
-      Call asked =
-          first.header(CountedLines.HEADER) == null ? repeatable(call, origins, first) : call;
-      try (Reply reply = asked.equals(call) ? first : origins.openAt(first.server(), asked)) {
-        String version = reply.header("Tidemark-Version");
+      try (Reply reply = origins.open(call)) {
+String version = reply.header("Tidemark-Version");
         if (version != null) {
           progress("exporting version " + version);
         }
-        InputStream lines = WholeLines.of(origins, asked, reply);
+        InputStream lines = WholeLines.of(reply);
         return output == null ? show(lines) : save(lines, output);
       } catch (IOException e) {
         throw new Failure(

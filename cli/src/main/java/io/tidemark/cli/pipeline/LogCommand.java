@@ -40,16 +40,6 @@ public final class LogCommand extends LinesCommand {
   boolean positions;
 
   @Override
-  Call repeatable(Call call, Origins origins, Reply reply) {
-    if (typedThrough != null || stamp != null) {
-      return call;
-    }
-    reply.close();
-    byte[] status = origins.callAt(reply.server(), Call.get("/v1/status"));
-    return call.query("through", Replies.tree(status).path("head").asLong());
-  }
-
-  @Override
   public Integer call() throws IOException {
     if ((typedAfter == null) == (afterStamp == null)) {
       throw usage("give one of --after A and --after-stamp PATH");

@@ -101,39 +101,4 @@ class ReleaseTwoNightsTest extends ReleasedSite {
               () -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(primary)));
     }
   }
-
-  /** Needs {@code -Dreleased=DIR}, a checkout of that release. */
-  @Test
-  @EnabledIfSystemProperty(named = "released", matches = ".+")
-  void aRunningClusterOfThatReleaseIsFollowedAndBackedUp() throws Exception {
-    var old = origins(dir, 3);
-    var running = new ArrayList<Process>();
-    try (var standby = origins(dir.resolve("new"), 1).start()) {
-      for (NodeProcess origin : old.origins) {
-        var command = new ArrayList<>(List.of(System.getProperty("released") + "/bin/tidemark"));
-        command.addAll(origin.args);
-        var process = new ProcessBuilder(command).redirectErrorStream(true);
-        running.add(process.redirectOutput(Path.of(origin.dir + ".log").toFile()).start());
-      }
-      old.origins.forEach(NodeProcess::awaitReady);
-      Object[] follow = {
-        "follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"
-      };
-      standby.run(follow);
-      assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(fact("rows"));
-      assertThat(old.write("clerk", 4, "b", "new")).isEqualTo(200);
-      standby.run(follow);
-      old.run("forget", "bidder");
-      old.run("rollback", "--to", 2, "--wait");
-      standby.run(follow);
-      soon()
-          .untilAsserted(
-              () -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows(old)));
-      assertThat(old.run("backup", "--to", dir.resolve("b"), "--json").json().path("rows").asInt())
-          .isEqualTo(fact("rows").size() + 1);
-      requireErasure(standby);
-    } finally {
-      running.forEach(process -> process.destroyForcibly().onExit().join());
-    }
-  }
 }

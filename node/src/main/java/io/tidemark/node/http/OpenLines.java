@@ -40,17 +40,16 @@ public final class OpenLines {
               .formatted(LineMessage.PROTOCOL));
     }
     service.requireReady();
-    boolean tellsFormer = request.queryFlag(LineMessage.ASKS_FOR_FORMER);
     HttpConnection connection = request.connection();
     connection
         .channel()
         .eventLoop()
-        .execute(() -> upgrade(request.head(), connection, request.admitted(), tellsFormer));
+        .execute(() -> upgrade(request.head(), connection, request.admitted()));
     return Response.SWITCHED;
   }
 
   private void upgrade(
-      HttpRequest head, HttpConnection connection, BooleanSupplier admitted, boolean tellsFormer) {
+      HttpRequest head, HttpConnection connection, BooleanSupplier admitted) {
     Channel channel = connection.channel();
     connection.letGo();
     var whole = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
@@ -59,7 +58,7 @@ public final class OpenLines {
       new WebSocketServerHandshaker13(
               LineMessage.PATH, LineMessage.PROTOCOL, false, WebSockets.PIECE_BYTES)
           .handshake(channel, whole);
-      var line = new ServedLine(channel, service, limits, memory, admitted, tellsFormer);
+      var line = new ServedLine(channel, service, limits, memory, admitted);
       channel.pipeline().remove(connection).addLast(WebSockets.sharedFlushes(), line);
       open.add(line);
       channel.closeFuture().addListener(_ -> open.remove(line));

@@ -58,7 +58,6 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final HttpLimits limits;
   private final MemoryBudget budget;
   private final BooleanSupplier admitted;
-  private final boolean tellsFormer;
   private CompletableFuture<?> handedOver = CompletableFuture.completedFuture(null);
   private @Nullable Call arriving;
   private long heardNanos = System.nanoTime();
@@ -70,9 +69,7 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
       LineService service,
       HttpLimits limits,
       MemoryBudget budget,
-      BooleanSupplier admitted,
-      boolean tellsFormer) {
-    this.tellsFormer = tellsFormer;
+      BooleanSupplier admitted) {
     this.channel = channel;
     this.service = service;
     this.limits = limits;
@@ -198,8 +195,7 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
   private void sendStanding() {
     announcedNanos = System.nanoTime();
     LineMessage.Standing now = service.standing();
-    var told = tellsFormer ? now : new LineMessage.Standing(now.logId(), now.term(), now.leads());
-    WebSockets.send(channel, told.toBytes());
+    WebSockets.send(channel, now.toBytes());
   }
 
   /** Returns false if the server has closed. */

@@ -1,0 +1,16 @@
+# Tests that went with the code for programs of 0.1 and 0.2.0
+
+Each of these drove today's code as a cluster or command of those releases would. Such programs are now refused, so the new tests assert the refusal.
+No test of their stored data has changed.
+
+| Old test | New test | Why it is as strict |
+|---|---|---|
+| `ReloadTest`: `aFollowedFileGoesOnAfterAMoveFromTheFormerRelease`, `aCopyFromReleaseTwo…`, `aTakeoverInsideABacklogOfReleaseTwo…`, `oneThatHasFallenSilentThere…`, and `aLateConnectorBehindTheFirstRelease…`, which was expected to fail | `ReloadTest.aClusterOfAReleaseBeforeThreeIsRefused…` | Nothing is copied, so nothing can be doubled or look fresh |
+| `WriteTakeoverTest.soIsOneBehindRelease2`, expected to fail; `ReleaseTwoNightsTest.aRunningClusterOfThatRelease…`, which CI skipped | The same | The same |
+| `StretchTest`: `withNoKnownEnd…`, `unmarkedWrites…` (expected to fail), and the two cases of `isCutOnlyWhereAWriteIsKnownToEnd` with no marks | `isCutOnlyWhereAWriteEnds` is the case with marks, unchanged | Every log that can be followed marks its writes |
+| The `old = true` cases of `CutOffStreamsTest` and `OldCopiesTest`, and `theLogOfAnEarlierReleaseIsReadWhileItGrows` | The `old = false` cases, unchanged | An answer with no count now fails as cut off |
+| `StoppedCommandsTest`: `theCommandOfAnEarlierReleaseIsNotAsked`, and `theBuildOfAnEarlierReleasesCommand…`, expected to fail | `aCommandThatCannotConfirmItsCommitIsRefusedAtOnce` | No version is committed |
+| `ReloadTest.aFileThatAWriterOfReleaseTwoTookOnHere…` | `aFileThatHasGoneOnInBothClustersStopsTheCopy`, unchanged | The old form of the request is refused |
+
+Two tests lost only their proxy's disguise as 0.2.0: `RewindBacklogTest.aSourceThatMovesBeforeEveryLook…` and `ReloadTest.aFileThatWasIdleSince…`.
+The second's precondition, that the standby has no bookmark of the file, now looks at names. It had searched all the text, and another bookmark's note now names the file.

@@ -23,6 +23,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Backup](backup.md) | Rows as JSON Lines with the cursors at their position, from the origins or a subscriber |
 | [Assumptions](assumptions.md) | Seven faults that leave no evidence are stated as assumptions. A committer's `_SUCCESS` was the one new trace found |
 | [Following](following.md) | One cluster copies another through its public export and log, so no node speaks an old wire |
+| [The way back](way-back.md) | A source in the old cluster stands for the writes that reach it only in a build |
 | [Erasure](erasure.md) | Origins keep a list of keyed hashes, and a version takes those keys' rows from its base. No node keeps anything from before the origins' log |
 
 ## Writing

@@ -16,7 +16,7 @@
 
 **A build with no rollback before it** could still drop them: its job may read an earlier cut, or a warehouse. The list of versions does not say what a build read. So a table with equal rows is now taken but settles nothing, and every later table is compared until the operator gives `--drop-direct-writes`. `ReloadTest.aTableThatHolds…` shows it, in place of its step that expected the next build to be taken. The cost is that the way back's follower stops at the old cluster's next build.
 
-**Still open.** The old cluster itself takes such a build, as its log knows nothing of those writes. Release 0.2.0 cannot be changed, and checks no rollback, so a fix must put them into its log. `ReloadTest.aBuildByOffsetsAlone…` is expected to fail.
+**Open in 0.3.0,** and since [closed](../way-back.md). The old cluster itself takes such a build, as its log knows nothing of those writes. Release 0.2.0 cannot be changed, and checks no rollback, so a fix must put them into its log. `ReloadTest.aBuildByOffsetsAlone…` is expected to fail.
 
 Three ways to do that were tried by sending their writes to a real 0.2.0 that was being followed. A row had a counter `n` with 10 direct increments and 6 from a source, and `m` with 6 from the source. Five of each came after the write. A right build from a warehouse followed.
 

@@ -14,3 +14,8 @@ No test of their stored data has changed.
 
 Two tests lost only their proxy's disguise as 0.2.0: `RewindBacklogTest.aSourceThatMovesBeforeEveryLook…` and `ReloadTest.aFileThatWasIdleSince…`.
 The second's precondition, that the standby has no bookmark of the file, now looks at names. It had searched all the text, and another bookmark's note now names the file.
+
+## The way back
+
+`ReloadTest.aCounterIsExactAfterTheWholeWayBack` stamped its publish with the one source that it knew. It now takes all the backup's sources, as the manual always said,
+since [one more](../way-back.md) is among them. Its assertions are unchanged.

@@ -86,7 +86,7 @@ final class HttpProxy implements AutoCloseable {
                   .build(),
               HttpResponse.BodyHandlers.ofByteArray());
       byte[] body = next(edits, path, UnaryOperator.identity()).apply(answer.body());
-answer
+      answer
           .headers()
           .map()
           .forEach((name, values) -> {

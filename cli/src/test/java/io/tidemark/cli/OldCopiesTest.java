@@ -101,9 +101,7 @@ class OldCopiesTest {
   void aFollowerStopsAtALogThatHasTakenOtherChanges(int others) throws IOException {
     try (var standby = new OneOrigin(dir.resolve("standby"));
         var primary = new HttpProxy(lost.url())) {
-      Object[] follow = {
-        "follow", "--from", primary.url(), "--until-end"
-      };
+      Object[] follow = {"follow", "--from", primary.url(), "--until-end"};
       ok(standby.run(follow));
       write(lost, add("ann"), add("ann"));
       ok(standby.run(follow));

@@ -4,14 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.BookmarkedWrite;
-import io.tidemark.api.write.Erased;
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
-import io.tidemark.core.Change;
+import io.tidemark.formats.Json;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,12 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What can happen while a standby takes a new table. Each test begins with both at one build. */
@@ -274,9 +269,11 @@ class ReloadTest {
   void aClusterOfAReleaseBeforeThreeIsRefusedBeforeAnythingIsCopied() throws IOException {
     link.edit(
         "/v1/status",
-        status -> new String(status, UTF_8).replaceAll("(release.:.)[^\"]+", "$10.2.0").getBytes(UTF_8));
+        status ->
+            new String(status, UTF_8).replaceAll("(release.:.)[^\"]+", "$10.2.0").getBytes(UTF_8));
     try (var next = new OneOrigin(dir.resolve("next"))) {
-      assertThat(next.run("follow", "--from", link.url()).err()).contains("upgrade that cluster in place");
+      assertThat(next.run("follow", "--from", link.url()).err())
+          .contains("upgrade that cluster in place");
       assertThat(next.call(Call.get("/v1/seed")).path("seed").isNull()).isTrue();
     }
   }
@@ -306,7 +303,8 @@ class ReloadTest {
         var next = new OneOrigin(dir.resolve("next"))) {
       hideFiles(old);
       ok(next.run("follow", "--from", old.url(), "--until-end"));
-      assertThat(next.call(Call.get("/v1/cursors")).findValuesAsString("name")).noneMatch(name -> name.startsWith("follow/"));
+      assertThat(next.call(Call.get("/v1/cursors")).findValuesAsString("name"))
+          .noneMatch(name -> name.startsWith("follow/"));
       ok(next.run("follow", "--from", primary.url(), "--until-end"));
       assertTakeoverCountsOnce(feed, next, 4);
     }
@@ -488,11 +486,9 @@ class ReloadTest {
     var offsets = new HashMap<String, Long>();
     sources.forEach(
         each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
-    Path stamp =
-        Files.writeString(
-            dir.resolve("offsets.json"), "{\"t-0\": %d}".formatted(offsets.get("t-0")));
+    Long at = offsets.remove("tidemark.followed");
+    Path stamp = Files.write(dir.resolve("offsets.json"), Json.bytes(offsets));
     Path rows = backup.resolve("rows.jsonl.zst");
-    Long at = offsets.get("tidemark.followed");
     ok(primary.run("publish", rows, "--at", at, "--at-offsets", stamp, "--wait"));
     assertThat(primary.rows()).containsExactly(row("good", 6));
     ok(reload(link.url()));
@@ -891,7 +887,6 @@ class ReloadTest {
   }
 
   @Test
-  @ExpectedToFail("they came in a build, so the old cluster's log does not know of them")
   void aBuildByOffsetsAloneAfterTheWayBackKeepsTheDirectWrites() throws IOException {
     write(standby, 1, "{" + ADD + "}");
     ok(standby.run("follow", "--from", link.url(), "--send-erasures-back"));

@@ -6,16 +6,11 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.http.Reply;
 import io.tidemark.core.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
-import io.tidemark.transfer.WholeLines;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +36,7 @@ record Baseline(
     return place.position();
   }
 
-  static Baseline take(Upstream upstream)  {
+  static Baseline take(Upstream upstream) {
     String name = "cut-follow-" + UUID.randomUUID();
     try {
       return take(upstream, name);
@@ -51,7 +46,7 @@ record Baseline(
     }
   }
 
-  private static Baseline take(Upstream upstream, String name)  {
+  private static Baseline take(Upstream upstream, String name) {
     Upstream.Look look = upstream.look();
     JsonNode cut = Replies.tree(upstream.origins().call(cut(name)));
     if (cut.path("version").isNull()) {
@@ -65,7 +60,10 @@ record Baseline(
         look.log(),
         version,
         Place.ofChain(cursors.position(), head.chain()),
-        cursors.sources().stream().filter(each -> !each.name().equals(Copy.SOURCE)).map(Baseline::copied).toList(),
+        cursors.sources().stream()
+            .filter(each -> !each.name().equals(Copy.SOURCE))
+            .map(Baseline::copied)
+            .toList(),
         cursors.bookmarks().stream().filter(Copy::isPlace).toList(),
         cursors.sourceless(),
         name);
@@ -96,6 +94,15 @@ record Baseline(
   /** Keeps only what copies keep current: not a source's feed or unusable records. */
   private static Cursors.Source copied(Cursors.Source source) {
     return new Cursors.Source(
-        source.name(), source.identity(), source.offset(), source.lastChange(), 0, source.retired(), Copy.copied(source.mark()), "", List.of(), source.past());
+        source.name(),
+        source.identity(),
+        source.offset(),
+        source.lastChange(),
+        0,
+        source.retired(),
+        Copy.copied(source.mark()),
+        "",
+        List.of(),
+        source.past());
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.follow;
 
 import io.tidemark.api.publish.PublishRequest;
-import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -48,8 +46,7 @@ public final class ClusterFollower {
    * @param dropDirectWrites whether that may drop writes that were made directly here
    * @param allowDoubles see {@link Copy#allowsDoubles}
    */
-  public record Options(
-      boolean reload,  boolean dropDirectWrites, boolean allowDoubles) {}
+  public record Options(boolean reload, boolean dropDirectWrites, boolean allowDoubles) {}
 
   private final Upstream upstream;
   private final Origins origins;
@@ -215,7 +212,7 @@ public final class ClusterFollower {
     }
     word.begin();
     copier.runs().ask(log, taken.version() == 0);
-     copier.bookmarks().ask(log);
+    copier.bookmarks().ask(log);
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();

@@ -40,7 +40,7 @@ final class Copier {
       WriteSender writeSender,
       Place place,
       ClusterFollower.Options options) {
-    reaches = new Reaches( new Upstream(origins).look().sources());
+    reaches = new Reaches(new Upstream(origins).look().sources());
     this.upstream = upstream;
     this.writeSender = writeSender;
     this.place = place;
@@ -78,14 +78,13 @@ final class Copier {
       Upstream.Look later = upstream.look();
       standings = upstream.standings(later);
       var stretch =
-          new Stretch(
-              piece -> {
-                if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
-                  throw new UnavailableException(
-                      "a record with an old offset waits for the new table", null);
-                }
-                save(look, later.sources(), piece);
-              });
+          new Stretch(piece -> {
+            if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
+              throw new UnavailableException(
+                  "a record with an old offset waits for the new table", null);
+            }
+            save(look, later.sources(), piece);
+          });
       try (Reply log = upstream.log(look, position, through)) {
         // Only now, or the origin could go back between the check and the changes.
         place.require(upstream, look);

@@ -4,13 +4,11 @@ import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
-import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Tags;
 import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.WholeLines;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import java.io.IOException;
@@ -35,9 +33,8 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
   public record Result(int sent, long unknown) {}
 
   public Result send() throws IOException {
-    LogCursors head =
-        new Upstream(origins).cursors();
-if (head.cursors().lastErasure() == null) {
+    LogCursors head = new Upstream(origins).cursors();
+    if (head.cursors().lastErasure() == null) {
       return new Result(0, 0);
     }
     Upstream.Look look = upstream.look();

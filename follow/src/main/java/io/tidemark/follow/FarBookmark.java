@@ -29,9 +29,9 @@ final class FarBookmark {
     cluster = upstream.origins();
     this.name = name;
     Bookmark now = read(cluster, name);
-seq = now.seq();
-note = now.note();
-}
+    seq = now.seq();
+    note = now.note();
+  }
 
   /** Empty if it is finished or unknown. */
   String note() {
@@ -43,7 +43,7 @@ note = now.note();
     return move(Follows.of(note), next, changes);
   }
 
-  /** Gives the file up to the other cluster.  */
+  /** Gives the file up to the other cluster. */
   void handOver(String next) {
     move(Follows.HANDOVER, next, List.of());
   }
@@ -67,12 +67,7 @@ note = now.note();
   }
 
   private static Decoder send(
-      Origins cluster,
-      String name,
-      long seq,
-      Follows follows,
-      String note,
-      List<Change> changes) {
+      Origins cluster, String name, long seq, Follows follows, String note, List<Change> changes) {
     long sender = ThreadLocalRandom.current().nextLong();
     byte[] body =
         new BookmarkedWrite(name, seq, follows, note, sender, Erased.ASK, changes).toBytes();

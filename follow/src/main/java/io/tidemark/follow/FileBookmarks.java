@@ -1,23 +1,18 @@
 package io.tidemark.follow;
 
 import io.tidemark.api.seed.LogCursors;
-import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
-import io.tidemark.transfer.Replies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Finds where the followed files stand at the end of each copy. The head's cursors list them all,
- * and are used once the copy has reached them. From there the log names each move. 
+ * and are used once the copy has reached them. From there the log names each move.
  */
 final class FileBookmarks {
   private final Upstream upstream;

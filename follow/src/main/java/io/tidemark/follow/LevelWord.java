@@ -1,12 +1,10 @@
 package io.tidemark.follow;
 
-import io.tidemark.api.write.Copy;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**

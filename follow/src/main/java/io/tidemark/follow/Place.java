@@ -1,13 +1,6 @@
 package io.tidemark.follow;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.tidemark.client.RefusedException;
-import io.tidemark.client.http.Reply;
-import io.tidemark.core.Encoder;
 import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.WholeLines;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,8 +13,8 @@ import tools.jackson.databind.JsonNode;
  */
 record Place(long position, String mark) {
   private static final String CHAIN = "chain-";
-  
-static Place ofChain(long position, @Nullable String chain) {
+
+  static Place ofChain(long position, @Nullable String chain) {
     return new Place(position, chain == null ? "" : CHAIN + chain);
   }
 
@@ -53,7 +46,8 @@ static Place ofChain(long position, @Nullable String chain) {
       JsonNode answer = upstream.chain(look, position);
       if (answer.path("head").asLong() < position) {
         throw lost("has gone back");
-      } else if (answer.hasNonNull("chain") && !mark.equals(CHAIN + answer.path("chain").asString())) {
+      } else if (answer.hasNonNull("chain")
+          && !mark.equals(CHAIN + answer.path("chain").asString())) {
         throw lost("holds other changes than it did");
       }
     }

@@ -11,12 +11,10 @@ import io.tidemark.formats.Json;
 import io.tidemark.load.FeedProof;
 import io.tidemark.load.FileNotes;
 import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Tells the followed cluster how far files have been followed here. Their lines come to it with a
@@ -29,8 +27,8 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
    */
   public List<Cursors.Bookmark> send() {
     var sent = new ArrayList<Cursors.Bookmark>();
-LogCursors head = new Upstream(origins).cursors();
-List<String> feeds =
+    LogCursors head = new Upstream(origins).cursors();
+    List<String> feeds =
         new Upstream(origins).feeds().stream().map(feed -> feed.path("name").asString()).toList();
     for (Cursors.Bookmark listed : head.cursors().bookmarks()) {
       if (Copy.isPlace(listed)) {
@@ -40,21 +38,17 @@ List<String> feeds =
           String there = move(listed.name(), note);
           sent.add(new Cursors.Bookmark(listed.name(), here.seq() + 2, there));
         }
-        feeds.stream()
-            .filter(feed -> FeedProof.isOf(feed, listed.name()))
-            .forEach(this::moveFeed);
+        feeds.stream().filter(feed -> FeedProof.isOf(feed, listed.name())).forEach(this::moveFeed);
       }
     }
     return sent;
   }
 
-  /**
-   * A file's feed goes with its place, or staleness here would grow until its writer came back.
-   */
+  /** A file's feed goes with its place, or staleness here would grow until its writer came back. */
   private void moveFeed(String feed) {
-    
-      byte[] declared = Json.bytes(Json.object("feed", feed, "ends", Map.of(feed, -1)));
-      upstream.origins().call(Call.post("/v1/feeds/proof").json(declared));
+
+    byte[] declared = Json.bytes(Json.object("feed", feed, "ends", Map.of(feed, -1)));
+    upstream.origins().call(Call.post("/v1/feeds/proof").json(declared));
     try {
       Ticket.once(origins, Call.post("/v1/sources/retire").query("name", feed));
     } catch (RefusedException e) {

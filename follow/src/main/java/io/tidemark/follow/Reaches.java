@@ -25,7 +25,6 @@ final class Reaches {
   /** How often a source that is alive there is shown to be alive here. */
   private static final Duration CONTACT = Duration.ofSeconds(2);
 
-
   /** The sources that this cluster has. A stamp can start one that never writes. */
   private final Set<String> known = new HashSet<>();
 

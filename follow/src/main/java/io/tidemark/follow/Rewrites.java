@@ -48,9 +48,9 @@ public final class Rewrites {
   /** Puts back what the last write of an earlier run may have wiped out. */
   public static void resume(Upstream upstream) throws IOException {
     new Rewrites(upstream, 0).resume();
-}
+  }
 
-public void resume() throws IOException {
+  public void resume() throws IOException {
     String note = bookmark.note();
     if (note.isEmpty()) {
       return;

@@ -15,13 +15,12 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Finds where the runs of {@code write}, and the lists that lead to them, stand at the end of each
  * copy. The log names each move, but one with no change only along with a later change. A run's end
  * is such a move, so while a run is open and the log says no more of it, the unfinished bookmarks
- * are asked for, ever less often. 
+ * are asked for, ever less often.
  */
 final class RunBookmarks {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
@@ -42,8 +41,8 @@ final class RunBookmarks {
   RunBookmarks(Upstream upstream, Upstream own) {
     this.upstream = upstream;
     list(own, false).cursors().bookmarks().stream()
-          .filter(each -> !Copy.isOfFile(each))
-          .forEach(each -> open.put(each.name(), each));
+        .filter(each -> !Copy.isOfFile(each))
+        .forEach(each -> open.put(each.name(), each));
   }
 
   private static LogCursors list(Upstream cluster, boolean finishedToo) {
@@ -64,8 +63,8 @@ final class RunBookmarks {
     }
     LogCursors head = list(upstream, beginning && !asked);
     Upstream.requireLog(log, head.logId());
-listed = head.cursors();
-asked = true;
+    listed = head.cursors();
+    asked = true;
     pause(Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos()));
   }
 

@@ -3,11 +3,9 @@ package io.tidemark.follow;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
-import io.tidemark.transfer.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /**
  * Cuts the followed log into pieces that each fit one write here. A piece ends only where a write
@@ -28,7 +26,7 @@ final class Stretch {
   /** How many of them are whole batches. */
   private int settled;
 
-  Stretch( Consumer<List<LoggedChange>> pieces) {
+  Stretch(Consumer<List<LoggedChange>> pieces) {
     this.pieces = pieces;
   }
 

@@ -47,7 +47,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       Baseline first = Baseline.take(upstream);
-      if ( upstream.look().version() != first.version()) {
+      if (upstream.look().version() != first.version()) {
         first.releaseAt(upstream.origins());
         throw new UnavailableException(
             "the followed cluster is changing its version, and following begins once that is done",
@@ -89,7 +89,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   /** The list may be ahead of the seed: the copied log brings its last erasures again. */
   private void copyErasures(UUID log) throws IOException {
     if (upstream.cursors().cursors().lastErasure() != null) {
-ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
+      ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
       Withheld withheld = list.erasureHistory().withheld().withoutNumbers();
       ErasureTransfer.startRestore(origins, SEED, list.with(ErasureHistory.from(0, withheld)));
     }

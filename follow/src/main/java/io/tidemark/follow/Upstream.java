@@ -2,7 +2,6 @@ package io.tidemark.follow;
 
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
-import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -11,7 +10,6 @@ import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Standing;
-import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.net.URI;
@@ -20,12 +18,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -141,7 +135,7 @@ public final class Upstream {
   }
 
   private static long startedBy(JsonNode version) {
-return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
+    return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
   }
 
   /** Of its sources and those of its feeds, the ones of which there is anything to say. */
@@ -149,9 +143,10 @@ return version.asLong() < 0 ? SourcePast.LACKING : version.asLong();
     var all = new TreeMap<String, Standing>();
     var feeds = new HashMap<String, String>();
     // First, or a takeover there could move a feed from one answer to the other unseen.
-    JsonNode third = look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
+    JsonNode third =
+        look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
     for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
-feed.path("sources")
+      feed.path("sources")
           .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
     feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
@@ -164,7 +159,7 @@ feed.path("sources")
             new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
-    for (JsonNode each :  third.path("standings")) {
+    for (JsonNode each : third.path("standings")) {
       Standing there = Replies.as(Standing.class, each);
       all.merge(there.source(), there, Upstream::joined);
     }
@@ -219,7 +214,8 @@ feed.path("sources")
     JsonNode status = get(origin, "/v1/status");
     if (TOO_OLD.matcher(status.path("release").asString("")).matches()) {
       throw new Failure(
-          origin + " runs a release before 0.3.0, which cannot be followed: upgrade that cluster in place, as docs/upgrading.md says");
+          origin
+              + " runs a release before 0.3.0, which cannot be followed: upgrade that cluster in place, as docs/upgrading.md says");
     }
     if (!status.path("ready").asBoolean(false)) {
       throw new UnavailableException(origin + " is not ready", null);

@@ -1,16 +1,13 @@
 package io.tidemark.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog that is too large for one write. */
 class StretchTest {
@@ -18,17 +15,14 @@ class StretchTest {
   private static final Change CHANGE = Change.increment("k", "n", 1);
 
   /** The positions at which the pieces end. */
-  private static List<Long> cut(
-      LongFunction<LoggedChange> log) {
+  private static List<Long> cut(LongFunction<LoggedChange> log) {
     var ends = new ArrayList<Long>(List.of(0L));
     var stretch =
-        new Stretch(
-            
-            piece -> {
-              assertThat(piece.size()).isBetween(1, Limits.WRITE_CHANGES);
-              assertThat(piece.getFirst().position()).isEqualTo(ends.getLast() + 1);
-              ends.add(piece.getLast().position());
-            });
+        new Stretch(piece -> {
+          assertThat(piece.size()).isBetween(1, Limits.WRITE_CHANGES);
+          assertThat(piece.getFirst().position()).isEqualTo(ends.getLast() + 1);
+          ends.add(piece.getLast().position());
+        });
     for (long position = 1; position <= BACKLOG; position++) {
       stretch.add(log.apply(position));
     }
@@ -62,7 +56,8 @@ class StretchTest {
 
   @Test
   void isCutOnlyWhereAWriteEnds() {
-    assertThat(cut(at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null, null)))
+    assertThat(
+            cut(at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null, null)))
         .allMatch(end -> end % 7 == 0);
   }
 }

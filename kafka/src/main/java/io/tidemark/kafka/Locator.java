@@ -202,8 +202,7 @@ public final class Locator {
   /** The latest that the newest version can have been published, on this machine's clock. */
   private @Nullable Instant lastPublished() {
     VersionList list = versions();
-    Duration behind =
-         Duration.between(list.now(), Instant.now());
+    Duration behind = Duration.between(list.now(), Instant.now());
     return list.versions().stream()
         .map(VersionList.Entry::published)
         .max(Instant::compareTo)

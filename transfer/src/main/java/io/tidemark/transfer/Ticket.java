@@ -6,7 +6,6 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.time.Duration;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -144,12 +143,12 @@ public final class Ticket implements AutoCloseable {
   private void end() {
     ended = true;
     // The origins' time may run a tenth slow.
-      Duration left =
-          lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
-      try {
-        origins.call(Call.of("DELETE", "/v1/tickets/" + name).retryFor(left));
-      } catch (UnavailableException lapsed) {
-        // The command's own outcome is the one to report.
-}
+    Duration left =
+        lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
+    try {
+      origins.call(Call.of("DELETE", "/v1/tickets/" + name).retryFor(left));
+    } catch (UnavailableException lapsed) {
+      // The command's own outcome is the one to report.
+    }
   }
 }

@@ -1,13 +1,11 @@
 package io.tidemark.transfer;
 
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.formats.CountedLines;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 
 /** The lines of an export or of the log. Reading them throws, and never ends, if any is missing. */
 public final class WholeLines extends InputStream {

@@ -7,6 +7,7 @@ import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.follow.ClusterFollower;
+import io.tidemark.follow.DirectWritesSource;
 import io.tidemark.follow.ErasuresBack;
 import io.tidemark.follow.PlacesBack;
 import io.tidemark.follow.Rewrites;
@@ -71,7 +72,7 @@ public final class FollowCommand extends Action {
   @Option(
       names = "--send-erasures-back",
       description =
-          "For the way back from an upgrade: give the followed cluster this one's erasures and its places in followed files, and exit once level.")
+          "For the way back from an upgrade: give the followed cluster this one's erasures, its places in followed files and a note of its direct writes, and exit once level.")
   boolean erasuresBack;
 
   @Override
@@ -84,8 +85,7 @@ public final class FollowCommand extends Action {
         // A follower waits out any failure, and at a wrong address a script would never go on.
         List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
       }
-      var options =
-          new ClusterFollower.Options(reload,  dropDirectWrites, allowDoubles);
+      var options = new ClusterFollower.Options(reload, dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
       if (erasuresBack) {
         return sendBack(follower, new Upstream(followed), origins);
@@ -111,14 +111,28 @@ public final class FollowCommand extends Action {
     follower.run(/* untilEnd= */ true);
     follower.bring(new PlacesBack(upstream, origins, allowDoubles).send());
     ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
-    long position = follower.run(/* untilEnd= */ true);
+    DirectWritesSource direct = DirectWritesSource.place(upstream, origins);
+    long position;
+    do {
+      position = follower.run(/* untilEnd= */ true);
+    } while (direct != null && !direct.isCopied());
+    String source = direct == null ? null : direct.name();
+    if (direct != null) {
+      progress(
+          "in the followed cluster, the source %s stands for this one's direct writes"
+              .formatted(source));
+      if (!direct.retire()) {
+        progress("as an admin there, run `tidemark sources retire %s`".formatted(source));
+      }
+    }
     String rest =
         done.unknown() == 0
             ? ""
             : " %,d more may differ there. They are in neither table and no longer in the log, so only their hashes are left: send their erase or unerase there again."
                 .formatted(done.unknown());
     result(
-        Json.object("position", position, "sent", done.sent(), "unknown", done.unknown()),
+        Json.object(
+            "position", position, "sent", done.sent(), "unknown", done.unknown(), "source", source),
         "Sent back %,d keys.%s".formatted(done.sent(), rest));
     return done.unknown() == 0 ? 0 : 1;
   }

@@ -9,7 +9,6 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
-import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.OwnerOnly;
 import io.tidemark.transfer.DurableFiles;
@@ -87,7 +86,7 @@ abstract class LinesCommand extends Action {
     try (Origins origins = cluster.connect()) {
       origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.
       try (Reply reply = origins.open(call)) {
-String version = reply.header("Tidemark-Version");
+        String version = reply.header("Tidemark-Version");
         if (version != null) {
           progress("exporting version " + version);
         }

@@ -1,9 +1,6 @@
 package io.tidemark.cli.pipeline;
 
 import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
-import io.tidemark.client.http.Reply;
-import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

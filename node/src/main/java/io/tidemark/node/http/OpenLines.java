@@ -48,8 +48,7 @@ public final class OpenLines {
     return Response.SWITCHED;
   }
 
-  private void upgrade(
-      HttpRequest head, HttpConnection connection, BooleanSupplier admitted) {
+  private void upgrade(HttpRequest head, HttpConnection connection, BooleanSupplier admitted) {
     Channel channel = connection.channel();
     connection.letGo();
     var whole = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());

@@ -165,10 +165,11 @@ public final class PublishRoutes {
 
   private void serve(PublishRequest asked, Request request, OutputStream out) throws IOException {
     if (!request.queryFlag("confirms")) {
-      throw ApiException.badRequest("this `publish` is too old to confirm its commit: upgrade the command");
+      throw ApiException.badRequest(
+          "this `publish` is too old to confirm its commit: upgrade the command");
     }
     Consent consent = Consent.within(CONFIRMS_WITHIN);
-Run run = begin(request.query("series"), consent);
+    Run run = begin(request.query("series"), consent);
     if (!room.tryAcquire()) {
       run.ended().complete(true);
       throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");

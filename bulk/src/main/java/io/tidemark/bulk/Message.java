@@ -76,12 +76,8 @@ sealed interface Message {
   record Request(Chunks.Fetch urgency, int held, int received, List<BlockId> blocks)
       implements Message {}
 
-  /** The block's bytes are those of the frame from {@code offset} on. */
-  record Block(BlockId id, byte[] frame, int offset) implements Message {
-    int length() {
-      return frame.length - offset;
-    }
-  }
+  /** The block's bytes lie in the frame that brought them. */
+  record Block(BlockId id, byte[] frame, int offset, int length) implements Message {}
 
   /** Takes back the requests for a chunk that came from elsewhere. */
   record Cancel(int chunk) implements Message {}

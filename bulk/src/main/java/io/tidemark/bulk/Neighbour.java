@@ -76,7 +76,10 @@ final class Neighbour implements Link.Receiver {
       Decoder.require(link.peerMayBe(node), "its credentials are not for that node");
       heardAt = site.awakeNanos();
       site.traffic.addReceived(node.role(), frame.length);
-      swarm.onMessage(this, Wire.decode(frame));
+      Message message = Wire.decode(frame);
+      if (message != null) {
+        swarm.onMessage(this, message);
+      }
     }
   }
 

@@ -36,6 +36,7 @@ final class UnclaimedLink implements Link.Receiver {
       return;
     }
     switch (Wire.decode(frame)) {
+      case null -> {} // Only a later release knows it.
       case Message.Join join -> {
         requireToBe(join.node());
         inside = swarms.accept(link, join);

@@ -3,105 +3,132 @@ package io.tidemark.bulk;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The encoding of {@link Message}s: a format byte, a type byte, then the fields. */
+/** The encoding of {@link Message}s. */
 final class Wire {
-  private static final int FORMAT = 2;
   private static final int MAX_CHUNKS = 1 << 22;
+  private static final int MAX_BLOCKS = Limits.CHUNK_BYTES / Blocks.BYTES;
   private static final int MAX_SIBLINGS = 64;
-  private static final int MAX_NODE_CHARS = 2048;
-  private static final int BLOCK = 9;
+  private static final int MAX_NODE_BYTES = 2048;
+  private static final int BLOCK = 10;
 
   private Wire() {}
 
   static byte[] encode(Message message) {
-    var out = new Encoder().u8(FORMAT);
+    return FieldWriter.toBytes(out -> write(message, out));
+  }
+
+  private static void write(Message message, FieldWriter out) {
     switch (message) {
-      case Message.Join m -> {
-        m.node().encode(out.u8(0));
-        m.manifest().encode(out);
-        out.bool(m.asChild()).bool(m.needsManifest()).constant(m.urgency());
-      }
+      case Message.Join m ->
+          out.message(
+              1,
+              to -> {
+                to.message(1, m.node(), Node::write).value(2, m.manifest(), ChunkId::encode);
+                to.bool(3, m.asChild()).bool(4, m.needsManifest()).constant(5, m.urgency());
+              });
       case Message.Welcome m ->
-          put(m.has(), out.u8(1).bytes(m.manifest())).list(m.siblings(), Node::encode);
+          out.message(
+              2,
+              to -> {
+                to.bytes(1, m.manifest()).value(2, m.has(), Wire::put);
+                to.messages(3, m.siblings(), Node::write);
+              });
       case Message.Refuse m ->
-          out.u8(2).bool(m.busy()).varint(m.retryMillis()).list(m.siblings(), Node::encode);
-      case Message.Have m -> put(m.chunks(), out.u8(3)).bool(m.satisfied());
-      case Message.Lack m -> out.u8(4).varint(m.chunk());
-      case Message.Ask m -> put(m.chunks(), out.u8(5)).constant(m.need()).varint(m.bytes());
-      case Message.Offer m -> put(m.chunks(), out.u8(6)).bool(m.alone());
-      case Message.Introduce m -> out.u8(7).list(m.siblings(), Node::encode);
+          out.message(
+              3,
+              to -> {
+                to.bool(1, m.busy()).uint(2, m.retryMillis());
+                to.messages(3, m.siblings(), Node::write);
+              });
+      case Message.Have m ->
+          out.message(4, to -> to.value(1, m.chunks(), Wire::put).bool(2, m.satisfied()));
+      case Message.Lack m -> out.message(5, to -> to.uint(1, m.chunk()));
+      case Message.Ask m ->
+          out.message(
+              6, to -> to.value(1, m.chunks(), Wire::put).constant(2, m.need()).uint(3, m.bytes()));
+      case Message.Offer m ->
+          out.message(7, to -> to.value(1, m.chunks(), Wire::put).bool(2, m.alone()));
+      case Message.Introduce m -> out.message(8, to -> to.messages(1, m.siblings(), Node::write));
       case Message.Request m ->
-          out.u8(8)
-              .constant(m.urgency())
-              .varint(m.held())
-              .varint(m.received())
-              .list(m.blocks(), Wire::put);
-      case Message.Block m -> {
-        return blockHeader(m.id(), m.length()).raw(m.frame(), m.offset(), m.length()).array();
-      }
-      case Message.Cancel m -> out.u8(10).varint(m.chunk());
-      case Message.Lane m -> {
-        m.node().encode(out.u8(11));
-        m.manifest().encode(out);
-      }
+          out.message(
+              9,
+              to -> {
+                to.constant(1, m.urgency()).uint(2, m.held()).uint(3, m.received());
+                to.messages(4, m.blocks(), Wire::writeBlockId);
+              });
+      case Message.Block m ->
+          out.message(
+              BLOCK, to -> writeBlockId(m.id(), to).bytes(3, m.frame(), m.offset(), m.length()));
+      case Message.Cancel m -> out.message(11, to -> to.uint(1, m.chunk()));
+      case Message.Lane m ->
+          out.message(
+              12,
+              to -> to.message(1, m.node(), Node::write).value(2, m.manifest(), ChunkId::encode));
     }
-    return out.toBytes();
   }
 
   /** The start of a block's frame, in an array with just the room for its bytes. */
   static Encoder blockHeader(Message.BlockId id, int length) {
-    var header = new Encoder().u8(FORMAT).u8(BLOCK);
-    put(id, header);
-    return new Encoder(header.length() + length).raw(header.array(), 0, header.length());
+    byte[] fields = FieldWriter.toBytes(out -> writeBlockId(id, out).header(3, length));
+    byte[] kind = FieldWriter.toBytes(out -> out.header(BLOCK, fields.length + length));
+    return new Encoder(kind.length + fields.length + length).raw(kind).raw(fields);
   }
 
-  static Message decode(byte[] frame) {
-    return Decoder.whole(
-        frame,
-        in ->
-            switch (in.format("bulk message", FORMAT).u8()) {
-              case 0 ->
-                  new Message.Join(
-                      node(in),
-                      ChunkId.decode(in),
-                      in.bool(),
-                      in.bool(),
-                      in.constant(Chunks.Fetch.values()));
-              case 1 -> new Message.Welcome(in.bytes(), bits(in), siblings(in));
-              case 2 -> new Message.Refuse(in.bool(), in.upTo(60_000), siblings(in));
-              case 3 -> new Message.Have(bits(in), in.bool());
-              case 4 -> new Message.Lack(in.upTo(MAX_CHUNKS));
-              case 5 ->
-                  new Message.Ask(
-                      bits(in), in.constant(Message.Need.values()), in.upTo(Integer.MAX_VALUE));
-              case 6 -> new Message.Offer(bits(in), in.bool());
-              case 7 -> new Message.Introduce(siblings(in));
-              case 8 ->
-                  new Message.Request(
-                      in.constant(Chunks.Fetch.values()),
-                      in.upTo(MAX_CHUNKS),
-                      in.upTo(Integer.MAX_VALUE),
-                      in.list(Wire::blockId));
-              case BLOCK ->
-                  new Message.Block(blockId(in), frame, in.skip(frame.length - in.offset()));
-              case 10 -> new Message.Cancel(in.upTo(MAX_CHUNKS));
-              case 11 -> new Message.Lane(node(in), ChunkId.decode(in));
-              default -> throw new MalformedException("unknown bulk message");
-            });
+  /** Null for a message that only a later release knows. */
+  static @Nullable Message decode(byte[] frame) {
+    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, frame));
   }
 
-  private static void put(Message.BlockId id, Encoder out) {
-    out.varint(id.chunk()).varint(id.block());
+  private static @Nullable Message read(int kind, FieldReader in, byte[] frame) {
+    return switch (kind) {
+      case 1 ->
+          new Message.Join(
+              in.message(1, Wire::node),
+              in.value(2, ChunkId::decode),
+              in.bool(3),
+              in.bool(4),
+              in.constant(5, Chunks.Fetch.values()));
+      case 2 -> new Message.Welcome(in.bytes(1), in.value(2, Wire::bits), siblings(in, 3));
+      case 3 -> new Message.Refuse(in.bool(1), in.upTo(2, 60_000), siblings(in, 3));
+      case 4 -> new Message.Have(in.value(1, Wire::bits), in.bool(2));
+      case 5 -> new Message.Lack(in.upTo(1, MAX_CHUNKS));
+      case 6 ->
+          new Message.Ask(
+              in.value(1, Wire::bits),
+              in.constant(2, Message.Need.values()),
+              in.upTo(3, Integer.MAX_VALUE));
+      case 7 -> new Message.Offer(in.value(1, Wire::bits), in.bool(2));
+      case 8 -> new Message.Introduce(siblings(in, 1));
+      case 9 ->
+          new Message.Request(
+              in.constant(1, Chunks.Fetch.values()),
+              in.upTo(2, MAX_CHUNKS),
+              in.upTo(3, Integer.MAX_VALUE),
+              in.messages(4, Wire::blockId));
+      case BLOCK -> {
+        Decoder bytes = in.view(3);
+        yield new Message.Block(blockId(in), frame, bytes.offset(), bytes.remaining());
+      }
+      case 11 -> new Message.Cancel(in.upTo(1, MAX_CHUNKS));
+      case 12 -> new Message.Lane(in.message(1, Wire::node), in.value(2, ChunkId::decode));
+      default -> null;
+    };
   }
 
-  private static Message.BlockId blockId(Decoder in) {
-    return new Message.BlockId(in.upTo(MAX_CHUNKS), in.upTo(Limits.CHUNK_BYTES / Blocks.BYTES));
+  private static FieldWriter writeBlockId(Message.BlockId id, FieldWriter out) {
+    return out.uint(1, id.chunk()).uint(2, id.block());
+  }
+
+  private static Message.BlockId blockId(FieldReader in) {
+    return new Message.BlockId(in.upTo(1, MAX_CHUNKS), in.upTo(2, MAX_BLOCKS));
   }
 
   /** A list of members or a bitmap, whichever is shorter. */
@@ -125,16 +152,14 @@ final class Wire {
     return set;
   }
 
-  private static List<Node> siblings(Decoder in) {
-    List<Node> nodes = in.list(Wire::node);
+  private static List<Node> siblings(FieldReader in, int field) {
+    List<Node> nodes = in.messages(field, Wire::node);
     Decoder.require(nodes.size() <= MAX_SIBLINGS, "too many siblings");
     return nodes;
   }
 
-  private static Node node(Decoder in) {
-    int start = in.offset();
-    Node node = Node.decode(in);
-    Decoder.require(in.offset() - start <= MAX_NODE_CHARS, "overlong node");
-    return node;
+  private static Node node(FieldReader in) {
+    Decoder.require(in.length() <= MAX_NODE_BYTES, "overlong node");
+    return Node.read(in);
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bulk.Fleet.Member;
 import io.tidemark.bulk.Fleet.Table;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
@@ -37,7 +37,7 @@ class WireTest {
         new Message.Offer(sparse, false),
         new Message.Introduce(List.of()),
         new Message.Request(Chunks.Fetch.CATCH_UP, 5, 0, List.of(block)),
-        new Message.Block(block, new byte[] {1, 2, 3}, 1),
+        new Message.Block(block, new byte[] {1, 2, 3}, 1, 2),
         new Message.Cancel(3));
   }
 
@@ -51,9 +51,20 @@ class WireTest {
   }
 
   @Test
-  void anUnknownFormatIsRefusedByName() {
-    assertThatThrownBy(() -> Wire.decode(new byte[] {9, 0}))
-        .hasMessageContaining("bulk message format version 9");
+  void aLaterReleasesMessageIsPassedOver() {
+    assertThat(Wire.decode(FieldWriter.toBytes(out -> out.message(99, to -> to.uint(1, 7)))))
+        .isNull();
+  }
+
+  @Test
+  void aBlocksHeaderAndBytesMakeItsFrame() {
+    var id = new Message.BlockId(300, 2);
+    for (int length : new int[] {1, 120, 127, 128, Blocks.BYTES}) {
+      var bytes = new byte[length];
+      fleet.sim.random().nextBytes(bytes);
+      assertThat(Wire.blockHeader(id, length).raw(bytes).array())
+          .isEqualTo(Wire.encode(new Message.Block(id, bytes, 0, length)));
+    }
   }
 
   @Test

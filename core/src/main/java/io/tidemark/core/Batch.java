@@ -3,6 +3,9 @@ package io.tidemark.core;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that one Raft entry saved: at least one change, at the positions after {@code after}.
@@ -19,6 +22,12 @@ public record Batch(
   public static final long FIRST_CHAIN = 0;
 
   private static final long MARK_MILLIS = 250;
+
+  /**
+   * Begins the numbered fields that may follow the writes. Field 2 is reserved for the writes'
+   * time. Lower formats are those of {@link PositionalCursors}.
+   */
+  private static final int TRAILER_FORMAT = 3;
 
   /**
    * The period of the log's clock that a time falls in. Origins state digests only where the log
@@ -40,10 +49,26 @@ public record Batch(
   }
 
   public static Batch of(long after, long chainBefore, long savedAtMillis, Contents contents) {
+    return of(
+        after,
+        chainBefore,
+        savedAtMillis,
+        contents,
+        (stated, out) ->
+            new FieldWriter(out.u8(TRAILER_FORMAT)).message(1, stated, Cursors::write));
+  }
+
+  /** The same with the cursors in an earlier release's layout, for an entry that it wrote. */
+  public static Batch of(
+      long after,
+      long chainBefore,
+      long savedAtMillis,
+      Contents contents,
+      BiConsumer<Cursors, Encoder> trailer) {
     List<Write> writes = contents.writes();
     var raw = new Encoder().list(writes, Write::encode);
     if (contents.stated().count() > 0 || !contents.stated().restarts().isEmpty()) {
-      contents.stated().encode(raw);
+      trailer.accept(contents.stated(), raw);
     }
     var packed = new Encoder();
     Compression.pack(raw.array(), raw.length(), packed);
@@ -109,9 +134,19 @@ public record Batch(
             in ->
                 new Contents(
                     in.list(Write::decode),
-                    in.hasMore() ? Cursors.decode(in) : Cursors.none(through())));
+                    Objects.requireNonNullElseGet(stated(in), () -> Cursors.none(through()))));
     Decoder.require(count(contents.writes()) == count, "batch has the wrong count");
     return contents;
+  }
+
+  private static @Nullable Cursors stated(Decoder trailer) {
+    if (!trailer.hasMore()) {
+      return null;
+    }
+    int format = trailer.format("batch", 1, TRAILER_FORMAT);
+    return format == TRAILER_FORMAT
+        ? Features.checked(trailer.fields()).optionalMessage(1, Cursors::read)
+        : PositionalCursors.decode(trailer, format);
   }
 
   /** Throws {@link MalformedException} unless the writes are those that the chain was made from. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param adoptShare the share of the subscribers of another log that may now load this one
  * @param undone the newest version, up to the live one, that was stopped or that a rollback undoes;
  *     0 if there is none
+ * @param features the names of those that are enabled: see {@link Features}
  */
 public record Catalog(
     UUID logId,
@@ -28,8 +29,35 @@ public record Catalog(
     @Nullable Rollout rollout,
     long logAfter,
     double adoptShare,
-    long undone) {
-  private static final int FORMAT = 3;
+    long undone,
+    List<String> features,
+    UnknownFields unknown) {
+  private static final int FORMAT = 4;
+
+  /** One with no feature. */
+  public Catalog(
+      UUID logId,
+      long revision,
+      List<Node> nodes,
+      List<Version> versions,
+      long live,
+      @Nullable Rollout rollout,
+      long logAfter,
+      double adoptShare,
+      long undone) {
+    this(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        undone,
+        List.of(),
+        UnknownFields.NONE);
+  }
 
   /** One in which no version has been undone. */
   public Catalog(
@@ -52,11 +80,15 @@ public record Catalog(
    * @param bytes the size of its chunks as they travel
    */
   public record Transfer(ChunkId manifest, long base, long position, long bytes) {
-    public void encode(Encoder out) {
-      manifest.encode(out);
-      out.varint(base).varint(position).varint(bytes);
+    public void write(FieldWriter out) {
+      out.value(1, manifest, ChunkId::encode).uint(2, base).uint(3, position).uint(4, bytes);
     }
 
+    public static Transfer read(FieldReader in) {
+      return new Transfer(in.value(1, ChunkId::decode), in.uint(2), in.uint(3), in.uint(4));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     public static Transfer decode(Decoder in) {
       return new Transfer(ChunkId.decode(in), in.varint(), in.varint(), in.varint());
     }
@@ -85,25 +117,26 @@ public record Catalog(
       return publishedMillis != 0 && otherMillis != 0 && publishedMillis != otherMillis;
     }
 
-    void encode(Encoder out) {
-      out.varint(number).optional(snapshot, Transfer::encode).list(deltas, Transfer::encode);
-      out.varint(publishedMillis);
+    void write(FieldWriter out) {
+      out.uint(1, number)
+          .message(2, snapshot, Transfer::write)
+          .messages(3, deltas, Transfer::write);
+      out.uint(4, publishedMillis);
     }
 
-    static Version decode(Decoder in, int format) {
+    static Version read(FieldReader in) {
       return new Version(
-          in.varint(),
-          in.optional(Transfer::decode),
-          in.list(Transfer::decode),
-          format < 3 ? 0 : in.varint());
+          in.uint(1),
+          in.optionalMessage(2, Transfer::read),
+          in.messages(3, Transfer::read),
+          in.uint(4));
     }
   }
 
   /**
    * A version on its way out. Everyone downloads it; those it has reached switch to it.
    *
-   * @param share how much of the fleet it has reached beside the canaries, from 0 to 1, in whole
-   *     millionths
+   * @param share how much of the fleet it has reached beside the canaries, from 0 to 1
    * @param stagingPercent how much of the fleet is to stage it, if that is more than one wave ahead
    */
   public record Rollout(long version, List<String> canaries, double share, int stagingPercent) {
@@ -129,24 +162,14 @@ public record Catalog(
       return place(subscriber) < Math.max(nextWave, stagingPercent / 100.0);
     }
 
-    /**
-     * The staging percent is taken off the share as billionths. Nodes that know nothing of it
-     * forward that as it is, and read a share that reaches nobody more.
-     */
-    public void encode(Encoder out) {
-      out.varint(version).list(canaries, (name, to) -> to.string(name));
-      out.i64(Double.doubleToLongBits(share - stagingPercent / 1e9));
+    void write(FieldWriter out) {
+      out.uint(1, version).strings(2, canaries).real(3, share).uint(4, stagingPercent);
     }
 
-    public static Rollout decode(Decoder in) {
-      long version = in.varint();
-      List<String> canaries = in.list(Decoder::string);
-      long billionths = Math.round(Double.longBitsToDouble(in.i64()) * 1e9);
-      int percent = Math.floorMod(-billionths, 1000);
-      Decoder.require(
-          billionths >= -100 && billionths <= 1e9 && percent <= 100,
-          "a rollout's share is out of range");
-      return new Rollout(version, canaries, (billionths + percent) / 1e9, percent);
+    static Rollout read(FieldReader in) {
+      double share = in.real(3);
+      Decoder.require(share >= 0 && share <= 1, "a rollout's share is out of range");
+      return new Rollout(in.uint(1), in.strings(2), share, in.upTo(4, 100));
     }
   }
 
@@ -211,27 +234,37 @@ public record Catalog(
   }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(logId).varint(revision).list(nodes, Node::encode);
-    out.list(versions, Version::encode).varint(live).optional(rollout, Rollout::encode);
-    return out.varint(logAfter).i64(Double.doubleToLongBits(adoptShare)).varint(undone).toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
   }
 
   public static Catalog fromBytes(byte[] bytes) {
     return Decoder.whole(
         bytes,
         in -> {
-          // Format 1 differs from 2 only in that no node has a region.
           int format = in.format("catalog", 1, FORMAT);
-          return new Catalog(
-              in.uuid(),
-              in.varint(),
-              in.list(Node::decode),
-              in.list(each -> Version.decode(each, format)),
-              in.varint(),
-              in.optional(Rollout::decode),
-              in.varint(),
-              Double.longBitsToDouble(in.i64()),
-              format < 3 ? 0 : in.varint());
+          return format == FORMAT ? read(in.fields()) : PositionalCatalog.decode(in, format);
         });
+  }
+
+  private void write(FieldWriter out) {
+    out.uuid(1, logId).uint(2, revision).messages(3, nodes, Node::write);
+    out.messages(4, versions, Version::write).uint(5, live).message(6, rollout, Rollout::write);
+    out.uint(7, logAfter).real(8, adoptShare).uint(9, undone).strings(Features.FIELD, features);
+    out.unknown(unknown);
+  }
+
+  private static Catalog read(FieldReader in) {
+    return new Catalog(
+        in.uuid(1),
+        in.uint(2),
+        in.messages(3, Node::read),
+        in.messages(4, Version::read),
+        in.uint(5),
+        in.optionalMessage(6, Rollout::read),
+        in.uint(7),
+        in.real(8),
+        in.uint(9),
+        in.strings(Features.FIELD),
+        in.unknown());
   }
 }

@@ -37,10 +37,6 @@ public record Cursors(
     List<DeclaredFeed> feeds,
     List<Standing> standings,
     @Nullable Long builtMillis) {
-  /** Still written where it says all, as a batch of an earlier release must keep its bytes. */
-  private static final int PLAIN_FORMAT = 1;
-
-  private static final int FORMAT = 2;
 
   public Cursors {
     sources = List.copyOf(sources);
@@ -139,30 +135,25 @@ public record Cursors(
       return new Source(name, identity, last, last, setAside, false, mark, feed, waiting, past);
     }
 
-    void encode(Encoder out, boolean plain) {
-      out.string(name).string(identity).varint(offset + 1).varint(offset - lastChange);
-      out.varint(setAside).bool(retired).string(mark).string(feed);
-      out.list(waiting, Unusable::encode);
-      if (!plain) {
-        out.optional(past, SourcePast::encode);
-      }
+    void write(FieldWriter out) {
+      out.string(1, name).string(2, identity).uint(3, offset, -1).uint(4, lastChange, offset);
+      out.uint(5, setAside).bool(6, retired).string(7, mark).string(8, feed);
+      out.messages(9, waiting, Unusable::write).message(10, past, SourcePast::write);
     }
 
-    static Source decode(Decoder in, boolean plain) {
-      String name = in.string();
-      String identity = in.string();
-      long offset = in.varint() - 1;
+    static Source read(FieldReader in) {
+      long offset = in.uint(3, -1);
       return new Source(
-          name,
-          identity,
+          in.string(1),
+          in.string(2),
           offset,
-          offset - in.varint(),
-          in.varint(),
-          in.bool(),
-          in.string(),
-          in.string(),
-          in.list(Unusable::decode),
-          plain ? null : in.optional(SourcePast::decode));
+          in.uint(4, offset),
+          in.uint(5),
+          in.bool(6),
+          in.string(7),
+          in.string(8),
+          in.messages(9, Unusable::read),
+          in.optionalMessage(10, SourcePast::read));
     }
   }
 
@@ -200,17 +191,26 @@ public record Cursors(
       return 31 * name.hashCode() + Long.hashCode(seq);
     }
 
-    void encode(Encoder out) {
-      out.string(name).varint(seq).bytes(fingerprints);
+    void write(FieldWriter out) {
+      out.string(1, name).uint(2, seq).bytes(3, fingerprints);
     }
 
-    static Writer decode(Decoder in) {
-      return new Writer(in.string(), in.varint(), in.bytes());
+    static Writer read(FieldReader in) {
+      return new Writer(in.string(1), in.uint(2), in.bytes(3));
     }
   }
 
   /** A named place that moves with a write, such as a line of a file. */
   public record Bookmark(String name, long seq, String note) {
+    public void write(FieldWriter out) {
+      out.string(1, name).uint(2, seq).string(3, note);
+    }
+
+    public static Bookmark read(FieldReader in) {
+      return new Bookmark(in.string(1), in.uint(2), in.string(3));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     public void encode(Encoder out) {
       out.string(name).varint(seq).string(note);
     }
@@ -356,39 +356,26 @@ public record Cursors(
     return all.subList(Math.min(from, all.size()), Math.min(from + most, all.size()));
   }
 
-  public void encode(Encoder out) {
-    boolean plain =
-        sourceless == null
-            && erasings.isEmpty()
-            && restarts.isEmpty()
-            && feeds.isEmpty()
-            && standings.isEmpty()
-            && builtMillis == null
-            && sources.stream().allMatch(each -> each.past == null);
-    out.u8(plain ? PLAIN_FORMAT : FORMAT).varint(position);
-    out.list(sources, (source, to) -> source.encode(to, plain)).list(writers, Writer::encode);
-    out.list(bookmarks, Bookmark::encode).optional(lastErasure, (end, to) -> to.varint(end));
-    if (!plain) {
-      out.optional(sourceless, (any, to) -> to.bool(any));
-      out.list(erasings, Erasing::encode).list(restarts, Restart::encode);
-      out.list(feeds, DeclaredFeed::encode).list(standings, Standing::encode);
-      out.optional(builtMillis, (millis, to) -> to.i64(millis));
-    }
+  public void write(FieldWriter out) {
+    out.uint(1, position).messages(2, sources, Source::write).messages(3, writers, Writer::write);
+    out.messages(4, bookmarks, Bookmark::write).optionalUint(5, lastErasure);
+    out.optionalBool(6, sourceless).messages(7, erasings, Erasing::write);
+    out.messages(8, restarts, Restart::write).messages(9, feeds, DeclaredFeed::write);
+    out.messages(10, standings, Standing::write).optionalUint(11, builtMillis);
   }
 
-  public static Cursors decode(Decoder in) {
-    boolean plain = in.format("cursors", PLAIN_FORMAT, FORMAT) == PLAIN_FORMAT;
+  public static Cursors read(FieldReader in) {
     return new Cursors(
-        in.varint(),
-        in.list(each -> Source.decode(each, plain)),
-        in.list(Writer::decode),
-        in.list(Bookmark::decode),
-        in.optional(Decoder::varint),
-        plain ? null : in.optional(Decoder::bool),
-        plain ? List.of() : in.list(Erasing::decode),
-        plain ? List.of() : in.list(Restart::decode),
-        plain ? List.of() : in.list(DeclaredFeed::decode),
-        plain ? List.of() : in.list(Standing::decode),
-        plain ? null : in.optional(Decoder::i64));
+        in.uint(1),
+        in.messages(2, Source::read),
+        in.messages(3, Writer::read),
+        in.messages(4, Bookmark::read),
+        in.optionalUint(5),
+        in.optionalBool(6),
+        in.messages(7, Erasing::read),
+        in.messages(8, Restart::read),
+        in.messages(9, DeclaredFeed::read),
+        in.messages(10, Standing::read),
+        in.optionalUint(11));
   }
 }

@@ -13,6 +13,15 @@ public record DeclaredFeed(String name, List<String> sources, boolean ended) {
     sources = List.copyOf(sources);
   }
 
+  void write(FieldWriter out) {
+    out.string(1, name).strings(2, sources).bool(3, ended);
+  }
+
+  static DeclaredFeed read(FieldReader in) {
+    return new DeclaredFeed(in.string(1), in.strings(2), in.bool(3));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   void encode(Encoder out) {
     out.string(name).list(sources, (source, to) -> to.string(source)).bool(ended);
   }

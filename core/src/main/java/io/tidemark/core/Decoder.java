@@ -15,7 +15,9 @@ public final class Decoder {
   private final byte[] array;
   private final int end;
   private int offset;
-  private long itemsLeft = Long.MAX_VALUE;
+
+  /** One number, which the decoders of its parts share; null if there is no limit. */
+  private long @Nullable [] itemsLeft;
 
   public Decoder(byte[] array) {
     this(array, 0, array.length);
@@ -35,9 +37,9 @@ public final class Decoder {
     return value;
   }
 
-  /** From here on, refuses lists with more items than this between them, before it makes any. */
+  /** From here on, refuses more fields and items of lists than this, before it makes any. */
   public Decoder allowing(int items) {
-    itemsLeft = items;
+    itemsLeft = new long[] {items};
     return this;
   }
 
@@ -145,8 +147,7 @@ public final class Decoder {
   public <T> List<T> list(Function<Decoder, T> reader) {
     var items = new ArrayList<T>();
     int count = count();
-    itemsLeft -= count;
-    require(itemsLeft >= 0, "too many items");
+    countItems(count);
     for (int left = count; left > 0; left--) {
       items.add(reader.apply(this));
     }
@@ -162,6 +163,49 @@ public final class Decoder {
     require(count >= 0 && count <= end - offset, "cut off");
     offset += count;
     return offset - count;
+  }
+
+  /** All that is left. */
+  public byte[] rest() {
+    return raw(end - offset);
+  }
+
+  /** Takes all that is left as a message of numbered fields. */
+  public FieldReader fields() {
+    return new FieldReader(this);
+  }
+
+  /** Passes over bytes behind their length, and gives a decoder of those alone. */
+  public Decoder nested() {
+    int count = count();
+    return part(skip(count), count);
+  }
+
+  /** Another decoder of what is left. */
+  Decoder fork() {
+    return part(offset, end - offset);
+  }
+
+  private Decoder part(int from, int count) {
+    var part = new Decoder(array, from, count);
+    part.itemsLeft = itemsLeft;
+    return part;
+  }
+
+  Decoder at(int newOffset) {
+    offset = newOffset;
+    return this;
+  }
+
+  void countItems(int count) {
+    if (itemsLeft != null) {
+      itemsLeft[0] -= count;
+      require(itemsLeft[0] >= 0, "too many items");
+    }
+  }
+
+  public int remaining() {
+    return end - offset;
   }
 
   /** The array that offsets point into. */

@@ -23,6 +23,15 @@ public record Erasing(long end, BatchId batch) {
     return Stream.concat(kept, Stream.of(new Erasing(end, batch))).toList();
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, end).fixed(2, batch.chain()).uint(3, batch.savedAtMillis());
+  }
+
+  public static Erasing read(FieldReader in) {
+    return new Erasing(in.uint(1), new BatchId(in.fixed(2), in.uint(3)));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     batch.encode(out.varint(end));
   }

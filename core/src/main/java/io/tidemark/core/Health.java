@@ -168,29 +168,29 @@ public record Health(
         problems);
   }
 
-  public void encode(Encoder out) {
-    out.constant(state).optional(logId, (id, to) -> to.uuid(id));
-    out.varint(version + 1).varint(position + 1).varint(stalenessMillis + 1);
-    out.varint(verifiedPosition + 1).bool(outdated).varint(downloaded + 1).varint(rejected + 1);
-    out.string(activity).varint(loadingAt + 1).varint(logStalenessMillis + 1).bool(leftBehind);
-    out.list(problems, Problem::encode);
+  public void write(FieldWriter out) {
+    out.constant(1, state).uuid(2, logId).uint(3, version, NONE).uint(4, position, NONE);
+    out.uint(5, stalenessMillis, NONE).uint(6, verifiedPosition, NONE).bool(7, outdated);
+    out.uint(8, downloaded, NONE).uint(9, rejected, NONE).string(10, activity);
+    out.uint(11, loadingAt, NONE).uint(12, logStalenessMillis, NONE).bool(13, leftBehind);
+    out.messages(14, problems, Problem::write);
   }
 
-  public static Health decode(Decoder in) {
+  public static Health read(FieldReader in) {
     return new Health(
-        in.constant(State.values()),
-        in.optional(Decoder::uuid),
-        in.varint() - 1,
-        in.varint() - 1,
-        in.varint() - 1,
-        in.varint() - 1,
-        in.bool(),
-        in.varint() - 1,
-        in.varint() - 1,
-        in.string(),
-        in.varint() - 1,
-        in.varint() - 1,
-        in.bool(),
-        in.list(Problem::decode));
+        in.constant(1, State.values(), State.CUT_OFF),
+        in.optionalUuid(2),
+        in.uint(3, NONE),
+        in.uint(4, NONE),
+        in.uint(5, NONE),
+        in.uint(6, NONE),
+        in.bool(7),
+        in.uint(8, NONE),
+        in.uint(9, NONE),
+        in.string(10),
+        in.uint(11, NONE),
+        in.uint(12, NONE),
+        in.bool(13),
+        in.messages(14, Problem::read));
   }
 }

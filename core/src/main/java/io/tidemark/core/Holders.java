@@ -55,6 +55,15 @@ public record Holders(long since, List<Span> earlier) {
     return new Holders(SourcePast.LACKING, next);
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, since).messages(2, earlier, Span::write);
+  }
+
+  public static Holders read(FieldReader in) {
+    return new Holders(in.uint(1), in.messages(2, Span::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.varint(since).list(earlier, Span::encode);
   }

@@ -1,7 +1,7 @@
 package io.tidemark.core;
 
 /** Bytes from a peer or a disk that are not what they claim to be. Their source gets dropped. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits MissingFeatureException {
   private static final long serialVersionUID = 1L;
 
   public MalformedException(String message) {

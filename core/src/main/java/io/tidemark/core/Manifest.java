@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param cursors at some position of the table's log, from which a subscriber carries them on
  */
 public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Cursors cursors) {
-  /** Without cursors. A manifest is named by its bytes, so those of release 0.1 keep theirs. */
+  /** Positional, as is format 2, which adds the cursors. */
   private static final int PLAIN_FORMAT = 1;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   public Manifest(@Nullable Table table, List<Chunk> chunks) {
     this(table, chunks, null);
@@ -36,11 +36,25 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
       Digest digest,
       long rows,
       long rowBytes) {
-    void encode(Encoder out) {
-      digest.encode(out.uuid(logId).varint(version).varint(base).varint(position).i64(chain));
-      out.varint(rows).varint(rowBytes);
+    /** Reserved: 9 for the table's name, 10 for its groups' digests, 11 for its horizons. */
+    void write(FieldWriter out) {
+      out.uuid(1, logId).uint(2, version).uint(3, base).uint(4, position).fixed(5, chain);
+      out.value(6, digest, Digest::encode).uint(7, rows).uint(8, rowBytes);
     }
 
+    static Table read(FieldReader in) {
+      return new Table(
+          in.uuid(1),
+          in.uint(2),
+          in.uint(3),
+          in.uint(4),
+          in.fixed(5),
+          in.value(6, Digest::decode),
+          in.uint(7),
+          in.uint(8));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     static Table decode(Decoder in) {
       return new Table(
           in.uuid(),
@@ -61,11 +75,20 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
    * @param rawBytes its size before compression; for rows, about their size in a table
    */
   public record Chunk(ChunkId id, int bytes, int rawBytes, long from, long to) {
-    void encode(Encoder out) {
-      id.encode(out);
-      out.varint(bytes).varint(rawBytes).varint(from).varint(to);
+    void write(FieldWriter out) {
+      out.value(1, id, ChunkId::encode).uint(2, bytes).uint(3, rawBytes).uint(4, from).uint(5, to);
     }
 
+    static Chunk read(FieldReader in) {
+      return new Chunk(
+          in.value(1, ChunkId::decode),
+          in.upTo(2, Limits.CHUNK_BYTES),
+          in.upTo(3, Limits.CHUNK_BYTES),
+          in.uint(4),
+          in.uint(5));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     static Chunk decode(Decoder in) {
       return new Chunk(
           ChunkId.decode(in),
@@ -82,22 +105,35 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
   }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(cursors == null ? PLAIN_FORMAT : FORMAT);
-    out.optional(table, Table::encode).list(chunks, Chunk::encode);
-    if (cursors != null) {
-      cursors.encode(out);
-    }
-    return out.toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
   }
 
   public static Manifest fromBytes(byte[] bytes) {
-    boolean plain = bytes.length > 0 && bytes[0] == PLAIN_FORMAT;
     return Decoder.whole(
         bytes,
-        in ->
-            new Manifest(
-                in.format("manifest", plain ? PLAIN_FORMAT : FORMAT).optional(Table::decode),
-                in.list(Chunk::decode),
-                plain ? null : Cursors.decode(in)));
+        in -> {
+          int format = in.format("manifest", PLAIN_FORMAT, FORMAT);
+          return format == FORMAT ? read(Features.checked(in.fields())) : decode(in, format);
+        });
+  }
+
+  private void write(FieldWriter out) {
+    out.message(1, table, Table::write).messages(2, chunks, Chunk::write);
+    out.message(3, cursors, Cursors::write);
+  }
+
+  private static Manifest read(FieldReader in) {
+    return new Manifest(
+        in.optionalMessage(1, Table::read),
+        in.messages(2, Chunk::read),
+        in.optionalMessage(3, Cursors::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
+  private static Manifest decode(Decoder in, int format) {
+    return new Manifest(
+        in.optional(Table::decode),
+        in.list(Chunk::decode),
+        format == PLAIN_FORMAT ? null : PositionalCursors.decode(in));
   }
 }

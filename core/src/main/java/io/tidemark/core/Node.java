@@ -47,16 +47,22 @@ public record Node(
     return sameRegion(other) && zone.equals(other.zone);
   }
 
-  public void encode(Encoder out) {
-    out.string(name);
-    if (region.equals(DEFAULT_REGION)) {
-      out.constant(role);
-    } else {
-      out.u8(role.ordinal() | HAS_REGION).string(region);
-    }
-    out.string(zone).string(address).string(http);
+  public void write(FieldWriter out) {
+    out.string(1, name).constant(2, role).string(3, region.equals(DEFAULT_REGION) ? "" : region);
+    out.string(4, zone).string(5, address).string(6, http);
   }
 
+  public static Node read(FieldReader in) {
+    return new Node(
+        in.string(1),
+        in.constant(2, Role.values()),
+        in.has(3) ? in.string(3) : DEFAULT_REGION,
+        in.string(4),
+        in.string(5),
+        in.string(6));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public static Node decode(Decoder in) {
     String name = in.string();
     int kind = in.u8();

@@ -21,11 +21,11 @@ public record Problem(Kind kind, String text) {
     }
   }
 
-  void encode(Encoder out) {
-    out.constant(kind).string(text);
+  void write(FieldWriter out) {
+    out.constant(1, kind).string(2, text);
   }
 
-  static Problem decode(Decoder in) {
-    return new Problem(in.constant(Kind.values()), in.string());
+  static Problem read(FieldReader in) {
+    return new Problem(in.constant(1, Kind.values(), Kind.FAILURE), in.string(2));
   }
 }

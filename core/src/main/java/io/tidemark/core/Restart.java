@@ -40,6 +40,15 @@ public record Restart(long after, long process) {
     return all.size() >= MAX && all.getFirst().after >= position;
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, after).fixed(2, process);
+  }
+
+  public static Restart read(FieldReader in) {
+    return new Restart(in.uint(1), in.fixed(2));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.varint(after).i64(process);
   }

@@ -45,6 +45,22 @@ public record SourcePast(
     return new SourcePast(generation, reused, floor, next, built, replayed);
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, generation).messages(2, reused, Span::write).uint(3, floor, -1);
+    out.message(4, holders, Holders::write).uint(5, built, -1).message(6, replayed, Span::write);
+  }
+
+  public static SourcePast read(FieldReader in) {
+    return new SourcePast(
+        in.uint(1),
+        in.messages(2, Span::read),
+        in.uint(3, -1),
+        in.message(4, Holders::read),
+        in.uint(5, -1),
+        in.optionalMessage(6, Span::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     holders.encode(out.varint(generation).list(reused, Span::encode).varint(floor + 1));
     out.varint(built + 1).optional(replayed, Span::encode);

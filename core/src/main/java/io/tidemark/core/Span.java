@@ -15,6 +15,15 @@ public record Span(long from, long through) {
         : new Span(Math.min(from, other.from), Math.max(through, other.through));
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, from).uint(2, through);
+  }
+
+  public static Span read(FieldReader in) {
+    return new Span(in.uint(1), in.uint(2));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.varint(from).varint(through);
   }

@@ -23,6 +23,15 @@ public record Standing(String source, String feed, long unresolved, long started
     return new Standing(source, feed, unresolved, version, floor);
   }
 
+  public void write(FieldWriter out) {
+    out.string(1, source).string(2, feed).uint(3, unresolved).uint(4, startedBy).uint(5, floor, -1);
+  }
+
+  public static Standing read(FieldReader in) {
+    return new Standing(in.string(1), in.string(2), in.uint(3), in.uint(4), in.uint(5, -1));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.string(source).string(feed).varint(unresolved).varint(startedBy).varint(floor + 1);
   }

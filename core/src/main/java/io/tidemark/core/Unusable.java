@@ -69,6 +69,23 @@ public record Unusable(
         + (value == null ? 0 : value.length);
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, offset).uint(2, last).uint(3, records).string(4, error).string(5, message);
+    out.optionalBytes(6, key).optionalBytes(7, value);
+  }
+
+  public static Unusable read(FieldReader in) {
+    return new Unusable(
+        in.uint(1),
+        in.uint(2),
+        in.uint(3),
+        in.string(4),
+        in.string(5),
+        in.optionalBytes(6),
+        in.optionalBytes(7));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.varint(offset).varint(last).varint(records).string(error).string(message);
     out.optional(key, (bytes, to) -> to.bytes(bytes));

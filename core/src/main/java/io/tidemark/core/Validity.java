@@ -20,12 +20,12 @@ public record Validity(long fromSeconds, long untilSeconds) {
     return wallMillis / 1000 >= untilSeconds - notice;
   }
 
-  void encode(Encoder out) {
-    out.varint(fromSeconds).varint(untilSeconds);
+  void write(FieldWriter out) {
+    out.uint(1, fromSeconds).uint(2, untilSeconds);
   }
 
-  static Validity decode(Decoder in) {
-    var validity = new Validity(in.varint(), in.varint());
+  static Validity read(FieldReader in) {
+    var validity = new Validity(in.uint(1), in.uint(2));
     Decoder.require(
         validity.untilSeconds >= 0 && validity.untilSeconds <= Instant.MAX.getEpochSecond(),
         "a certificate that ends out of time");

@@ -8,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +41,18 @@ class EncodingsTest {
         bytes -> Decoder.whole(bytes, read));
   }
 
+  private static <T> Format<T> message(
+      String name,
+      Supplier<T> sample,
+      BiConsumer<T, FieldWriter> write,
+      Function<FieldReader, T> read) {
+    return part(
+        name,
+        sample,
+        (value, out) -> write.accept(value, new FieldWriter(out)),
+        in -> read.apply(in.fields()));
+  }
+
   @TestFactory
   Stream<DynamicTest> formats() {
     return Stream.<Format<?>>of(
@@ -47,8 +60,8 @@ class EncodingsTest {
             part("change", () -> samples.change(samples.name()), Change::encode, Change::decode),
             part("write", samples::write, Write::encode, Write::decode),
             part("batch", samples::batch, Batch::encode, EncodingsTest::readBatch),
-            part("health", samples::health, Health::encode, Health::decode),
-            part(
+            message("health", samples::health, Health::write, Health::read),
+            message(
                 "tick",
                 () ->
                     new Tick(
@@ -56,13 +69,13 @@ class EncodingsTest {
                         samples.anyLong(),
                         samples.anyLong(),
                         samples.position()),
-                Tick::encode,
-                Tick::decode),
-            part(
+                Tick::write,
+                Tick::read),
+            message(
                 "digest",
                 () -> new StateDigest(samples.position(), samples.position(), samples.digest()),
-                StateDigest::encode,
-                StateDigest::decode),
+                StateDigest::write,
+                StateDigest::read),
             new Format<>("tags", samples::tags, Tags::encoded, Tags::fromEncoded),
             new Format<>("chunk", samples::chunk, RowChunk::pack, EncodingsTest::readChunk),
             new Format<>("manifest", samples::manifest, Manifest::toBytes, Manifest::fromBytes),
@@ -71,23 +84,15 @@ class EncodingsTest {
   }
 
   @Test
-  void aRolloutsStagingPercentLeavesTheShareAsEarlierReleasesReadIt() {
+  void aStoredRolloutOfRelease3KeepsTheStagingPercentThatItHidInItsShare() {
     for (double share : new double[] {0, 0.1, 0.4, 0.7, 1}) {
-      assertThat(shareOnTheWire(share, 0)).isEqualTo(share);
-      assertThat(shareOnTheWire(share, 100)).isLessThan(share).isGreaterThan(share - 1e-6);
+      for (int percent : new int[] {0, 37, 100}) {
+        var out = new Encoder().u8(3).uuid(new UUID(1, 2)).varint(9).varint(0).varint(0).varint(1);
+        out.bool(true).varint(2).varint(0).i64(Double.doubleToLongBits(share - percent / 1e9));
+        assertThat(Catalog.fromBytes(out.varint(0).i64(0).varint(0).toBytes()).rollout())
+            .isEqualTo(new Catalog.Rollout(2, List.of(), share, percent));
+      }
     }
-  }
-
-  private static double shareOnTheWire(double share, int stagingPercent) {
-    var out = new Encoder();
-    new Catalog.Rollout(2, List.of(), share, stagingPercent).encode(out);
-    return Decoder.whole(
-        out.toBytes(),
-        in -> {
-          assertThat(in.varint()).isEqualTo(2);
-          assertThat(in.list(Decoder::string)).isEmpty();
-          return Double.longBitsToDouble(in.i64());
-        });
   }
 
   private static Batch readBatch(Decoder in) {

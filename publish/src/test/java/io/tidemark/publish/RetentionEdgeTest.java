@@ -7,6 +7,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.FeatureLevel;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.TestLedger;
@@ -84,7 +85,8 @@ class RetentionEdgeTest {
         List.of(Change.erase("a"), Change.delete("b"), Change.erase("c"), Change.unerase("c"))) {
       var claim = new IdempotencyKey.Numbered("w", ++seq, 0);
       var save = new Proposal.Save(claim, List.of(Write.of(List.of(change))), false, List.of());
-      member.ledger.apply(seq, new Entry(new UUID(1, 2), 0, 5, List.of(save), 3));
+      member.ledger.apply(
+          seq, new Entry(new UUID(1, 2), 0, 5, List.of(save), FeatureLevel.STATED_CURSORS));
     }
     var log =
         new Log() {

@@ -6,6 +6,8 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints implements Keeper {
   private static final Logger log = LoggerFactory.getLogger(Checkpoints.class);
   private static final String FILE = "checkpoint";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** Replaying a log of this share of the table takes about as long as loading the table. */
   private static final double LOG_SHARE = 0.1;
@@ -143,6 +145,10 @@ final class Checkpoints implements Keeper {
         bytes,
         in -> {
           int format = in.format(FILE, 1, FORMAT);
+          if (format == FORMAT) {
+            FieldReader fields = in.fields();
+            return Step.checkpoint(fields.value(1, ChunkId::decode)).publishedAt(fields.uint(2));
+          }
           return Step.checkpoint(ChunkId.decode(in)).publishedAt(format == 1 ? 0 : in.varint());
         });
   }
@@ -354,8 +360,7 @@ final class Checkpoints implements Keeper {
 
   private ChunkId save(ChunkId id, long publishedMillis, int begunIn) throws IOException {
     var out = new Encoder().u8(FORMAT);
-    id.encode(out);
-    out.varint(publishedMillis);
+    new FieldWriter(out).value(1, id, ChunkId::encode).uint(2, publishedMillis);
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());

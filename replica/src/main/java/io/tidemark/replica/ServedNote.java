@@ -3,7 +3,8 @@ package io.tidemark.replica;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     stay off the disk
  */
 record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, List<Long> vetoes) {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
   private static final int MAX_STEPS = 32;
@@ -94,13 +95,7 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
   }
 
   byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(logId).varint(version).varint(oldestSound);
-    out.list(
-        steps,
-        (step, to) ->
-            step.transfer().encode(to.varint(step.version()).varint(step.publishedMillis())));
-    out.list(vetoes, (vetoed, to) -> to.varint(vetoed));
-    return out.toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
   }
 
   static ServedNote fromBytes(byte[] bytes) {
@@ -108,21 +103,42 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
         bytes,
         in -> {
           int format = in.format("served", 1, FORMAT);
-          UUID logId = in.uuid();
-          long version = in.varint();
-          // Format 1 has the last veto here, which its release promised to have reviewed again.
-          long third = in.varint();
-          long oldestSound = format == 1 ? version : third;
-          List<Step> steps = in.list(each -> step(each, format));
-          List<Long> vetoes = format < 3 ? List.of() : in.list(Decoder::varint);
-          return new ServedNote(logId, version, oldestSound, steps, vetoes);
+          return format == FORMAT ? read(in.fields()) : decode(in, format);
         });
   }
 
-  private static Step step(Decoder in, int format) {
+  private void write(FieldWriter out) {
+    out.uuid(1, logId).uint(2, version).uint(3, oldestSound);
+    out.messages(4, steps, ServedNote::writeStep).uints(5, vetoes);
+  }
+
+  private static ServedNote read(FieldReader in) {
+    return new ServedNote(
+        in.uuid(1), in.uint(2), in.uint(3), in.messages(4, ServedNote::readStep), in.uints(5));
+  }
+
+  private static void writeStep(Step step, FieldWriter out) {
+    out.uint(1, step.version()).uint(2, step.publishedMillis()).message(3, step.transfer()::write);
+  }
+
+  private static Step readStep(FieldReader in) {
+    return step(in.uint(1), in.uint(2), in.message(3, Transfer::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
+  private static ServedNote decode(Decoder in, int format) {
+    UUID logId = in.uuid();
     long version = in.varint();
-    long publishedMillis = format < 3 ? 0 : in.varint();
-    Transfer transfer = Transfer.decode(in);
+    // Format 1 has the last veto here, which its release promised to have reviewed again.
+    long third = in.varint();
+    long oldestSound = format == 1 ? version : third;
+    List<Step> steps =
+        in.list(each -> step(each.varint(), format < 3 ? 0 : each.varint(), Transfer.decode(each)));
+    List<Long> vetoes = format < 3 ? List.of() : in.list(Decoder::varint);
+    return new ServedNote(logId, version, oldestSound, steps, vetoes);
+  }
+
+  private static Step step(long version, long publishedMillis, Transfer transfer) {
     Step step =
         transfer.base() == 0 ? Step.snapshot(version, transfer) : Step.delta(version, transfer);
     return step.publishedAt(publishedMillis);

@@ -1,11 +1,12 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
+import io.tidemark.core.UnknownFields;
 import java.util.List;
 
 /**
@@ -28,7 +29,30 @@ public record Report(
     Health health,
     String upstream,
     int children,
-    boolean leaving) {
+    boolean leaving,
+    UnknownFields unknown) {
+  public Report(
+      Node node,
+      long place,
+      long incarnation,
+      long sequence,
+      NodeInfo nodeInfo,
+      Health health,
+      String upstream,
+      int children,
+      boolean leaving) {
+    this(
+        node,
+        place,
+        incarnation,
+        sequence,
+        nodeInfo,
+        health,
+        upstream,
+        children,
+        leaving,
+        UnknownFields.NONE);
+  }
 
   /** Whether this report replaces another from the same node. */
   public boolean supersedes(Report other) {
@@ -46,7 +70,8 @@ public record Report(
         health.aged(millis),
         upstream,
         children,
-        leaving);
+        leaving,
+        unknown);
   }
 
   /** This report with more problems. */
@@ -60,26 +85,28 @@ public record Report(
         health.with(more),
         upstream,
         children,
-        leaving);
+        leaving,
+        unknown);
   }
 
-  public void encode(Encoder out) {
-    node.encode(out);
-    nodeInfo.encode(out.i64(place).varint(incarnation).varint(sequence));
-    health.encode(out);
-    out.string(upstream).varint(children).bool(leaving);
+  public void write(FieldWriter out) {
+    out.message(1, node, Node::write).fixed(2, place).fixed(3, incarnation).uint(4, sequence);
+    out.message(5, nodeInfo, NodeInfo::write).message(6, health, Health::write);
+    out.string(7, upstream).uint(8, children).bool(9, leaving);
+    out.unknown(unknown);
   }
 
-  public static Report decode(Decoder in) {
+  public static Report read(FieldReader in) {
     return new Report(
-        Node.decode(in),
-        in.i64(),
-        in.varint(),
-        in.varint(),
-        NodeInfo.decode(in),
-        Health.decode(in),
-        in.string(),
-        in.upTo(Integer.MAX_VALUE),
-        in.bool());
+        in.message(1, Node::read),
+        in.fixed(2),
+        in.fixed(3),
+        in.uint(4),
+        in.message(5, NodeInfo::read),
+        in.message(6, Health::read),
+        in.string(7),
+        in.upTo(8, Integer.MAX_VALUE),
+        in.bool(9),
+        in.unknown());
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.api.erasure;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Features;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -308,14 +309,19 @@ public final class ErasureList {
     long sum = Decoder.whole(stream.readNBytes(Long.BYTES + 1), Decoder::i64);
     Decoder.require(sum == checked.getChecksum().getValue(), "a list of erasures is damaged");
     ErasureHistory erasureHistory =
-        old
-            ? ErasureHistory.from(position, Withheld.NONE)
-            : Decoder.whole(rest, ErasureHistory::decode);
+        old ? ErasureHistory.from(position, Withheld.NONE) : readRest(new Decoder(rest));
     var list = new ErasureList(logId, position, secret, followed, erasureHistory, entries);
     for (int i = 1; i < size; i++) {
       Decoder.require(
           list.hash(i - 1).compareTo(list.hash(i)) < 0, "a list of erasures is out of order");
     }
     return list;
+  }
+
+  /** Numbered fields may follow the history. */
+  private static ErasureHistory readRest(Decoder in) {
+    var history = ErasureHistory.decode(in);
+    Features.checked(in.fields());
+    return history;
   }
 }

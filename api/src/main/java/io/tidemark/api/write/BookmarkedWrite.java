@@ -4,6 +4,8 @@ import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,14 @@ public record BookmarkedWrite(
       byte[] bytes = new Encoder().optional(note, (text, to) -> to.string(text)).toBytes();
       return new Follows(ChunkId.of(bytes).a());
     }
+
+    public void write(FieldWriter out) {
+      out.fixed(1, hash);
+    }
+
+    public static Follows read(FieldReader in) {
+      return new Follows(in.fixed(1));
+    }
   }
 
   public byte[] toBytes() {
@@ -61,8 +71,12 @@ public record BookmarkedWrite(
           long seq = in.varint();
           Follows follows = format == OLD_FORMAT ? null : new Follows(in.i64());
           Erased erased = format == OLD_FORMAT ? Erased.ASK : in.constant(Erased.values());
-          return new BookmarkedWrite(
-              name, seq, follows, in.string(), in.i64(), erased, in.list(Change::decode));
+          var write =
+              new BookmarkedWrite(
+                  name, seq, follows, in.string(), in.i64(), erased, in.list(Change::decode));
+          // The layout so far is that of release 0.3.0, to which a follower hands files back.
+          WriteFields.checked(in.fields());
+          return write;
         });
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.api.write;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Restart;
 
 /**
@@ -13,21 +13,21 @@ public record Confirmation(Receipt receipt, long restart) {
   /** A confirmed position. A request for a new id may carry one, and is told if it is lost. */
   public record Place(long position, long restart) {
     public byte[] toBytes() {
-      return new Encoder().varint(position).i64(restart).toBytes();
+      return FieldWriter.toBytes(out -> out.uint(1, position).fixed(2, restart));
     }
 
     public static Place fromBytes(byte[] bytes) {
-      return Decoder.whole(bytes, in -> new Place(in.varint(), in.i64()));
+      var in = FieldReader.of(bytes);
+      return new Place(in.uint(1), in.fixed(2));
     }
   }
 
-  public void encode(Encoder out) {
-    receipt.encode(out);
-    out.i64(restart);
+  public byte[] toBytes() {
+    return FieldWriter.toBytes(out -> out.message(1, receipt, Receipt::write).fixed(2, restart));
   }
 
   public static Confirmation fromBytes(byte[] bytes) {
-    return Decoder.whole(
-        bytes, in -> new Confirmation(Receipt.decode(in), in.hasMore() ? in.i64() : 0));
+    var in = FieldReader.of(bytes);
+    return new Confirmation(in.message(1, Receipt::read), in.fixed(2));
   }
 }

@@ -2,7 +2,8 @@ package io.tidemark.api.write;
 
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
@@ -47,7 +48,10 @@ public record Copy(
   /** Starts a source's mark that no feed of this cluster has left. */
   public static final String COPIED = "copied:";
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** Each field of a source counts as an item. */
+  private static final int MAX_ITEMS = 2 * WriteSize.MAX_ITEMS;
 
   /**
    * How far one of the other cluster's sources had come by the end of the stretch, at least.
@@ -63,10 +67,22 @@ public record Copy(
       this(source, identity, offset, rewound, "", SourcePast.NONE);
     }
 
-    public void encode(Encoder out) {
-      past.encode(out.string(source).string(identity).varint(offset).bool(rewound).string(mark));
+    public void write(FieldWriter out) {
+      out.string(1, source).string(2, identity).uint(3, offset, -1).bool(4, rewound);
+      out.string(5, mark).message(6, past, SourcePast::write);
     }
 
+    public static Reach read(FieldReader in) {
+      return new Reach(
+          in.string(1),
+          in.string(2),
+          in.uint(3, -1),
+          in.bool(4),
+          in.string(5),
+          in.message(6, SourcePast::read));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     public static Reach decode(Decoder in) {
       return new Reach(
           in.string(), in.string(), in.varint(), in.bool(), in.string(), SourcePast.decode(in));
@@ -94,32 +110,31 @@ public record Copy(
   }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT).uuid(log).varint(after).varint(through).string(mark);
-    out.list(sources, Reach::encode)
-        .list(writes, Write::encode)
-        .list(bookmarks, Cursors.Bookmark::encode)
-        .bool(allowsDoubles);
-    return out.optional(standings, (all, to) -> to.list(all, Standing::encode))
-        .varint(startsBy)
-        .list(retired, (name, to) -> to.string(name))
-        .toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
+  }
+
+  private void write(FieldWriter out) {
+    out.uuid(1, log).uint(2, after).uint(3, through).string(4, mark);
+    out.messages(5, sources, Reach::write).values(6, writes, Write::encode);
+    out.messages(7, bookmarks, Cursors.Bookmark::write).bool(8, allowsDoubles);
+    out.message(9, standings, (all, to) -> to.messages(1, all, Standing::write));
+    out.uint(10, startsBy).strings(11, retired);
   }
 
   public static Copy fromBytes(byte[] bytes) {
-    return Decoder.whole(
-        bytes,
-        in ->
-            new Copy(
-                in.allowing(WriteSize.MAX_ITEMS).format("copy", FORMAT).uuid(),
-                in.varint(),
-                in.varint(),
-                in.string(),
-                in.list(Reach::decode),
-                in.list(Write::decode),
-                in.list(Cursors.Bookmark::decode),
-                in.bool(),
-                in.optional(each -> each.list(Standing::decode)),
-                in.varint(),
-                in.list(Decoder::string)));
+    FieldReader in =
+        WriteFields.checked(new Decoder(bytes).allowing(MAX_ITEMS).format("copy", FORMAT).fields());
+    return new Copy(
+        in.uuid(1),
+        in.uint(2),
+        in.uint(3),
+        in.string(4),
+        in.messages(5, Reach::read),
+        in.values(6, Write::decode),
+        in.messages(7, Cursors.Bookmark::read),
+        in.bool(8),
+        in.optionalMessage(9, all -> all.messages(1, Standing::read)),
+        in.uint(10),
+        in.strings(11));
   }
 }

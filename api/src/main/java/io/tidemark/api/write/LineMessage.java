@@ -2,7 +2,8 @@ package io.tidemark.api.write;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +15,21 @@ public sealed interface LineMessage {
   String PATH = "/v1/line";
 
   /** The WebSocket subprotocol, which holds the format's number. */
-  String PROTOCOL = "tidemark-writes-1";
+  String PROTOCOL = "tidemark-writes-2";
 
   /** A flag in the query. A writer of release 0.2.0 sets none, and cannot read a {@link Former}. */
   String ASKS_FOR_FORMER = "former";
 
   /** The state of another log that a restore or a follower has started this one from. */
-  record Former(UUID logId, long position) {}
+  record Former(UUID logId, long position) {
+    private void write(FieldWriter out) {
+      out.uuid(1, logId).uint(2, position);
+    }
+
+    private static Former read(FieldReader in) {
+      return new Former(in.uuid(1), in.uint(2));
+    }
+  }
 
   /**
    * Which log the origin holds, and whether it leads. It comes first, at each change of leader, and
@@ -39,39 +48,45 @@ public sealed interface LineMessage {
   /** How a writer's message starts. The rest of it is the body of a {@code POST} to this path. */
   record Head(long id, String path, String contentType) {
     public byte[] toBytes() {
-      return new Encoder().varint(id).string(path).string(contentType).toBytes();
+      byte[] fields =
+          FieldWriter.toBytes(out -> out.uint(1, id).string(2, path).string(3, contentType));
+      return new Encoder().bytes(fields).toBytes();
     }
 
     public static Head decode(Decoder in) {
-      return new Head(in.varint(), in.string(), in.string());
+      FieldReader head = in.nested().fields();
+      return new Head(head.uint(1), head.string(2), head.string(3));
     }
   }
 
   default byte[] toBytes() {
-    var out = new Encoder();
-    switch (this) {
-      case Standing m -> {
-        out.u8(m.former == null ? 0 : 2).uuid(m.logId).varint(m.term).bool(m.leads);
-        if (m.former != null) {
-          out.uuid(m.former.logId).varint(m.former.position);
-        }
-      }
-      case Answer m -> out.u8(1).varint(m.id).varint(m.status).bytes(m.body);
-    }
-    return out.toBytes();
+    return FieldWriter.toBytes(this::write);
   }
 
-  static LineMessage fromBytes(byte[] bytes) {
-    return Decoder.whole(
-        bytes,
-        in ->
-            switch (in.u8()) {
-              case 0 -> new Standing(in.uuid(), in.varint(), in.bool());
-              case 1 -> new Answer(in.varint(), in.upTo(599), in.bytes());
-              case 2 ->
-                  new Standing(
-                      in.uuid(), in.varint(), in.bool(), new Former(in.uuid(), in.varint()));
-              default -> throw new MalformedException("unknown kind of message on a line");
-            });
+  private void write(FieldWriter out) {
+    switch (this) {
+      case Standing m ->
+          out.message(
+              1,
+              to -> {
+                to.uuid(1, m.logId).uint(2, m.term).bool(3, m.leads);
+                to.message(4, m.former, Former::write);
+              });
+      case Answer m -> out.message(2, to -> to.uint(1, m.id).uint(2, m.status).bytes(3, m.body));
+    }
+  }
+
+  /** Null for a message that only a later release knows. */
+  static @Nullable LineMessage fromBytes(byte[] bytes) {
+    return FieldReader.of(bytes).oneOf(LineMessage::read);
+  }
+
+  private static @Nullable LineMessage read(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 ->
+          new Standing(in.uuid(1), in.uint(2), in.bool(3), in.optionalMessage(4, Former::read));
+      case 2 -> new Answer(in.uint(1), in.upTo(2, 599), in.bytes(3));
+      default -> null;
+    };
   }
 }

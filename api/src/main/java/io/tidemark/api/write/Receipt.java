@@ -2,6 +2,8 @@ package io.tidemark.api.write;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
 import io.tidemark.core.RowEditor;
 import java.util.List;
@@ -64,6 +66,15 @@ public record Receipt(long after, int count, List<Fault> faults) {
     }
   }
 
+  public void write(FieldWriter out) {
+    out.uint(1, after).uint(2, count).values(3, faults, Fault::encode);
+  }
+
+  public static Receipt read(FieldReader in) {
+    return new Receipt(in.uint(1), in.upTo(2, Limits.WRITE_CHANGES), in.values(3, Fault::decode));
+  }
+
+  /** As a bookmarked write is answered, and as releases up to 0.3.0 stored it. */
   public void encode(Encoder out) {
     out.u8(FORMAT).varint(after).varint(count).list(faults, Fault::encode);
   }

@@ -2,7 +2,8 @@ package io.tidemark.api.write;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 
 /**
@@ -26,39 +27,29 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
   /** How many of a generated writer id's latest numbers the origins can answer a retry for. */
   public static final int NUMBERS_KEPT = 64;
 
-  private static final int FORMAT = 1;
-
-  /** Earlier releases send a lower number in its place, and pass over what is there. */
-  private static final int FIRST_ERASED = 2;
+  private static final int FORMAT = 2;
 
   public Submission(String writer, long seq, List<List<Change>> parts) {
     this(writer, seq, parts, Erased.ASK);
   }
 
   public byte[] toBytes() {
-    var out =
-        new Encoder().u8(FORMAT).string(writer).varint(seq).u8(FIRST_ERASED + erased.ordinal());
-    return out.list(parts, (part, to) -> to.list(part, Change::encode)).toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
   }
 
-  /** Whether its writer reads a {@link Confirmation}. An earlier release's reads only a receipt. */
-  public static boolean readsConfirmation(byte[] bytes) {
-    var in = new Decoder(bytes).format("write", FORMAT);
-    in.string();
-    in.varint();
-    return in.u8() >= FIRST_ERASED;
+  private void write(FieldWriter out) {
+    out.string(1, writer).uint(2, seq).constant(3, erased);
+    out.values(4, parts, (part, to) -> to.list(part, Change::encode));
   }
 
   public static Submission fromBytes(byte[] bytes) {
-    return Decoder.whole(
-        bytes,
-        in -> {
-          String writer = in.allowing(WriteSize.MAX_ITEMS).format("write", FORMAT).string();
-          long seq = in.varint();
-          int erased = Math.max(0, in.u8() - FIRST_ERASED);
-          Decoder.require(erased < Erased.values().length, "unknown choice for erased keys");
-          return new Submission(
-              writer, seq, in.list(part -> part.list(Change::decode)), Erased.values()[erased]);
-        });
+    FieldReader in =
+        WriteFields.checked(
+            new Decoder(bytes).allowing(WriteSize.MAX_ITEMS).format("write", FORMAT).fields());
+    return new Submission(
+        in.string(1),
+        in.uint(2),
+        in.values(4, part -> part.list(Change::decode)),
+        in.constant(3, Erased.values()));
   }
 }

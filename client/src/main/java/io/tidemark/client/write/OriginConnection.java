@@ -252,8 +252,9 @@ final class OriginConnection {
     piecesArrived = piece;
   }
 
-  private void receive(LineMessage message) {
+  private void receive(@Nullable LineMessage message) {
     switch (message) {
+      case null -> {} // Only a later release knows it.
       case LineMessage.Standing news -> {
         standing = news;
         problem = null;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +27,7 @@ class ExpiryTest {
     } else if (Submission.fromBytes(call.bytes()).seq() > 1) {
       throw RefusedException.of(409, refusal.getBytes(UTF_8));
     }
-    var out = new Encoder();
-    new Receipt(head++, 1, List.of()).encode(out);
-    return out.toBytes();
+    return new Confirmation(new Receipt(head++, 1, List.of()), 0).toBytes();
   }
 
   @ParameterizedTest

@@ -2,13 +2,13 @@ package io.tidemark.client.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowEditor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,10 +74,9 @@ final class UnreliableOrigins implements Carrier {
       onDoubt.run();
       travel();
     }
-    var out = new Encoder();
-    arrive(body).encode(out);
+    var answer = new Confirmation(arrive(body), 0);
     travel();
-    return out.toBytes();
+    return answer.toBytes();
   }
 
   private synchronized byte[] open() {

@@ -2,7 +2,7 @@ package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.SourcePast;
@@ -181,12 +181,12 @@ public final class Consensus {
         });
   }
 
-  private CompletableFuture<Consumer<Encoder>> answer(PeerRequest request) {
+  private CompletableFuture<Consumer<FieldWriter>> answer(PeerRequest request) {
     return switch (request) {
       case PeerRequest.AskTime _ ->
-          CompletableFuture.completedFuture(out -> out.i64(env.clock().wallMillis()));
+          CompletableFuture.completedFuture(out -> out.uint(1, env.clock().wallMillis()));
       case PeerRequest.Forward forward ->
-          forwarded(forward.proposal()).thenApply(outcome -> outcome::encode);
+          forwarded(forward.proposal()).thenApply(outcome -> outcome::write);
     };
   }
 

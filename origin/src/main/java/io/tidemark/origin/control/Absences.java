@@ -1,7 +1,8 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 
 /**
@@ -14,10 +15,15 @@ import java.util.List;
 public record Absences(int ranOutAt, List<String> excused) {
   static final Absences NONE = new Absences(0, List.of());
 
-  void encode(Encoder out) {
-    out.varint(ranOutAt).list(excused, (name, to) -> to.string(name));
+  void write(FieldWriter out) {
+    out.uint(1, ranOutAt).strings(2, excused);
   }
 
+  static Absences read(FieldReader in) {
+    return new Absences(in.upTo(1, Wave.LAST_STEP), in.strings(2));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Absences decode(Decoder in) {
     return new Absences(in.upTo(Wave.LAST_STEP), in.list(Decoder::string));
   }

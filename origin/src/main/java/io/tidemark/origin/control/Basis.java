@@ -2,6 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
 import java.util.Map;
 import java.util.Objects;
@@ -49,9 +51,21 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
     return Shards.hash(out.array(), 0, out.length());
   }
 
-  void encode(Encoder out) {
-    out.varint(at).varint(first).string(files);
-    out.optional(offsets, Basis::encode);
+  void write(FieldWriter out) {
+    out.uint(1, at)
+        .message(
+            2,
+            offsets,
+            (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
+    out.uint(3, first).string(4, files);
+  }
+
+  static Basis read(FieldReader in) {
+    return new Basis(
+        in.uint(1),
+        in.optionalMessage(2, all -> all.map(1, each -> each.uint(2))),
+        in.uint(3),
+        in.string(4));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {
@@ -60,6 +74,7 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
         (source, to) -> to.string(source.getKey()).i64(source.getValue()));
   }
 
+  /** As releases up to 0.3.0 stored it. */
   static Basis decode(Decoder in) {
     long at = in.varint();
     long first = in.varint();

@@ -3,17 +3,16 @@ package io.tidemark.origin.control;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.origin.ledger.Premises;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Control} state. Each is safe to apply twice. */
 public sealed interface Command {
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   /** Changes nothing: once it is applied, so is everything saved before it was proposed. */
   record Barrier() implements Command {}
@@ -105,94 +104,102 @@ public sealed interface Command {
   record Ticketed(String ticket, Command command) implements Command {}
 
   default byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT);
-    BiConsumer<String, Encoder> text = (name, to) -> to.string(name);
-    switch (this) {
-      case Barrier _ -> out.u8(0);
-      case Enrol c ->
-          out.u8(1).list(c.joined, Node::encode).list(c.left, text).list(c.benched, text);
-      case TakeHold c -> {
-        out.u8(2).string(c.name).constant(c.kind).i64(c.position).i64(c.version);
-        out.list(c.manifests, ChunkId::encode).varint(c.lifetimeMillis);
-      }
-      case Release c -> out.u8(3).string(c.name);
-      case Commit c -> {
-        c.version.encode(out.u8(c.premises == null ? 4 : 41));
-        if (c.premises != null) {
-          c.premises.encode(out);
-        }
-      }
-      case Trial c -> {
-        c.terms.encode(out.u8(42));
-        c.premises.encode(out);
-      }
-      case AddSnapshot c -> c.snapshot.encode(out.u8(5).varint(c.version));
-      case ReplaceSnapshot c -> c.snapshot.encode(out.u8(70).varint(c.version));
-      case DropDelta c -> c.manifest.encode(out.u8(71));
-      case Draft c -> out.u8(6).varint(c.version).list(c.canaries, text);
-      case Advance c -> out.u8(7).varint(c.version).varint(c.fromStep);
-      case Halt c -> out.u8(c.heedsWaits ? 28 : 8).varint(c.version).string(c.reason);
-      case Steer c -> out.u8(9).varint(c.version).bool(c.pause);
-      case NoteAbsences c -> {
-        c.absences.encode(out.u8(29).varint(c.version));
-        out.string(c.pauseReason);
-      }
-      case Sweep c -> out.u8(10).varint(c.oldThrough).varint(c.retentionMillis);
-      case Adopt c -> out.u8(11).varint(c.fromStep).varint(c.toStep);
-      case ListErasures c -> c.list.encode(out.u8(40).varint(c.keys));
-      case OpenTicket c ->
-          out.u8(60).string(c.name).varint(c.openedMillis).varint(c.lifetimeMillis);
-      case RenewTicket c -> out.u8(61).string(c.name).varint(c.lifetimeMillis);
-      case EndTicket c -> out.u8(62).string(c.name);
-      case Ticketed c -> out.u8(63).string(c.ticket).bytes(c.command.toBytes());
-      case Stage c -> out.u8(12).varint(c.version).varint(c.step).varint(c.percent);
-    }
-    return out.toBytes();
+    return FieldWriter.toBytes(FORMAT, this::write);
   }
 
   static Command fromBytes(byte[] bytes) {
-    return Decoder.whole(bytes, Command::decode);
+    return Decoder.whole(
+        bytes,
+        in ->
+            in.format("control command", 1, FORMAT) == FORMAT
+                ? read(in.fields())
+                : PositionalCommand.decode(in));
   }
 
-  private static Command decode(Decoder in) {
-    in.format("control command", 1, FORMAT);
-    return switch (in.u8()) {
-      case 0 -> new Barrier();
-      case 1 ->
-          new Enrol(in.list(Node::decode), in.list(Decoder::string), in.list(Decoder::string));
-      case 2 ->
+  private void write(FieldWriter out) {
+    switch (this) {
+      case Barrier _ -> out.message(1, _ -> {});
+      case Enrol c ->
+          out.message(
+              2,
+              to -> to.messages(1, c.joined, Node::write).strings(2, c.left).strings(3, c.benched));
+      case TakeHold c ->
+          out.message(
+              3,
+              to -> {
+                to.string(1, c.name).constant(2, c.kind).uint(3, c.position).uint(4, c.version);
+                to.values(5, c.manifests, ChunkId::encode).uint(6, c.lifetimeMillis);
+              });
+      case Release c -> out.message(4, to -> to.string(1, c.name));
+      case Commit c ->
+          out.message(
+              5, to -> to.message(1, c.version::write).message(2, c.premises, Premises::write));
+      case Trial c ->
+          out.message(6, to -> to.message(1, c.terms::write).message(2, c.premises::write));
+      case AddSnapshot c ->
+          out.message(7, to -> to.uint(1, c.version).message(2, c.snapshot::write));
+      case ReplaceSnapshot c ->
+          out.message(8, to -> to.uint(1, c.version).message(2, c.snapshot::write));
+      case DropDelta c -> out.message(9, to -> to.value(1, c.manifest, ChunkId::encode));
+      case Draft c -> out.message(10, to -> to.uint(1, c.version).strings(2, c.canaries));
+      case Advance c -> out.message(11, to -> to.uint(1, c.version).uint(2, c.fromStep));
+      case Stage c ->
+          out.message(12, to -> to.uint(1, c.version).uint(2, c.step).uint(3, c.percent));
+      case Halt c ->
+          out.message(13, to -> to.uint(1, c.version).string(2, c.reason).bool(3, c.heedsWaits));
+      case Steer c -> out.message(14, to -> to.uint(1, c.version).bool(2, c.pause));
+      case NoteAbsences c ->
+          out.message(
+              15,
+              to -> to.uint(1, c.version).message(2, c.absences::write).string(3, c.pauseReason));
+      case Sweep c -> out.message(16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis));
+      case Adopt c -> out.message(17, to -> to.uint(1, c.fromStep).uint(2, c.toStep));
+      case ListErasures c -> out.message(18, to -> to.message(1, c.list::write).uint(2, c.keys));
+      case OpenTicket c ->
+          out.message(
+              19, to -> to.string(1, c.name).uint(2, c.openedMillis).uint(3, c.lifetimeMillis));
+      case RenewTicket c -> out.message(20, to -> to.string(1, c.name).uint(2, c.lifetimeMillis));
+      case EndTicket c -> out.message(21, to -> to.string(1, c.name));
+      case Ticketed c -> out.message(22, to -> to.string(1, c.ticket).message(2, c.command::write));
+    }
+  }
+
+  private static Command read(FieldReader in) {
+    return in.oneOf("control command", Command::readKind);
+  }
+
+  private static @Nullable Command readKind(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 -> new Barrier();
+      case 2 -> new Enrol(in.messages(1, Node::read), in.strings(2), in.strings(3));
+      case 3 ->
           new TakeHold(
-              in.string(),
-              in.constant(Hold.Kind.values()),
-              in.i64(),
-              in.i64(),
-              in.list(ChunkId::decode),
-              in.varint());
-      case 3 -> new Release(in.string());
-      case 4 -> new Commit(NewVersion.decode(in));
-      case 41 -> new Commit(NewVersion.decode(in), Premises.decode(in));
-      case 42 -> new Trial(Terms.decode(in), Premises.decode(in));
-      case 5 -> new AddSnapshot(in.varint(), Transfer.decode(in));
-      case 70 -> new ReplaceSnapshot(in.varint(), Transfer.decode(in));
-      case 71 -> new DropDelta(ChunkId.decode(in));
-      case 6 -> new Draft(in.varint(), in.list(Decoder::string));
-      case 7 -> new Advance(in.varint(), in.upTo(Wave.LAST_STEP));
-      case 8 -> new Halt(in.varint(), in.string(), false);
-      case 28 -> new Halt(in.varint(), in.string(), true);
-      case 9 -> new Steer(in.varint(), in.bool());
-      case 29 -> new NoteAbsences(in.varint(), Absences.decode(in), in.string());
-      case 10 -> new Sweep(in.varint(), in.varint());
-      case 11 -> new Adopt(in.upTo(Wave.LAST_STEP), in.upTo(Wave.LAST_STEP));
-      case 12 -> new Stage(in.varint(), in.upTo(Wave.LAST_STEP), in.upTo(100));
-      case 40 -> {
-        long keys = in.varint();
-        yield new ListErasures(Transfer.decode(in), keys);
-      }
-      case 60 -> new OpenTicket(in.string(), in.varint(), in.varint());
-      case 61 -> new RenewTicket(in.string(), in.varint());
-      case 62 -> new EndTicket(in.string());
-      case 63 -> new Ticketed(in.string(), fromBytes(in.bytes()));
-      default -> throw new MalformedException("unknown control command");
+              in.string(1),
+              in.constant(2, Hold.Kind.values()),
+              in.uint(3),
+              in.uint(4),
+              in.values(5, ChunkId::decode),
+              in.uint(6));
+      case 4 -> new Release(in.string(1));
+      case 5 -> new Commit(in.message(1, NewVersion::read), in.optionalMessage(2, Premises::read));
+      case 6 -> new Trial(in.message(1, Terms::read), in.message(2, Premises::read));
+      case 7 -> new AddSnapshot(in.uint(1), in.message(2, Transfer::read));
+      case 8 -> new ReplaceSnapshot(in.uint(1), in.message(2, Transfer::read));
+      case 9 -> new DropDelta(in.value(1, ChunkId::decode));
+      case 10 -> new Draft(in.uint(1), in.strings(2));
+      case 11 -> new Advance(in.uint(1), in.upTo(2, Wave.LAST_STEP));
+      case 12 -> new Stage(in.uint(1), in.upTo(2, Wave.LAST_STEP), in.upTo(3, 100));
+      case 13 -> new Halt(in.uint(1), in.string(2), in.bool(3));
+      case 14 -> new Steer(in.uint(1), in.bool(2));
+      case 15 -> new NoteAbsences(in.uint(1), in.message(2, Absences::read), in.string(3));
+      case 16 -> new Sweep(in.uint(1), in.uint(2));
+      case 17 -> new Adopt(in.upTo(1, Wave.LAST_STEP), in.upTo(2, Wave.LAST_STEP));
+      case 18 -> new ListErasures(in.message(1, Transfer::read), in.uint(2));
+      case 19 -> new OpenTicket(in.string(1), in.uint(2), in.uint(3));
+      case 20 -> new RenewTicket(in.string(1), in.uint(2));
+      case 21 -> new EndTicket(in.string(1));
+      case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
+      default -> null;
     };
   }
 }

@@ -4,7 +4,8 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -191,7 +192,7 @@ public record Control(
         releases.undone());
   }
 
-  /** Takes back from its catalog what {@link #encode} leaves out. */
+  /** Takes back from its catalog what an earlier release did not store. */
   Control restored(@Nullable Catalog catalog) {
     Wave wave = releases.wave();
     if (wave == null || catalog == null || catalog.rollout() == null) {
@@ -202,11 +203,19 @@ public record Control(
     return new Control(roster, whole, holds, logAfter, adoptStep, erasures);
   }
 
-  void encode(Encoder out) {
-    roster.encode(out);
-    releases.encode(out);
-    out.list(holds.all(), Hold::encode).varint(logAfter).varint(adoptStep);
-    erasures.encode(out);
+  void write(FieldWriter out) {
+    out.message(1, roster::write).message(2, releases::write).messages(3, holds.all(), Hold::write);
+    out.uint(4, logAfter).uint(5, adoptStep).message(6, erasures::write);
+  }
+
+  static Control read(FieldReader in) {
+    return new Control(
+        in.message(1, Roster::read),
+        in.message(2, Releases::read),
+        new Holds(in.messages(3, Hold::read)),
+        in.uint(4),
+        in.upTo(5, Wave.LAST_STEP),
+        in.message(6, Erasures::read));
   }
 
   /**

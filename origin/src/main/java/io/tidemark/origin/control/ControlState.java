@@ -2,7 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.MalformedException;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link Control} state as Raft replicates it, and the catalog that follows from it. */
 public final class ControlState implements ReplicatedState {
   private static final Logger LOG = LoggerFactory.getLogger(ControlState.class);
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /**
    * The state at one point of the Raft log.
@@ -23,11 +24,31 @@ public final class ControlState implements ReplicatedState {
    * @param catalog null before the first command
    */
   public record Applied(
-      long commands,
-      Control control,
-      Tickets tickets,
-      Tenures tenures,
-      @Nullable Catalog catalog) {}
+      long commands, Control control, Tickets tickets, Tenures tenures, @Nullable Catalog catalog) {
+    private void write(FieldWriter out) {
+      out.uint(1, commands).message(2, control::write).message(3, tickets::write);
+      out.message(4, tenures::write).optionalBytes(5, catalog == null ? null : catalog.toBytes());
+    }
+
+    private static Applied read(FieldReader in) {
+      return new Applied(
+          in.uint(1),
+          in.message(2, Control::read),
+          in.message(3, Tickets::read),
+          in.message(4, Tenures::read),
+          in.has(5) ? Catalog.fromBytes(in.bytes(5)) : null);
+    }
+
+    /** As releases up to 0.3.0 stored it. */
+    private static Applied decode(Decoder in, int format) {
+      return new Applied(
+          in.varint(),
+          Control.decode(in, format),
+          format < 3 ? Tickets.NONE : Tickets.decode(in),
+          format < 3 ? Tenures.NONE : Tenures.decode(in),
+          in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
+    }
+  }
 
   /**
    * What became of a command.
@@ -36,11 +57,12 @@ public final class ControlState implements ReplicatedState {
    */
   record Answer(long head, String refusal, String message) {
     byte[] toBytes() {
-      return new Encoder().varint(head).string(refusal).string(message).toBytes();
+      return FieldWriter.toBytes(out -> out.uint(1, head).string(2, refusal).string(3, message));
     }
 
     static Answer fromBytes(byte[] bytes) {
-      return Decoder.whole(bytes, in -> new Answer(in.varint(), in.string(), in.string()));
+      var in = FieldReader.of(bytes);
+      return new Answer(in.uint(1), in.string(2), in.string(3));
     }
   }
 
@@ -162,12 +184,7 @@ public final class ControlState implements ReplicatedState {
 
   @Override
   public byte[] snapshot() {
-    Applied now = applied;
-    var out = new Encoder().u8(FORMAT).varint(now.commands());
-    now.control().encode(out);
-    now.tickets().encode(out);
-    now.tenures().encode(out);
-    return out.optional(now.catalog(), (catalog, to) -> to.bytes(catalog.toBytes())).toBytes();
+    return FieldWriter.toBytes(FORMAT, applied::write);
   }
 
   @Override
@@ -177,12 +194,7 @@ public final class ControlState implements ReplicatedState {
             snapshot,
             in -> {
               int format = in.format("control state", 1, FORMAT);
-              return new Applied(
-                  in.varint(),
-                  Control.decode(in, format),
-                  format < FORMAT ? Tickets.NONE : Tickets.decode(in),
-                  format < FORMAT ? Tenures.NONE : Tenures.decode(in),
-                  in.optional(bytes -> Catalog.fromBytes(bytes.bytes())));
+              return format == FORMAT ? Applied.read(in.fields()) : Applied.decode(in, format);
             });
     Catalog stored = read.catalog();
     Control control = read.control().restored(stored);

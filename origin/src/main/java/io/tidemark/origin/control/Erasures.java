@@ -2,7 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,11 +76,21 @@ public record Erasures(
     return new Erasures(list, keys, listedAt, last, left);
   }
 
-  void encode(Encoder out) {
-    out.optional(list, Transfer::encode).varint(keys).varint(listedAt).varint(last);
-    out.list(spans, (span, to) -> to.varint(span.through).varint(span.sinceMillis));
+  void write(FieldWriter out) {
+    out.message(1, list, Transfer::write).uint(2, keys).uint(3, listedAt).uint(4, last);
+    out.messages(5, spans, (span, to) -> to.uint(1, span.through).uint(2, span.sinceMillis));
   }
 
+  static Erasures read(FieldReader in) {
+    return new Erasures(
+        in.optionalMessage(1, Transfer::read),
+        in.uint(2),
+        in.uint(3),
+        in.uint(4),
+        in.messages(5, each -> new Span(each.uint(1), each.uint(2))));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Erasures decode(Decoder in) {
     return new Erasures(
         in.optional(Transfer::decode),

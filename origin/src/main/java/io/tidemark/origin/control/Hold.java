@@ -3,7 +3,8 @@ package io.tidemark.origin.control;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +63,25 @@ public record Hold(
     return new Hold(name, kind, position, version, snapshot, manifests, takenMillis, millis);
   }
 
-  void encode(Encoder out) {
-    out.string(name).constant(kind).varint(position).varint(version);
-    out.optional(snapshot, Transfer::encode).list(manifests, ChunkId::encode);
-    out.varint(takenMillis).varint(expiresMillis);
+  void write(FieldWriter out) {
+    out.string(1, name).constant(2, kind).uint(3, position).uint(4, version);
+    out.message(5, snapshot, Transfer::write).values(6, manifests, ChunkId::encode);
+    out.uint(7, takenMillis).uint(8, expiresMillis);
   }
 
+  static Hold read(FieldReader in) {
+    return new Hold(
+        in.string(1),
+        in.constant(2, Kind.values()),
+        in.uint(3),
+        in.uint(4),
+        in.optionalMessage(5, Transfer::read),
+        in.values(6, ChunkId::decode),
+        in.uint(7),
+        in.uint(8));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Hold decode(Decoder in) {
     return new Hold(
         in.string(),

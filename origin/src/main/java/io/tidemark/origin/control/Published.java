@@ -2,7 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -94,12 +95,28 @@ public record Published(
         note);
   }
 
-  void encode(Encoder out) {
-    terms.encode(out.varint(number));
-    out.varint(publishedMillis).varint(rows).varint(rowBytes).optional(snapshot, Transfer::encode);
-    out.list(deltas, Transfer::encode).constant(status).varint(statusMillis).string(note);
+  void write(FieldWriter out) {
+    out.uint(1, number).message(2, terms, Terms::write).uint(3, publishedMillis);
+    out.uint(4, rows).uint(5, rowBytes).message(6, snapshot, Transfer::write);
+    out.messages(7, deltas, Transfer::write).constant(8, status).uint(9, statusMillis);
+    out.string(10, note);
   }
 
+  static Published read(FieldReader in) {
+    return new Published(
+        in.uint(1),
+        in.message(2, Terms::read),
+        in.uint(3),
+        in.uint(4),
+        in.uint(5),
+        in.optionalMessage(6, Transfer::read),
+        in.messages(7, Transfer::read),
+        in.constant(8, Status.values()),
+        in.uint(9),
+        in.string(10));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Published decode(Decoder in) {
     return new Published(
         in.varint(),

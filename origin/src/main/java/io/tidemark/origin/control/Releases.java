@@ -4,7 +4,8 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -325,10 +326,16 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return List.copyOf(offered.reversed());
   }
 
-  void encode(Encoder out) {
-    out.list(history.all(), Published::encode).optional(wave, Wave::encode);
+  void write(FieldWriter out) {
+    out.messages(1, history.all(), Published::write).message(2, wave, Wave::write);
   }
 
+  static Releases read(FieldReader in) {
+    return new Releases(
+        new VersionHistory(in.messages(1, Published::read)), in.optionalMessage(2, Wave::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Releases decode(Decoder in, int format) {
     return new Releases(
         new VersionHistory(in.list(Published::decode)),

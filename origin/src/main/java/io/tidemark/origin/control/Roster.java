@@ -1,7 +1,8 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Namesakes;
@@ -61,10 +62,15 @@ public record Roster(Map<String, Node> nodes, Set<String> benched) {
     return new Roster(Collections.unmodifiableMap(next), Collections.unmodifiableSet(nextBenched));
   }
 
-  void encode(Encoder out) {
-    out.list(nodes.values(), Node::encode).list(benched, (name, to) -> to.string(name));
+  void write(FieldWriter out) {
+    out.messages(1, nodes.values(), Node::write).strings(2, benched);
   }
 
+  static Roster read(FieldReader in) {
+    return EMPTY.apply(new Command.Enrol(in.messages(1, Node::read), List.of(), in.strings(2)));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Roster decode(Decoder in) {
     return EMPTY.apply(
         new Command.Enrol(in.list(Node::decode), List.of(), in.list(Decoder::string)));

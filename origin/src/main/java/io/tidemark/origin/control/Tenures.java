@@ -1,7 +1,8 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -54,10 +55,18 @@ public record Tenures(NavigableMap<Long, Long> reach) {
     return new Tenures(next);
   }
 
-  void encode(Encoder out) {
-    out.list(reach.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
+  void write(FieldWriter out) {
+    reach.forEach(
+        (version, position) -> out.message(1, to -> to.uint(1, version).uint(2, position)));
   }
 
+  static Tenures read(FieldReader in) {
+    var reach = new TreeMap<Long, Long>();
+    in.forEach(1, each -> reach.put(each.uint(1), each.uint(2)));
+    return new Tenures(reach);
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Tenures decode(Decoder in) {
     var reach = new TreeMap<Long, Long>();
     for (int left = in.count(); left > 0; left--) {

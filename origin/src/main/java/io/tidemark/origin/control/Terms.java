@@ -1,7 +1,8 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,18 +38,19 @@ public record Terms(
     return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis);
   }
 
-  void encode(Encoder out) {
-    out.string(id).varint(rollbackOf).bool(hold);
-    out.varint(
-        (oneWave ? ONE_WAVE : 0)
-            | (basis == null ? 0 : HAS_BASIS)
-            | (ageMillis == 0 ? 0 : HAS_AGE));
-    if (basis != null) {
-      basis.encode(out);
-    }
-    if (ageMillis != 0) {
-      out.varint(ageMillis);
-    }
+  void write(FieldWriter out) {
+    out.string(1, id).uint(2, rollbackOf).bool(3, hold).bool(4, oneWave);
+    out.message(5, basis, Basis::write).uint(6, ageMillis);
+  }
+
+  static Terms read(FieldReader in) {
+    return new Terms(
+        in.string(1),
+        in.uint(2),
+        in.bool(3),
+        in.bool(4),
+        in.optionalMessage(5, Basis::read),
+        in.uint(6));
   }
 
   /** The first format has a boolean for the flags, and so reads the same way. */

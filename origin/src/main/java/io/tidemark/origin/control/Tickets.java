@@ -1,7 +1,8 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,17 +102,25 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
         steeredMillis);
   }
 
-  void encode(Encoder out) {
-    out.list(
+  void write(FieldWriter out) {
+    out.messages(
+        1,
         all,
-        (each, to) ->
-            to.string(each.name)
-                .varint(each.openedMillis)
-                .varint(each.untilMillis)
-                .bool(each.ended));
-    out.varint(steeredMillis);
+        (each, to) -> {
+          to.string(1, each.name).uint(2, each.openedMillis);
+          to.uint(3, each.untilMillis).bool(4, each.ended);
+        });
+    out.uint(2, steeredMillis);
   }
 
+  static Tickets read(FieldReader in) {
+    return new Tickets(
+        in.messages(
+            1, each -> new Ticket(each.string(1), each.uint(2), each.uint(3), each.bool(4))),
+        in.uint(2));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Tickets decode(Decoder in) {
     return new Tickets(
         in.list(each -> new Ticket(each.string(), each.varint(), each.varint(), each.bool())),

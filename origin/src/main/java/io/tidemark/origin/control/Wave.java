@@ -2,7 +2,8 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -77,12 +78,23 @@ public record Wave(
         version, canaries, step, held && pause, pause, pause ? 0 : stagingPercent, absences);
   }
 
-  void encode(Encoder out) {
-    out.varint(version).list(canaries, (name, to) -> to.string(name));
-    out.varint(step).bool(held).bool(paused);
-    absences.encode(out);
+  void write(FieldWriter out) {
+    out.uint(1, version).strings(2, canaries).uint(3, step).bool(4, held).bool(5, paused);
+    out.uint(6, stagingPercent).message(7, absences, Absences::write);
   }
 
+  static Wave read(FieldReader in) {
+    return new Wave(
+        in.uint(1),
+        in.strings(2),
+        in.upTo(3, LAST_STEP),
+        in.bool(4),
+        in.bool(5),
+        in.upTo(6, 100),
+        in.message(7, Absences::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Wave decode(Decoder in, int format) {
     return new Wave(
         in.varint(),

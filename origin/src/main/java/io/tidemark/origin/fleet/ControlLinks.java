@@ -122,6 +122,9 @@ final class ControlLinks {
       public void onFrame(byte[] frame) {
         Decoder.require(link.peerMayBe(Role.ORIGIN), "only origins may use the control plane");
         Gossip gossip = Gossip.fromBytes(frame);
+        if (gossip == null) {
+          return;
+        }
         Decoder.require(isPeer(gossip.from()), "not a member of this cluster");
         Decoder.require(link.peerMayBeNamed(gossip.from()), "its credentials are for another node");
         Link replaced = incoming.put(gossip.from(), link);

@@ -1,15 +1,15 @@
 package io.tidemark.origin.fleet;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
 import io.tidemark.stream.Report;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One frame between origins on the control plane. Any may be lost. */
 record Gossip(String from, Body body) {
-  private static final int FORMAT = 3;
 
   sealed interface Body {}
 
@@ -29,40 +29,47 @@ record Gossip(String from, Body body) {
   record Digested(StateDigest digest) implements Body {}
 
   byte[] toBytes() {
-    var out = new Encoder().u8(FORMAT);
-    encode(out);
-    return out.toBytes();
+    return FieldWriter.toBytes(this::write);
   }
 
-  private void encode(Encoder out) {
-    out.string(from);
+  private void write(FieldWriter out) {
+    out.string(1, from).message(2, this::writeBody);
+  }
+
+  private void writeBody(FieldWriter out) {
     switch (body) {
-      case Reports m -> out.u8(0).list(m.reports(), Report::encode);
-      case Stands m -> m.standing().encode(out.u8(1));
-      case AskDigest m -> out.u8(2).varint(m.version()).varint(m.position());
-      case Digested m -> m.digest().encode(out.u8(3));
-      case PassedOn m -> m.said().encode(out.u8(4));
-      case Hears m -> out.u8(5).list(m.origins(), (name, to) -> to.string(name));
+      case Reports m -> out.message(1, to -> to.messages(1, m.reports(), Report::write));
+      case Stands m -> out.message(2, m.standing(), OriginStanding::write);
+      case AskDigest m -> out.message(3, to -> to.uint(1, m.version()).uint(2, m.position()));
+      case Digested m -> out.message(4, m.digest(), StateDigest::write);
+      case PassedOn m -> out.message(5, m.said(), Gossip::write);
+      case Hears m -> out.message(6, to -> to.strings(1, m.origins()));
     }
   }
 
-  static Gossip fromBytes(byte[] frame) {
-    return Decoder.whole(
-        frame, in -> new Gossip(in.format("control frame", FORMAT).string(), body(in, true)));
+  /** Null for a frame that only a later release knows. */
+  static @Nullable Gossip fromBytes(byte[] frame) {
+    return read(FieldReader.of(frame), true);
   }
 
-  private static Body body(Decoder in, boolean outermost) {
-    return switch (in.u8()) {
-      case 0 -> new Reports(in.list(Report::decode));
-      case 1 -> new Stands(OriginStanding.decode(in));
-      case 2 -> new AskDigest(in.varint(), in.varint());
-      case 3 -> new Digested(StateDigest.decode(in));
-      case 4 -> {
+  private static @Nullable Gossip read(FieldReader in, boolean outermost) {
+    Body body = in.view(2).fields().oneOf((kind, fields) -> readBody(kind, fields, outermost));
+    return body == null ? null : new Gossip(in.string(1), body);
+  }
+
+  private static @Nullable Body readBody(int kind, FieldReader in, boolean outermost) {
+    return switch (kind) {
+      case 1 -> new Reports(in.messages(1, Report::read));
+      case 2 -> new Stands(OriginStanding.read(in));
+      case 3 -> new AskDigest(in.uint(1), in.uint(2));
+      case 4 -> new Digested(StateDigest.read(in));
+      case 5 -> {
         Decoder.require(outermost, "a control frame that was passed on twice");
-        yield new PassedOn(new Gossip(in.string(), body(in, false)));
+        Gossip said = read(in, false);
+        yield said == null ? null : new PassedOn(said);
       }
-      case 5 -> new Hears(in.list(Decoder::string));
-      default -> throw new MalformedException("unknown control frame");
+      case 6 -> new Hears(in.strings(1));
+      default -> null;
     };
   }
 }

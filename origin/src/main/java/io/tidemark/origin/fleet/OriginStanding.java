@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import io.tidemark.bulk.Lack;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.NodeInfo;
 import java.util.Map;
 import java.util.Set;
@@ -32,34 +32,34 @@ public record OriginStanding(
     Map<ChunkId, Lack> lacks,
     long spareBytes,
     long cutBytes) {
-  void encode(Encoder out) {
-    nodeInfo.encode(out);
-    out.bool(leader).bool(ready).varint(head).varint(children).string(problem);
-    out.list(sick.entrySet(), (each, to) -> to.string(each.getKey()).string(each.getValue()));
-    out.list(stored, ChunkId::encode);
-    out.list(
+  void write(FieldWriter out) {
+    out.message(1, nodeInfo, NodeInfo::write).bool(2, leader).bool(3, ready).uint(4, head);
+    out.uint(5, children).string(6, problem).map(7, sick, (why, to) -> to.string(2, why));
+    out.values(8, stored, ChunkId::encode);
+    out.messages(
+        9,
         lacks.entrySet(),
-        (each, to) -> {
-          each.getKey().encode(to);
-          each.getValue().encode(to);
-        });
-    out.varint(spareBytes).varint(cutBytes);
+        (each, to) ->
+            to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
+    out.uint(10, spareBytes).uint(11, cutBytes);
   }
 
-  static OriginStanding decode(Decoder in) {
+  static OriginStanding read(FieldReader in) {
     return new OriginStanding(
-        NodeInfo.decode(in),
-        in.bool(),
-        in.bool(),
-        in.varint(),
-        in.upTo(Integer.MAX_VALUE),
-        in.string(),
-        in.list(each -> Map.entry(each.string(), each.string())).stream()
+        in.message(1, NodeInfo::read),
+        in.bool(2),
+        in.bool(3),
+        in.uint(4),
+        in.upTo(5, Integer.MAX_VALUE),
+        in.string(6),
+        in.map(7, each -> each.string(2)),
+        Set.copyOf(in.values(8, ChunkId::decode)),
+        in
+            .messages(
+                9, each -> Map.entry(each.value(1, ChunkId::decode), each.value(2, Lack::decode)))
+            .stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
-        Set.copyOf(in.list(ChunkId::decode)),
-        in.list(each -> Map.entry(ChunkId.decode(each), Lack.decode(each))).stream()
-            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
-        in.varint(),
-        in.varint());
+        in.uint(10),
+        in.uint(11));
   }
 }

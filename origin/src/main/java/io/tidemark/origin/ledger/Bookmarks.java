@@ -8,6 +8,8 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,18 @@ final class Bookmarks {
     /** The other log is about to get this note, and a copy may still bring its older one. */
     boolean isHandedOver() {
       return copied == null && receipt.count() == 0;
+    }
+
+    void write(FieldWriter out) {
+      out.message(1, last, IdempotencyKey::writeMarked).message(2, receipt, Receipt::write);
+      out.message(3, copied, Follows::write);
+    }
+
+    static Kept read(FieldReader in) {
+      return new Kept(
+          in.message(1, IdempotencyKey::readMarked),
+          in.message(2, Receipt::read),
+          in.optionalMessage(3, Follows::read));
     }
   }
 
@@ -196,19 +210,21 @@ final class Bookmarks {
         Follows.of(Bookmark.lastSure(cursor.note())));
   }
 
-  void encode(Encoder out) {
-    out.varint(highestSeq).varint(highestForgotten);
-    for (var each : List.of(unfinished, finished)) {
-      out.list(
-          each.values(),
-          (kept, to) -> {
-            kept.last.encodeFields(to, /* old= */ false);
-            kept.receipt.encode(to);
-            to.optional(kept.copied, (note, into) -> into.i64(note.hash()));
-          });
-    }
+  void write(FieldWriter out) {
+    out.uint(1, highestSeq).uint(2, highestForgotten);
+    out.messages(3, unfinished.values(), Kept::write).messages(4, finished.values(), Kept::write);
   }
 
+  static Bookmarks read(FieldReader in) {
+    var bookmarks = new Bookmarks();
+    bookmarks.highestSeq = in.uint(1);
+    bookmarks.highestForgotten = in.uint(2);
+    in.messages(3, Kept::read).forEach(kept -> bookmarks.unfinished.put(kept.last.name(), kept));
+    in.messages(4, Kept::read).forEach(kept -> bookmarks.finished.put(kept.last.name(), kept));
+    return bookmarks;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Bookmarks decode(Decoder in, boolean old) {
     var bookmarks = new Bookmarks();
     bookmarks.highestSeq = in.varint();
@@ -217,7 +233,7 @@ final class Bookmarks {
       for (int left = in.count(); left > 0; left--) {
         var kept =
             new Kept(
-                IdempotencyKey.Marked.decodeFields(in, old),
+                PositionalIdempotencyKey.marked(in, old),
                 Receipt.decode(in),
                 old ? null : in.optional(from -> new Follows(from.i64())));
         each.put(kept.last.name(), kept);

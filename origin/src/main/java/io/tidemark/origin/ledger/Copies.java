@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
+
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Span;
@@ -51,7 +53,7 @@ record Copies(Sources sources) {
    */
   @Nullable Outcome settle(IdempotencyKey.Copied claim, List<Write> writes) {
     return writes.stream()
-        .filter(write -> !sources.earlier())
+        .filter(write -> sources.level().has(SENDER_HISTORY))
         .filter(write -> mayHaveBeenRead(write, claim) || willBeRead(write, claim))
         .findFirst()
         .map(write -> wentBack(write.source()))
@@ -94,7 +96,7 @@ record Copies(Sources sources) {
   List<Write> take(IdempotencyKey.Copied claim, List<Write> writes, long head) {
     var taken = new ArrayList<Write>();
     for (Write write : writes) {
-      if (sources.earlier() || write.offsets().isEmpty()) {
+      if (!sources.level().has(SENDER_HISTORY) || write.offsets().isEmpty()) {
         taken.add(lacking(write));
       } else if (isRepeated(write)) {
         if (takes(write, isReplay(write, claim), head + 1)) {
@@ -117,7 +119,7 @@ record Copies(Sources sources) {
         }
       }
     }
-    if (!sources.earlier()) {
+    if (sources.level().has(SENDER_HISTORY)) {
       sources.startsBy(claim.startsBy());
       new Unnoted(sources).copy(claim, taken);
       noteHoles(claim, taken);
@@ -213,7 +215,8 @@ record Copies(Sources sources) {
   void advance(IdempotencyKey.Copied claim, List<Write> writes, long head, long nowMillis) {
     // Earlier releases cleared what a connector here had set aside only for a marked replay.
     writes.stream()
-        .filter(write -> sources.earlier() && write.gap() < 0 && !write.offsets().isEmpty())
+        .filter(write ->
+            !sources.level().has(SENDER_HISTORY) && write.gap() < 0 && !write.offsets().isEmpty())
         .forEach(write -> sources.resolveAt(write.source(), write.offsets().getFirst()));
     sources.advance(claim.own(), head, nowMillis);
     for (Copy.Reach reach : claim.sources()) {
@@ -224,7 +227,7 @@ record Copies(Sources sources) {
         // again.
         sources.markAs(reach.source(), reach.mark());
       }
-      if (!sources.earlier() && sources.has(reach.source())) {
+      if (sources.level().has(SENDER_HISTORY) && sources.has(reach.source())) {
         sources.follow(reach.source(), reach.past());
       }
     }

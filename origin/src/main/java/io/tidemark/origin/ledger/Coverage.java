@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
@@ -231,13 +232,30 @@ final class Coverage {
     return coverage;
   }
 
-  void encode(Encoder out) {
-    holders.encode(out.varint(floor + 1).varint(waivedBy));
-    out.varint(built + 1).optional(replayed, Span::encode).varint(replayedAt);
-    out.optional(passed, Span::encode).varint(passedBy).bool(replayedThere);
-    out.optional(readHere, Span::encode).list(holes, Span::encode);
+  void write(FieldWriter out) {
+    out.uint(1, floor, -1).uint(2, waivedBy).message(3, holders, Holders::write).uint(4, built, -1);
+    out.message(5, replayed, Span::write).uint(6, replayedAt);
+    out.message(7, passed, Span::write).uint(8, passedBy).bool(9, replayedThere);
+    out.message(10, readHere, Span::write).messages(11, holes, Span::write);
   }
 
+  static Coverage read(FieldReader in) {
+    var coverage = new Coverage();
+    coverage.floor = in.uint(1, -1);
+    coverage.waivedBy = in.uint(2);
+    coverage.holders = in.message(3, Holders::read);
+    coverage.built = in.uint(4, -1);
+    coverage.replayed = in.optionalMessage(5, Span::read);
+    coverage.replayedAt = in.uint(6);
+    coverage.passed = in.optionalMessage(7, Span::read);
+    coverage.passedBy = in.uint(8);
+    coverage.replayedThere = in.bool(9);
+    coverage.readHere = in.optionalMessage(10, Span::read);
+    coverage.holes.addAll(in.messages(11, Span::read));
+    return coverage;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Coverage decode(Decoder in) {
     var coverage = new Coverage();
     coverage.floor = in.varint() - 1;

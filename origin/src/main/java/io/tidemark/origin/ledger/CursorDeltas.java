@@ -4,7 +4,9 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.PositionalCursors;
 import io.tidemark.core.Write;
 import java.util.List;
 import java.util.Set;
@@ -128,13 +130,22 @@ final class CursorDeltas {
         writes, new Cursors(head, surprises, numbers, places).withFeeds(declared, followed));
   }
 
-  void encode(Encoder out) {
+  void write(FieldWriter out) {
     // The rest of the book depends on whether this member began from an earlier release's snapshot.
     Cursors book = told.cursors();
-    new Cursors(book.position(), book.sources(), List.of()).encode(out);
-    for (Moved moved : kinds(/* old= */ false)) {
-      out.list(moved.quiet, (name, to) -> to.string(name));
-    }
+    out.message(1, new Cursors(book.position(), book.sources(), List.of()), Cursors::write);
+    out.strings(2, sources.quiet).strings(3, writers.quiet).strings(4, bookmarks.quiet);
+    out.strings(5, feeds.quiet).strings(6, standings.quiet);
+  }
+
+  static CursorDeltas read(FieldReader in) {
+    var read = new CursorDeltas(in.message(1, Cursors::read));
+    read.sources.quiet.addAll(in.strings(2));
+    read.writers.quiet.addAll(in.strings(3));
+    read.bookmarks.quiet.addAll(in.strings(4));
+    read.feeds.quiet.addAll(in.strings(5));
+    read.standings.quiet.addAll(in.strings(6));
+    return read;
   }
 
   private List<Moved> kinds(boolean old) {
@@ -147,7 +158,7 @@ final class CursorDeltas {
    * @param old whether release 0.2.0 wrote it
    */
   static CursorDeltas decode(Decoder in, boolean old) {
-    var cursorDeltas = new CursorDeltas(Cursors.decode(in));
+    var cursorDeltas = new CursorDeltas(PositionalCursors.decode(in));
     for (Moved moved : cursorDeltas.kinds(old)) {
       moved.quiet.addAll(in.list(Decoder::string));
     }

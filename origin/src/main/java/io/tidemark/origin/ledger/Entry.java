@@ -2,6 +2,8 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -11,34 +13,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logId the leader's offer of a log id; the first entry's is taken
  * @param namedWriters the leader's cap, so that members set up differently still decide alike
- * @param format the one that it was written in. Applied again, an entry of an earlier release must
- *     make the very batch that it made then
+ * @param level that of the release that wrote it
  */
 public record Entry(
-    @Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals, int format) {
-  static final int OLD_FORMAT = 2;
-
-  /** That of release 0.2.0. */
-  static final int FORMAT_3 = 3;
-
-  private static final int FORMAT = 4;
-
+    @Nullable UUID logId,
+    long wallMillis,
+    int namedWriters,
+    List<Proposal> proposals,
+    FeatureLevel level) {
   public Entry(@Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals) {
-    this(logId, wallMillis, namedWriters, proposals, FORMAT);
+    this(logId, wallMillis, namedWriters, proposals, FeatureLevel.CURRENT);
   }
 
-  public void encode(Encoder out) {
-    out.u8(format).optional(logId, (id, to) -> to.uuid(id)).varint(wallMillis).varint(namedWriters);
-    out.list(proposals, Proposal::encode);
+  /** Field 5 is reserved for the table's name. */
+  public void encode(Encoder bytes) {
+    if (level != FeatureLevel.CURRENT) {
+      throw new IllegalStateException("an earlier release's entry is only ever read");
+    }
+    var out = new FieldWriter(bytes.u8(level.format()));
+    out.uuid(1, logId).uint(2, wallMillis).uint(3, namedWriters);
+    out.messages(4, proposals, Proposal::write);
   }
 
-  public static Entry decode(Decoder in) {
-    int format = in.format("Raft entry", OLD_FORMAT, FORMAT);
+  public static Entry decode(Decoder bytes) {
+    var level = FeatureLevel.decode(bytes, "Raft entry");
+    if (!level.has(FeatureLevel.NUMBERED_FIELDS)) {
+      return new Entry(
+          bytes.optional(Decoder::uuid),
+          bytes.varint(),
+          bytes.upTo(Integer.MAX_VALUE),
+          bytes.list(PositionalProposal::decode),
+          level);
+    }
+    FieldReader in = bytes.fields();
     return new Entry(
-        in.optional(Decoder::uuid),
-        in.varint(),
-        in.upTo(Integer.MAX_VALUE),
-        in.list(Proposal::decode),
-        format);
+        in.optionalUuid(1),
+        in.uint(2),
+        in.upTo(3, Integer.MAX_VALUE),
+        in.messages(4, Proposal::read),
+        level);
   }
 }

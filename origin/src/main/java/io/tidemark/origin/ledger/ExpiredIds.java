@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.LinkedHashMap;
 
 /**
@@ -47,11 +48,20 @@ final class ExpiredIds {
     return ChunkId.of(id.getBytes(UTF_8)).a();
   }
 
-  void encode(Encoder out) {
-    out.varint(highestUnlisted).varint(ended.size());
-    ended.forEach((hash, each) -> out.i64(hash).varint(each.serial).varint(each.lastSeq));
+  void write(FieldWriter out) {
+    out.uint(1, highestUnlisted);
+    ended.forEach((hash, each) ->
+        out.message(2, to -> to.fixed(1, hash).uint(2, each.serial).uint(3, each.lastSeq)));
   }
 
+  static ExpiredIds read(FieldReader in) {
+    var ids = new ExpiredIds();
+    ids.highestUnlisted = in.uint(1);
+    in.forEach(2, each -> ids.ended.put(each.fixed(1), new Ended(each.uint(2), each.uint(3))));
+    return ids;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static ExpiredIds decode(Decoder in) {
     var ids = new ExpiredIds();
     ids.highestUnlisted = in.varint();

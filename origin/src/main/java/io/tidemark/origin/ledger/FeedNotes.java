@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Unusable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +34,21 @@ public record FeedNotes(
     return 64 * passedOver.byName().size() + unusable.stream().mapToInt(Unusable::weight).sum();
   }
 
-  void encode(Encoder out) {
-    out.optional(generation, (number, to) -> to.varint(number));
-    out.optional(mark, (text, to) -> to.string(text)).bool(exclusive);
-    passedOver.encode(out);
-    out.list(unusable, Unusable::encode);
+  void write(FieldWriter out) {
+    out.optionalUint(1, generation).optionalString(2, mark).bool(3, exclusive);
+    out.message(4, passedOver, FieldCounts::write).messages(5, unusable, Unusable::write);
   }
 
+  static FeedNotes read(FieldReader in) {
+    return new FeedNotes(
+        in.optionalUint(1),
+        in.optionalString(2),
+        in.bool(3),
+        in.message(4, FieldCounts::read),
+        in.messages(5, Unusable::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static FeedNotes decode(Decoder in) {
     return new FeedNotes(
         in.optional(Decoder::varint),

@@ -3,7 +3,8 @@ package io.tidemark.origin.ledger;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Tick;
 import java.util.ArrayList;
@@ -158,15 +159,24 @@ public final class Feeds {
     return List.copyOf(byName.values());
   }
 
-  void encode(Encoder out) {
-    out.list(
-        byName.values(),
-        (feed, to) -> {
-          to.string(feed.name).list(feed.sources, (source, into) -> into.string(source));
-          feed.proved.encode(to);
-        });
+  void write(FieldWriter out) {
+    out.map(
+        1, byName, (feed, to) -> to.strings(2, feed.sources).value(3, feed.proved, Moment::encode));
   }
 
+  static Feeds read(FieldReader in) {
+    var feeds = new Feeds();
+    in.forEach(
+        1,
+        each -> {
+          String name = each.string(1);
+          var sources = Collections.unmodifiableSet(new TreeSet<>(each.strings(2)));
+          feeds.byName.put(name, new Feed(name, sources, each.value(3, Moment::decode)));
+        });
+    return feeds;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Feeds decode(Decoder in) {
     var feeds = new Feeds();
     for (int left = in.count(); left > 0; left--) {

@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,10 +30,16 @@ public record FieldCounts(SortedMap<String, Long> byName) {
     return new FieldCounts(Collections.unmodifiableSortedMap(sum));
   }
 
-  void encode(Encoder out) {
-    out.list(byName.entrySet(), (each, to) -> to.string(each.getKey()).varint(each.getValue()));
+  void write(FieldWriter out) {
+    out.map(1, byName, (count, to) -> to.uint(2, count));
   }
 
+  static FieldCounts read(FieldReader in) {
+    return new FieldCounts(
+        Collections.unmodifiableSortedMap(new TreeMap<>(in.map(1, each -> each.uint(2)))));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static FieldCounts decode(Decoder in) {
     var byName = new TreeMap<String, Long>();
     in.list(from -> Map.entry(from.string(), from.varint()))

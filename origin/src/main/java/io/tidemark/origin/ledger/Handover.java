@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
@@ -156,10 +157,17 @@ final class Handover {
     sources.setAside(name, gap);
   }
 
-  void encode(Encoder out) {
-    out.list(standings.values(), Standing::encode);
+  void write(FieldWriter out) {
+    out.messages(1, standings.values(), Standing::write);
   }
 
+  static Handover read(FieldReader in) {
+    var handover = new Handover();
+    handover.replace(in.messages(1, Standing::read));
+    return handover;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Handover decode(Decoder in) {
     var handover = new Handover();
     handover.replace(in.list(Standing::decode));

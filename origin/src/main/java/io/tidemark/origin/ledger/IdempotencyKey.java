@@ -4,9 +4,8 @@ import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Erased;
 import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Standing;
 import java.util.List;
 import java.util.Objects;
@@ -66,24 +65,6 @@ public sealed interface IdempotencyKey {
     Marked following(@Nullable Follows before) {
       return new Marked(name, seq, note, fingerprint, before, erased);
     }
-
-    void encodeFields(Encoder out, boolean old) {
-      out.string(name).varint(seq).string(note).i64(fingerprint);
-      if (!old) {
-        out.constant(erased);
-      }
-    }
-
-    /** {@code old} is as release 0.2.0 wrote it. */
-    static Marked decodeFields(Decoder in, boolean old) {
-      return new Marked(
-          in.string(),
-          in.varint(),
-          in.string(),
-          in.i64(),
-          null,
-          old ? Erased.ASK : in.constant(Erased.values()));
-    }
   }
 
   /**
@@ -133,66 +114,76 @@ public sealed interface IdempotencyKey {
     };
   }
 
-  default void encode(Encoder out) {
+  default void write(FieldWriter out) {
     switch (this) {
-      case Numbered c -> out.u8(1).string(c.writer).varint(c.seq).i64(c.fingerprint);
-      case Offsets c -> {
-        out.u8(40).string(c.source).varint(c.after).varint(c.through).varint(c.setAside);
-        c.notes.encode(out.string(c.identity));
-      }
-      case Marked c -> {
-        c.encodeFields(out.u8(c.follows == null ? 50 : 51), c.follows == null);
-        if (c.follows != null) {
-          out.i64(c.follows.hash());
-        }
-      }
-      case Copied c -> {
-        c.own.encode(out.u8(61));
-        out.list(c.sources, Copy.Reach::encode)
-            .list(c.bookmarks, Cursors.Bookmark::encode)
-            .bool(c.allowsDoubles);
-        out.optional(c.standings, (all, to) -> to.list(all, Standing::encode)).varint(c.startsBy);
-        out.list(c.retired, (name, to) -> to.string(name));
-      }
-      case Resolve c -> out.u8(41).string(c.source).list(c.ids, (id, to) -> to.varint(id));
+      case Numbered c ->
+          out.message(1, to -> to.string(1, c.writer).uint(2, c.seq).fixed(3, c.fingerprint));
+      case Offsets c -> out.message(2, c, IdempotencyKey::writeOffsets);
+      case Marked c -> out.message(3, c, IdempotencyKey::writeMarked);
+      case Copied c -> out.message(4, c, IdempotencyKey::writeCopied);
+      case Resolve c -> out.message(5, to -> to.string(1, c.source).uints(2, c.ids));
     }
   }
 
-  static IdempotencyKey decode(Decoder in) {
-    return switch (in.u8()) {
-      // As release 0.1 wrote it.
-      case 0 -> new Offsets(in.string(), in.varint(), in.varint(), in.varint(), in.string());
-      case 1 -> new Numbered(in.string(), in.varint(), in.i64());
-      case 40 ->
-          new Offsets(
-              in.string(),
-              in.varint(),
-              in.varint(),
-              in.varint(),
-              in.string(),
-              FeedNotes.decode(in));
-      case 41 -> new Resolve(in.string(), in.list(Decoder::varint));
-      case 50 -> Marked.decodeFields(in, /* old= */ true);
-      case 51 -> Marked.decodeFields(in, /* old= */ false).following(new Follows(in.i64()));
-      // As release 0.2.0 wrote it, with no mark.
-      case 60 ->
-          new Copied(
-              new Offsets(in.string(), in.varint(), in.varint(), 0, in.string()),
-              in.list(Copy.Reach::decodeUnmarked));
-      case 61 -> {
-        if (!(decode(in) instanceof Offsets own)) {
-          throw new MalformedException("a copy moves no source");
-        }
-        yield new Copied(
-            own,
-            in.list(Copy.Reach::decode),
-            in.list(Cursors.Bookmark::decode),
-            in.bool(),
-            in.optional(each -> each.list(Standing::decode)),
-            in.varint(),
-            in.list(Decoder::string));
-      }
-      default -> throw new MalformedException("unknown kind of claim");
-    };
+  static IdempotencyKey read(FieldReader message) {
+    return message.oneOf(
+        "claim",
+        (kind, in) ->
+            switch (kind) {
+              case 1 -> new Numbered(in.string(1), in.uint(2), in.fixed(3));
+              case 2 -> readOffsets(in);
+              case 3 -> readMarked(in);
+              case 4 -> readCopied(in);
+              case 5 -> new Resolve(in.string(1), in.uints(2));
+              default -> null;
+            });
+  }
+
+  private static void writeOffsets(Offsets c, FieldWriter out) {
+    out.string(1, c.source).uint(2, c.after, -1).uint(3, c.through).uint(4, c.setAside);
+    out.string(5, c.identity).message(6, c.notes, FeedNotes::write);
+  }
+
+  private static Offsets readOffsets(FieldReader in) {
+    return new Offsets(
+        in.string(1),
+        in.uint(2, -1),
+        in.uint(3),
+        in.uint(4),
+        in.string(5),
+        in.message(6, FeedNotes::read));
+  }
+
+  static void writeMarked(Marked c, FieldWriter out) {
+    out.string(1, c.name).uint(2, c.seq).string(3, c.note).fixed(4, c.fingerprint);
+    out.message(5, c.follows, Follows::write).constant(6, c.erased);
+  }
+
+  static Marked readMarked(FieldReader in) {
+    return new Marked(
+        in.string(1),
+        in.uint(2),
+        in.string(3),
+        in.fixed(4),
+        in.optionalMessage(5, Follows::read),
+        in.constant(6, Erased.values()));
+  }
+
+  private static void writeCopied(Copied c, FieldWriter out) {
+    out.message(1, c.own, IdempotencyKey::writeOffsets).messages(2, c.sources, Copy.Reach::write);
+    out.messages(3, c.bookmarks, Cursors.Bookmark::write).bool(4, c.allowsDoubles);
+    out.message(5, c.standings, (all, to) -> to.messages(1, all, Standing::write));
+    out.uint(6, c.startsBy).strings(7, c.retired);
+  }
+
+  private static Copied readCopied(FieldReader in) {
+    return new Copied(
+        in.message(1, IdempotencyKey::readOffsets),
+        in.messages(2, Copy.Reach::read),
+        in.messages(3, Cursors.Bookmark::read),
+        in.bool(4),
+        in.optionalMessage(5, all -> all.messages(1, Standing::read)),
+        in.uint(6),
+        in.strings(7));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.Copy;
@@ -9,9 +10,12 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Erasing;
+import io.tidemark.core.Features;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.PositionalCursors;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
@@ -31,8 +35,6 @@ public final class Ledger {
   /** How many of a named writer's latest numbers a retry is answered for. */
   public static final int NUMBERS_KEPT = Writers.KEPT;
 
-  private static final int OLD_FORMAT = 2;
-  private static final int FORMAT = 4;
   private static final int MARKS = 4;
 
   /** What applying an entry produces, in the order of these methods. */
@@ -93,8 +95,8 @@ public final class Ledger {
     index = point.index();
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
-    writers.beginEntry(wallMillis, entry.format() <= Entry.FORMAT_3);
-    boolean upgrades = sources.beginEntry(entry.format(), seed != null, control);
+    writers.beginEntry(wallMillis, entry.level());
+    boolean upgrades = sources.beginEntry(entry.level(), seed != null, control);
     if (upgrades) {
       feeds.list().forEach(feed -> cursorDeltas.declared(feed.name()));
       sources.list().forEach(source -> cursorDeltas.described(source.name()));
@@ -113,8 +115,8 @@ public final class Ledger {
     var outcomes = new Outcome[proposals.size()];
     var saved = new ArrayList<Write>();
     long after = head;
-    boolean statesCursors = entry.format() > Entry.OLD_FORMAT;
-    votesCount = entry.format() > Entry.OLD_FORMAT;
+    boolean statesCursors = entry.level().has(FeatureLevel.STATED_CURSORS);
+    votesCount = entry.level().has(FeatureLevel.STATED_CURSORS);
     for (int i = 0; i < outcomes.length; i++) {
       if (proposals.get(i) instanceof Proposal.Save save) {
         Outcome settled = settle(save.claim(), entry);
@@ -135,18 +137,13 @@ public final class Ledger {
       }
     }
     if (head > after) {
-      Batch batch =
-          statesCursors
-              ? Batch.of(
-                  after,
-                  chain,
-                  wallMillis,
-                  restarts.state(cursorDeltas.contents(saved, head, senders()), after))
-              : Batch.of(after, chain, wallMillis, saved);
+      Batch batch = batch(after, saved, entry.level());
       chain = batch.chain();
       if (Write.anyErasure(saved)) {
         erasings =
-            sources.earlier() ? List.of() : Erasing.append(erasings, head, BatchId.of(batch));
+            !sources.level().has(SENDER_HISTORY)
+                ? List.of()
+                : Erasing.append(erasings, head, BatchId.of(batch));
         control.erased(after, new ReplicatedState.Context(id, index, head, wallMillis));
       }
       output.batch(batch);
@@ -181,6 +178,16 @@ public final class Ledger {
     return List.of(outcomes);
   }
 
+  private Batch batch(long after, List<Write> saved, FeatureLevel level) {
+    if (!level.has(FeatureLevel.STATED_CURSORS)) {
+      return Batch.of(after, chain, wallMillis, saved);
+    }
+    Batch.Contents contents = restarts.state(cursorDeltas.contents(saved, head, senders()), after);
+    return level.has(FeatureLevel.NUMBERED_FIELDS)
+        ? Batch.of(after, chain, wallMillis, contents)
+        : Batch.of(after, chain, wallMillis, contents, PositionalCursors::encode);
+  }
+
   /** Unwraps a proposal whose ticket is open. */
   private Proposal admitted(Proposal proposal) {
     return proposal instanceof Proposal.Ticketed order
@@ -190,7 +197,7 @@ public final class Ledger {
   }
 
   private Gate gate() {
-    return sources.earlier()
+    return !sources.level().has(SENDER_HISTORY)
         ? Gate.OPEN
         : new LedgerGate(sources, seed, head, wallMillis, cursorDeltas::described);
   }
@@ -224,7 +231,7 @@ public final class Ledger {
 
   private Outcome decline(Proposal.Decline decline, Entry entry) {
     Outcome settled = settle(decline.claim(), entry);
-    if (settled == null && !sources.earlier()) {
+    if (settled == null && sources.level().has(SENDER_HISTORY)) {
       refusals.add(decline.claim(), decline.refusal());
     }
     return Objects.requireNonNullElse(settled, decline.refusal());
@@ -242,7 +249,7 @@ public final class Ledger {
       if (!part.changes().isEmpty()) {
         saved.add(sources.place(part, head));
         head += part.changes().size();
-        if (seed != null && !copy && entry.format() > Entry.FORMAT_3) {
+        if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
         }
       }
@@ -252,7 +259,7 @@ public final class Ledger {
       case IdempotencyKey.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
       case IdempotencyKey.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
       case IdempotencyKey.Marked marked ->
-          (sources.earlier()
+          (!sources.level().has(SENDER_HISTORY)
                   ? bookmarks.moveEarlier(marked, receipt)
                   : bookmarks.move(marked, receipt))
               .ifPresent(cursorDeltas::forgot);
@@ -275,7 +282,7 @@ public final class Ledger {
     long live = control.liveBuild();
     var context = new ReplicatedState.Context(id, index, head, wallMillis, gate());
     byte[] answer = control.apply(command.bytes(), context);
-    if (!sources.earlier() && control.liveBuild() != live) {
+    if (sources.level().has(SENDER_HISTORY) && control.liveBuild() != live) {
       sources.withPassedReplays().forEach(cursorDeltas::described);
     }
     return new Outcome.Answered(index, answer);
@@ -284,7 +291,8 @@ public final class Ledger {
   private Outcome prove(Proposal.Proof proof) {
     boolean news = !feeds.has(proof.feed()) || !proof.newSources().isEmpty();
     List<DeclaredFeed> before = news ? feeds.cursors() : List.of();
-    Outcome refusal = sources.earlier() ? feeds.takeEarlier(proof) : feeds.take(proof);
+    Outcome refusal =
+        !sources.level().has(SENDER_HISTORY) ? feeds.takeEarlier(proof) : feeds.take(proof);
     if (news) {
       stateFeedsSince(before);
     }
@@ -301,7 +309,7 @@ public final class Ledger {
 
   /** An earlier release's batches state no feeds. */
   private void stateFeedsSince(List<DeclaredFeed> before) {
-    if (!sources.earlier()) {
+    if (sources.level().has(SENDER_HISTORY)) {
       Set<DeclaredFeed> old = Set.copyOf(before);
       feeds.cursors().stream()
           .filter(feed -> !old.contains(feed))
@@ -315,7 +323,8 @@ public final class Ledger {
 
   /** Retires a source, or a feed with its sources. */
   private Outcome retire(String name) {
-    boolean isSource = !sources.earlier() && (sources.has(name) || !feeds.feedOf(name).isEmpty());
+    boolean isSource =
+        sources.level().has(SENDER_HISTORY) && (sources.has(name) || !feeds.feedOf(name).isEmpty());
     List<DeclaredFeed> before = feeds.cursors();
     var names = new ArrayList<>(feeds.retire(name, isSource));
     if (names.isEmpty() && !sources.has(name)) {
@@ -349,7 +358,7 @@ public final class Ledger {
   }
 
   private Outcome startRestore(Proposal.StartRestore startRestore) {
-    if (seed == null && !sources.earlier() && control.hasVersions()) {
+    if (seed == null && sources.level().has(SENDER_HISTORY) && control.hasVersions()) {
       return new Outcome.Refused(
           Outcome.Reason.NOT_EMPTY, RestorePoint.notEmpty("a table has been published"));
     } else if (seed == null && head == 0) {
@@ -385,7 +394,7 @@ public final class Ledger {
   }
 
   private Outcome beat(Proposal.Beat beat) {
-    if (!sources.earlier()) {
+    if (sources.level().has(SENDER_HISTORY)) {
       restarts.heard(beat);
     }
     long feedLagNanos = feeds.lagNanos(beat.clockId(), beat.atNanos());
@@ -489,49 +498,85 @@ public final class Ledger {
   /** The state as it is now, which shares its bulk with the ledger. */
   public Rope capture() {
     var rope = new Rope.Builder();
-    Encoder out = rope.encoder();
-    out.u8(FORMAT).varint(index).optional(logId, (id, to) -> to.uuid(id));
-    out.varint(head).i64(chain).varint(wallMillis).list(marks, (mark, to) -> to.varint(mark));
-    writers.encode(rope);
-    sources.encode(out);
-    cursorDeltas.encode(out.optional(seed, RestorePoint::encode));
-    feeds.encode(out);
-    bookmarks.encode(out);
-    handover.encode(out.list(erasings, Erasing::encode));
-    restarts.encode(out);
-    refusals.encode(out);
-    byte[] rest = control.snapshot();
-    out.varint(rest.length);
-    return rope.share(rest, rest.length).build();
+    byte[] fields = FieldWriter.toBytes(this::write);
+    rope.encoder().u8(FeatureLevel.CURRENT.format()).varint(fields.length);
+    writers.shareRings(rope.share(fields, fields.length));
+    return rope.build();
   }
 
   /** Moves to a snapshot's state, unless the ledger is already past it. */
   public void restore(byte[] snapshot) {
     var in = new Decoder(snapshot);
-    int format = in.format("Raft snapshot", OLD_FORMAT, FORMAT);
-    long snapshotIndex = in.varint();
-    if (snapshotIndex > index) {
-      index = snapshotIndex;
-      logId = in.optional(Decoder::uuid);
-      head = in.varint();
-      chain = in.i64();
-      wallMillis = in.varint();
-      marks = in.list(Decoder::varint);
-      // The heap need not have room for the old writers beside the new.
-      writers = new Writers();
-      writers = Writers.decode(in, format <= Entry.FORMAT_3);
-      sources = Sources.decode(in, format);
-      if (format > OLD_FORMAT) {
-        seed = in.optional(each -> RestorePoint.decode(each, format <= Entry.FORMAT_3));
-        cursorDeltas = CursorDeltas.decode(in, format <= Entry.FORMAT_3);
-        feeds = Feeds.decode(in);
-        bookmarks = Bookmarks.decode(in, format <= Entry.FORMAT_3);
-      }
-      erasings = format > Entry.FORMAT_3 ? in.list(Erasing::decode) : List.of();
-      handover = format > Entry.FORMAT_3 ? Handover.decode(in) : new Handover();
-      restarts = format > Entry.FORMAT_3 ? Restarts.decode(in) : new Restarts();
-      refusals = format > Entry.FORMAT_3 ? Refusals.decode(in) : new Refusals();
-      control.restore(in.bytes());
+    var level = FeatureLevel.decode(in, "Raft snapshot");
+    if (level.has(FeatureLevel.NUMBERED_FIELDS)) {
+      read(Features.checked(in.nested().fields()), in);
+    } else {
+      decode(in, level);
     }
+  }
+
+  private void write(FieldWriter out) {
+    out.uint(1, index).uuid(2, logId).uint(3, head).fixed(4, chain).uint(5, wallMillis);
+    out.uints(6, marks).message(7, writers::write).message(8, sources::write);
+    out.message(9, seed, RestorePoint::write)
+        .message(10, cursorDeltas::write)
+        .message(11, feeds::write);
+    out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);
+    out.message(14, handover::write).strings(Features.FIELD, control.features());
+    out.message(16, restarts::write).message(17, refusals::write).bytes(18, control.snapshot());
+  }
+
+  private void read(FieldReader in, Decoder rings) {
+    if (in.uint(1) <= index) {
+      return;
+    }
+    index = in.uint(1);
+    logId = in.optionalUuid(2);
+    head = in.uint(3);
+    chain = in.fixed(4);
+    wallMillis = in.uint(5);
+    marks = in.uints(6);
+    // The heap need not have room for the old writers beside the new.
+    writers = new Writers();
+    writers = in.message(7, fields -> Writers.read(fields, rings));
+    sources = in.message(8, Sources::read);
+    seed = in.optionalMessage(9, RestorePoint::read);
+    cursorDeltas = in.message(10, CursorDeltas::read);
+    feeds = in.message(11, Feeds::read);
+    bookmarks = in.message(12, Bookmarks::read);
+    erasings = in.messages(13, Erasing::read);
+    handover = in.message(14, Handover::read);
+    restarts = in.message(16, Restarts::read);
+    refusals = in.message(17, Refusals::read);
+    control.restore(in.bytes(18));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
+  private void decode(Decoder in, FeatureLevel level) {
+    long snapshotIndex = in.varint();
+    if (snapshotIndex <= index) {
+      return;
+    }
+    boolean old = !level.has(SENDER_HISTORY);
+    index = snapshotIndex;
+    logId = in.optional(Decoder::uuid);
+    head = in.varint();
+    chain = in.i64();
+    wallMillis = in.varint();
+    marks = in.list(Decoder::varint);
+    writers = new Writers();
+    writers = Writers.decode(in, old);
+    sources = Sources.decode(in, level);
+    if (level.has(FeatureLevel.STATED_CURSORS)) {
+      seed = in.optional(each -> RestorePoint.decode(each, old));
+      cursorDeltas = CursorDeltas.decode(in, old);
+      feeds = Feeds.decode(in);
+      bookmarks = Bookmarks.decode(in, old);
+    }
+    erasings = old ? List.of() : in.list(Erasing::decode);
+    handover = old ? new Handover() : Handover.decode(in);
+    restarts = old ? new Restarts() : Restarts.decode(in);
+    refusals = old ? new Refusals() : Refusals.decode(in);
+    control.restore(in.bytes());
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import java.util.Locale;
 
@@ -87,11 +87,20 @@ public sealed interface Outcome {
       this(reason, message, 0);
     }
 
-    void encodeFields(Encoder out) {
-      out.constant(reason).string(message).varint(number);
-      out.list(faults, Receipt.Fault::encode);
+    void writeFields(FieldWriter out) {
+      out.constant(1, reason).string(2, message).uint(3, number);
+      out.values(4, faults, Receipt.Fault::encode);
     }
 
+    static Refused readFields(FieldReader in) {
+      return new Refused(
+          in.constant(1, Reason.values()),
+          in.string(2),
+          in.uint(3),
+          in.values(4, Receipt.Fault::decode));
+    }
+
+    /** As release 0.3.0 stored it. */
     static Refused decodeFields(Decoder in) {
       Refused head = decodeWithoutFaults(in);
       return new Refused(head.reason, head.message, head.number, in.list(Receipt.Fault::decode));
@@ -103,25 +112,24 @@ public sealed interface Outcome {
     }
   }
 
-  default void encode(Encoder out) {
+  default void write(FieldWriter out) {
     switch (this) {
-      case Saved o when o.restart == 0 -> o.receipt.encode(out.u8(0));
-      case Saved o -> o.receipt.encode(out.u8(3).i64(o.restart));
-      case Answered o -> out.u8(1).varint(o.index).bytes(o.answer);
-      case Refused o -> o.encodeFields(out.u8(2));
+      case Saved o ->
+          out.message(1, to -> to.message(1, o.receipt, Receipt::write).fixed(2, o.restart));
+      case Answered o -> out.message(2, to -> to.uint(1, o.index).bytes(2, o.answer));
+      case Refused o -> out.message(3, o::writeFields);
     }
   }
 
-  static Outcome decode(Decoder in) {
-    return switch (in.u8()) {
-      case 0 -> new Saved(Receipt.decode(in));
-      case 1 -> new Answered(in.varint(), in.bytes());
-      case 2 -> Refused.decodeFields(in);
-      case 3 -> {
-        long restart = in.i64();
-        yield new Saved(Receipt.decode(in), restart);
-      }
-      default -> throw new MalformedException("unknown kind of outcome");
-    };
+  static Outcome read(FieldReader in) {
+    return in.oneOf(
+        "outcome",
+        (kind, fields) ->
+            switch (kind) {
+              case 1 -> new Saved(fields.message(1, Receipt::read), fields.fixed(2));
+              case 2 -> new Answered(fields.uint(1), fields.bytes(2));
+              case 3 -> Refused.readFields(fields);
+              default -> null;
+            });
   }
 }

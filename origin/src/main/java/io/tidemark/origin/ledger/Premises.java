@@ -2,7 +2,8 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param read the oldest version that its job can have read
  * @param unheard the sources in its stamp that did not exist when the publish began
  * @param inThisLog whether its stamp's position is known to be a cut of this log
- * @param awaitsSeed whether the proposer was started to wait for a restore
+ * @param awaitsRestore whether the proposer was started to wait for a restore
  * @param followed its version in the cluster that this one follows; null for any other build
  * @param epochs for some sources, the leader epoch of the last record that the job read
  */
@@ -47,15 +48,26 @@ public record Premises(
     return guess.passedBy(forced);
   }
 
-  public void encode(Encoder out) {
-    out.varint(position).varint(read).list(new TreeSet<>(unheard), (name, to) -> to.string(name));
-    out.bool(inThisLog).list(new TreeSet<>(forced), (guess, to) -> to.constant(guess));
-    out.bool(awaitsRestore).optional(followed, (version, to) -> to.varint(version));
-    out.list(
-        new TreeMap<>(epochs).entrySet(),
-        (each, to) -> to.string(each.getKey()).varint(each.getValue()));
+  public void write(FieldWriter out) {
+    out.uint(1, position).uint(2, read).strings(3, new TreeSet<>(unheard)).bool(4, inThisLog);
+    out.messages(5, new TreeSet<>(forced), (guess, to) -> to.constant(1, guess));
+    out.bool(6, awaitsRestore).optionalUint(7, followed);
+    out.map(8, new TreeMap<>(epochs), (epoch, to) -> to.uint(2, epoch));
   }
 
+  public static Premises read(FieldReader in) {
+    return new Premises(
+        in.uint(1),
+        in.uint(2),
+        Set.copyOf(in.strings(3)),
+        in.bool(4),
+        Set.copyOf(in.messages(5, each -> each.constant(1, Guess.values()))),
+        in.bool(6),
+        in.optionalUint(7),
+        in.map(8, each -> (int) each.uint(2)));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   public static Premises decode(Decoder in) {
     return new Premises(
         in.varint(),

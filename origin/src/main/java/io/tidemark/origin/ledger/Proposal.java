@@ -4,15 +4,15 @@ import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Something that a member asks the ledger to do. Each kind is safe to apply twice. */
 public sealed interface Proposal {
@@ -165,74 +165,98 @@ public sealed interface Proposal {
       bytes += 8 * decline.refusal.faults().size();
     }
     if (this instanceof StartRestore startRestore) {
-      var out = new Encoder();
-      startRestore.cursors.encode(out);
-      bytes += out.length();
+      bytes += FieldWriter.toBytes(startRestore.cursors::write).length;
     }
     return this instanceof Command command ? bytes + command.bytes.length : bytes;
   }
 
-  default void encode(Encoder out) {
+  /** Its kind is its first field. Field 15 of each kind is reserved for the table's name. */
+  default void write(FieldWriter out) {
     switch (this) {
-      case Save p -> {
-        p.claim.encode(out.u8(p.unscreened ? 91 : 0));
-        out.list(p.parts, Write::encode).bool(p.separate).list(p.faults, Receipt.Fault::encode);
-      }
-      case Decline p -> {
-        p.claim.encode(out.u8(90));
-        p.refusal.encodeFields(out);
-      }
-      case OpenWriter p when p.drawn == 0 -> out.u8(2);
-      case OpenWriter p -> out.u8(52).i64(p.drawn);
-      case Beat p -> {
-        p.member.encode(out.u8(3));
-        out.i64(p.clockId).i64(p.atNanos).bool(p.diskLow).list(p.digests, StateDigest::encode);
-      }
-      case Proof p -> {
-        out.u8(20).string(p.feed).list(p.newSources, (name, to) -> to.string(name));
-        p.moment.encode(out);
-      }
-      case Level p -> p.moment.encode(out.u8(21).varint(p.through));
-      case Retire p -> out.u8(5).string(p.source);
-      case Redact p -> out.u8(70).list(p.ids, (id, to) -> to.varint(id));
-      case OnlyErasures p -> out.u8(71).varint(p.after).varint(p.through);
-      case StartRestore p -> {
-        p.cursors.encode(out.u8(32).string(p.id).uuid(p.formerLog));
-        out.varint(p.version);
-      }
-      case FinishRestore p -> out.u8(31).string(p.id);
-      case Ticketed p -> p.proposal.encode(out.u8(60).string(p.ticket));
-      case Command p -> out.u8(4).bytes(p.bytes);
+      case Save p ->
+          out.message(
+              1,
+              to -> {
+                to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
+                to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
+                to.bool(5, p.unscreened);
+              });
+      case Decline p ->
+          out.message(
+              2,
+              to ->
+                  to.message(1, p.claim, IdempotencyKey::write)
+                      .message(2, p.refusal, Outcome.Refused::writeFields));
+      case OpenWriter p -> out.message(3, to -> to.fixed(1, p.drawn));
+      case Beat p ->
+          out.message(
+              4,
+              to -> {
+                to.message(1, p.member, Node::write).fixed(2, p.clockId).fixed(3, p.atNanos);
+                to.bool(4, p.diskLow).messages(5, p.digests, StateDigest::write);
+              });
+      case Proof p ->
+          out.message(
+              5,
+              to -> {
+                to.string(1, p.feed).strings(2, p.newSources);
+                to.value(3, p.moment, Moment::encode);
+              });
+      case Level p ->
+          out.message(6, to -> to.uint(1, p.through).value(2, p.moment, Moment::encode));
+      case Retire p -> out.message(7, to -> to.string(1, p.source));
+      case Redact p -> out.message(8, to -> to.uints(1, p.ids));
+      case OnlyErasures p -> out.message(9, to -> to.uint(1, p.after).uint(2, p.through));
+      case StartRestore p ->
+          out.message(
+              10,
+              to -> {
+                to.string(1, p.id).uuid(2, p.formerLog).message(3, p.cursors, Cursors::write);
+                to.uint(4, p.version);
+              });
+      case FinishRestore p -> out.message(11, to -> to.string(1, p.id));
+      case Command p -> out.message(12, to -> to.bytes(1, p.bytes));
+      case Ticketed p ->
+          out.message(13, to -> to.string(1, p.ticket).message(2, p.proposal, Proposal::write));
     }
   }
 
-  static Proposal decode(Decoder in) {
-    int kind = in.u8();
+  /** No kind is passed over, as each may change the ledger. */
+  static Proposal read(FieldReader in) {
+    return in.oneOf("proposal", Proposal::readKind);
+  }
+
+  private static @Nullable Proposal readKind(int kind, FieldReader in) {
     return switch (kind) {
-      case 0, 91 ->
+      case 1 ->
           new Save(
-              IdempotencyKey.decode(in),
-              in.list(Write::decode),
-              in.bool(),
-              in.list(Receipt.Fault::decode),
-              kind == 91);
-      case 1 -> new Decline(IdempotencyKey.decode(in), Outcome.Refused.decodeWithoutFaults(in));
-      case 90 -> new Decline(IdempotencyKey.decode(in), Outcome.Refused.decodeFields(in));
-      case 2 -> new OpenWriter(0);
-      case 52 -> new OpenWriter(in.i64());
-      case 3 ->
-          new Beat(Node.decode(in), in.i64(), in.i64(), in.bool(), in.list(StateDigest::decode));
-      case 4 -> new Command(in.bytes());
-      case 60 -> new Ticketed(in.string(), decode(in));
-      case 5 -> new Retire(in.string());
-      case 70 -> new Redact(in.list(Decoder::varint));
-      case 71 -> new OnlyErasures(in.varint(), in.varint());
-      case 30 -> new StartRestore(in.string(), in.uuid(), Cursors.decode(in));
-      case 32 -> new StartRestore(in.string(), in.uuid(), Cursors.decode(in), in.varint());
-      case 31 -> new FinishRestore(in.string());
-      case 20 -> new Proof(in.string(), in.list(Decoder::string), Moment.decode(in));
-      case 21 -> new Level(in.varint(), Moment.decode(in));
-      default -> throw new MalformedException("unknown kind of proposal");
+              in.message(1, IdempotencyKey::read),
+              in.values(2, Write::decode),
+              in.bool(3),
+              in.values(4, Receipt.Fault::decode),
+              in.bool(5));
+      case 2 ->
+          new Decline(
+              in.message(1, IdempotencyKey::read), in.message(2, Outcome.Refused::readFields));
+      case 3 -> new OpenWriter(in.fixed(1));
+      case 4 ->
+          new Beat(
+              in.message(1, Node::read),
+              in.fixed(2),
+              in.fixed(3),
+              in.bool(4),
+              in.messages(5, StateDigest::read));
+      case 5 -> new Proof(in.string(1), in.strings(2), in.value(3, Moment::decode));
+      case 6 -> new Level(in.uint(1), in.value(2, Moment::decode));
+      case 7 -> new Retire(in.string(1));
+      case 8 -> new Redact(in.uints(1));
+      case 9 -> new OnlyErasures(in.uint(1), in.uint(2));
+      case 10 ->
+          new StartRestore(in.string(1), in.uuid(2), in.message(3, Cursors::read), in.uint(4));
+      case 11 -> new FinishRestore(in.string(1));
+      case 12 -> new Command(in.bytes(1));
+      case 13 -> new Ticketed(in.string(1), in.message(2, Proposal::read));
+      default -> null;
     };
   }
 }

@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -75,13 +76,27 @@ final class Refusals {
     count -= own == null ? 0 : own.size();
   }
 
-  void encode(Encoder out) {
-    out.varint(count);
+  void write(FieldWriter out) {
     bySender.forEach((sender, own) ->
-        own.forEach(
-            (fingerprint, refusal) -> refusal.encodeFields(out.string(sender).i64(fingerprint))));
+        own.forEach((fingerprint, refusal) ->
+            out.message(
+                1,
+                to ->
+                    to.string(1, sender).fixed(2, fingerprint).message(3, refusal::writeFields))));
   }
 
+  static Refusals read(FieldReader in) {
+    var refusals = new Refusals();
+    in.forEach(
+        1,
+        each ->
+            refusals.put(
+                new Sent(each.string(1), each.fixed(2)),
+                each.message(3, Outcome.Refused::readFields)));
+    return refusals;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Refusals decode(Decoder in) {
     var refusals = new Refusals();
     for (int left = in.count(); left > 0; left--) {

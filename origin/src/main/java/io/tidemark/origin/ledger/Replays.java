@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
+
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 record Replays(Sources sources) {
   /** A refusal, or null. The claim has been settled. */
   @Nullable Outcome settle(IdempotencyKey.Resolve claim, List<Write> parts) {
-    if (sources.earlier() || parts.stream().allMatch(part -> part.changes().isEmpty())) {
+    if (!sources.level().has(SENDER_HISTORY)
+        || parts.stream().allMatch(part -> part.changes().isEmpty())) {
       return null;
     }
     long built = sources.coverage(claim.source()).built();
@@ -29,7 +32,7 @@ record Replays(Sources sources) {
   void resolve(IdempotencyKey.Resolve claim, List<Write> parts, long head) {
     List<Unusable> records = records(claim);
     sources.resolve(claim);
-    if (sources.earlier() || parts.isEmpty()) {
+    if (!sources.level().has(SENDER_HISTORY) || parts.isEmpty()) {
       return;
     }
     for (Unusable record : records) {

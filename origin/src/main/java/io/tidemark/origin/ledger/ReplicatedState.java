@@ -67,6 +67,11 @@ public interface ReplicatedState {
     return Long.MAX_VALUE;
   }
 
+  /** The names of the {@link io.tidemark.core.Features} that the log has enabled. */
+  default List<String> features() {
+    return List.of();
+  }
+
   byte[] snapshot();
 
   /** Replaces the whole state with a {@link #snapshot()}, perhaps another member's. */

@@ -3,7 +3,8 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Restart;
 import java.util.List;
 import java.util.Map;
@@ -49,11 +50,20 @@ final class Restarts {
     return stated;
   }
 
-  void encode(Encoder out) {
-    out.list(stated, Restart::encode).optional(unstated, (process, to) -> to.i64(process));
-    out.list(processes.entrySet(), (each, to) -> to.string(each.getKey()).i64(each.getValue()));
+  void write(FieldWriter out) {
+    out.messages(1, stated, Restart::write).optionalUint(2, unstated);
+    out.map(3, processes, (process, to) -> to.fixed(2, process));
   }
 
+  static Restarts read(FieldReader in) {
+    var restarts = new Restarts();
+    restarts.stated = in.messages(1, Restart::read);
+    restarts.unstated = in.optionalUint(2);
+    restarts.processes.putAll(in.map(3, each -> each.fixed(2)));
+    return restarts;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Restarts decode(Decoder in) {
     var restarts = new Restarts();
     restarts.stated = in.list(Restart::decode);

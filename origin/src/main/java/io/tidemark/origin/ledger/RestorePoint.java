@@ -2,7 +2,8 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Write;
 import java.util.List;
 import java.util.UUID;
@@ -83,9 +84,14 @@ public record RestorePoint(
     return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, write, erasure);
   }
 
-  void encode(Encoder out) {
-    out.string(id).uuid(formerLog).varint(formerPosition).bool(finished);
-    out.varint(formerVersion).varint(lastDirectWrite).varint(lastDirectErasure);
+  void write(FieldWriter out) {
+    out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
+    out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
+  }
+
+  static RestorePoint read(FieldReader in) {
+    return new RestorePoint(
+        in.string(1), in.uuid(2), in.uint(3), in.uint(4), in.bool(5), in.uint(6), in.uint(7));
   }
 
   /**

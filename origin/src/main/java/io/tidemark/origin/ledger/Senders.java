@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
+
 import io.tidemark.core.Cursors;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -23,7 +25,7 @@ record Senders(
     Cursors cursors =
         new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
             .withSourceless(sources.anySourceless(liveBuild.getAsLong()));
-    return sources.earlier()
+    return !sources.level().has(SENDER_HISTORY)
         ? cursors
         : cursors.withFeeds(feeds.cursors(), handover.cursors(sources));
   }

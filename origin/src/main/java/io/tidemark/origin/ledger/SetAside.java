@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Unusable;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,10 +26,15 @@ public final class SetAside {
 
   /** No id is used twice, so that an operator never drops what was not listed. */
   public record Kept(long id, Unusable record) {
-    void encode(Encoder out) {
-      record.encode(out.varint(id));
+    void write(FieldWriter out) {
+      out.uint(1, id).message(2, record, Unusable::write);
     }
 
+    static Kept read(FieldReader in) {
+      return new Kept(in.uint(1), in.message(2, Unusable::read));
+    }
+
+    /** As releases up to 0.3.0 stored it. */
     static Kept decode(Decoder in) {
       return new Kept(in.varint(), Unusable.decode(in));
     }
@@ -40,13 +46,13 @@ public final class SetAside {
 
   SetAside() {}
 
-  void encode(Encoder out) {
-    out.varint(lastId);
+  long lastId() {
+    return lastId;
   }
 
   /** The records themselves were stored with their sources. */
-  void restore(Decoder in, Collection<Source> sources) {
-    lastId = in.varint();
+  void restore(long storedLastId, Collection<Source> sources) {
+    lastId = storedLastId;
     sources.forEach(source -> source.kept().forEach(kept -> weigh(kept, 1)));
   }
 

@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Unusable;
 import java.util.List;
 
@@ -81,11 +82,25 @@ public record Source(
         records);
   }
 
-  void encode(Encoder out) {
-    out.string(name).varint(offset).varint(position).varint(contactMillis).varint(setAside);
-    timeline.encode(out.string(identity).bool(retired));
-    passedOver.encode(out);
-    out.list(kept, SetAside.Kept::encode);
+  void write(FieldWriter out) {
+    out.string(1, name).uint(2, offset, -1).uint(3, position).uint(4, contactMillis);
+    out.uint(5, setAside).string(6, identity).bool(7, retired);
+    out.message(8, timeline, Timeline::write).message(9, passedOver, FieldCounts::write);
+    out.messages(10, kept, SetAside.Kept::write);
+  }
+
+  static Source read(FieldReader in) {
+    return new Source(
+        in.string(1),
+        in.uint(2, -1),
+        in.uint(3),
+        in.uint(4),
+        in.uint(5),
+        in.string(6),
+        in.bool(7),
+        in.message(8, Timeline::read),
+        in.message(9, FieldCounts::read),
+        in.messages(10, SetAside.Kept::read));
   }
 
   /**

@@ -1,10 +1,13 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
+
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
@@ -53,19 +56,19 @@ final class Sources {
   /** The newest version's number. */
   private long version;
 
-  /** Whether the entry being applied is of an earlier release, and so must go by its rules. */
-  private boolean earlier;
+  /** That of the entry that is being applied. */
+  private FeatureLevel level = FeatureLevel.CURRENT;
 
-  /** Whether an entry of this release has been applied. */
+  /** Whether an entry with {@link FeatureLevel#SENDER_HISTORY} has been applied. */
   private boolean upgraded;
 
   private boolean seeded;
 
-  /** Tells whether it is the first entry of this release. */
-  boolean beginEntry(int format, boolean hasSeed, ReplicatedState control) {
-    earlier = format <= Entry.FORMAT_3;
+  /** Tells whether it is the first entry with {@link FeatureLevel#SENDER_HISTORY}. */
+  boolean beginEntry(FeatureLevel level, boolean hasSeed, ReplicatedState control) {
+    this.level = level;
     seeded = hasSeed;
-    if (earlier || upgraded) {
+    if (!level.has(SENDER_HISTORY) || upgraded) {
       return false;
     }
     upgraded = true;
@@ -75,8 +78,8 @@ final class Sources {
     return true;
   }
 
-  boolean earlier() {
-    return earlier;
+  FeatureLevel level() {
+    return level;
   }
 
   Coverage coverage(String name) {
@@ -184,7 +187,7 @@ final class Sources {
       return new Outcome.Refused(
           Reason.WRONG_OFFSET, "this log has no such source: were the origins created anew?", -1);
     }
-    if (seeded && !earlier && claim.after() == 0) {
+    if (seeded && level.has(SENDER_HISTORY) && claim.after() == 0) {
       // Its offset 0 may have been saved in the former log, after the state that this one took.
       return new Outcome.Refused(
           Reason.WRONG_OFFSET, "this log has no such source: go on from \"after\": -1", -1);
@@ -223,7 +226,7 @@ final class Sources {
 
   /** Moves a source as its own feed asks. */
   void feed(IdempotencyKey.Offsets claim, boolean changed, long head, long nowMillis) {
-    if (!earlier && claim.through() > claim.after()) {
+    if (level.has(SENDER_HISTORY) && claim.through() > claim.after()) {
       Coverage coverage = coverage(claim.source());
       boolean placing = !has(claim.source()) || isAdrift(claim.source());
       if (placing && !changed && claim.setAside() == 0 && claim.notes().unusable().isEmpty()) {
@@ -237,7 +240,7 @@ final class Sources {
     }
     boolean marked = isMarked(claim.source()) && !isAdrift(claim.source());
     advance(claim, head, nowMillis);
-    if (!earlier
+    if (level.has(SENDER_HISTORY)
         && marked
         && claim.through() < Math.min(claim.after(), coverage(claim.source()).built())) {
       // The job may have read the lost records or those in their place, and only a person knows.
@@ -341,7 +344,7 @@ final class Sources {
     boolean plain = write.source().isEmpty();
     long previous = lastChanges.getOrDefault(write.source(), plain ? 0L : -1L);
     // A rewind or a replay logs a lower offset after a higher, which a build may still lack.
-    if (!plain || earlier || !write.onlyErasures()) {
+    if (!plain || !level.has(SENDER_HISTORY) || !write.onlyErasures()) {
       lastChanges.merge(
           write.source(),
           plain ? after + write.changes().size() : write.offsets().getLast(),
@@ -349,7 +352,8 @@ final class Sources {
     }
     long gap = write.firstPlace(after) - 1 - previous;
     // A follower knows a replay by its negative gap, even one of the source's latest record.
-    boolean replay = !earlier && !plain && write.offsets().getFirst() <= offset(write.source());
+    boolean replay =
+        level.has(SENDER_HISTORY) && !plain && write.offsets().getFirst() <= offset(write.source());
     return new Write(
         write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
   }
@@ -437,13 +441,13 @@ final class Sources {
         source.timeline().mark(),
         feed,
         SetAside.waiting(source.kept(), whole),
-        earlier || !upgraded ? null : past(source, build));
+        !level.has(SENDER_HISTORY) || !upgraded ? null : past(source, build));
   }
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */
   void seed(Cursors from, long nowMillis) {
     seeded = true;
-    if (!earlier) {
+    if (level.has(SENDER_HISTORY)) {
       formerHadNone = Objects.equals(from.sourceless(), false);
       setAside.goOnFrom(nowMillis);
     }
@@ -485,22 +489,37 @@ final class Sources {
     return List.copyOf(byName.values());
   }
 
-  void encode(Encoder out) {
-    out.list(byName.values(), Source::encode);
-    out.list(
-        lastChanges.entrySet(), (last, to) -> to.string(last.getKey()).varint(last.getValue()));
-    setAside.encode(out);
-    out.list(coverages.entrySet(), (each, to) -> each.getValue().encode(to.string(each.getKey())));
-    out.bool(upgraded).bool(seeded).bool(formerHadNone).varint(formerDroppedBy);
-    out.varint(build).varint(version).varint(startsBy);
-    out.list(followed.entrySet(), (each, to) -> to.varint(each.getKey()).varint(each.getValue()));
+  void write(FieldWriter out) {
+    out.messages(1, byName.values(), Source::write);
+    out.map(2, lastChanges, (offset, to) -> to.uint(2, offset)).uint(3, setAside.lastId());
+    out.map(4, coverages, (coverage, to) -> to.message(2, coverage::write));
+    out.bool(5, upgraded).bool(6, seeded).bool(7, formerHadNone).uint(8, formerDroppedBy);
+    out.uint(9, build).uint(10, version).uint(11, startsBy);
+    followed.forEach((there, here) -> out.message(12, to -> to.uint(1, there).uint(2, here)));
+  }
+
+  static Sources read(FieldReader in) {
+    var sources = new Sources();
+    in.messages(1, Source::read).forEach(source -> sources.byName.put(source.name(), source));
+    sources.lastChanges.putAll(in.map(2, each -> each.uint(2)));
+    sources.setAside.restore(in.uint(3), sources.byName.values());
+    sources.coverages.putAll(in.map(4, each -> each.message(2, Coverage::read)));
+    sources.upgraded = in.bool(5);
+    sources.seeded = in.bool(6);
+    sources.formerHadNone = in.bool(7);
+    sources.formerDroppedBy = in.uint(8);
+    sources.build = in.uint(9);
+    sources.version = in.uint(10);
+    sources.startsBy = in.uint(11);
+    in.forEach(12, each -> sources.followed.put(each.uint(1), each.uint(2)));
+    return sources;
   }
 
   /**
-   * @param format that of the ledger's snapshot
+   * @param level that of the ledger's snapshot
    */
-  static Sources decode(Decoder in, int format) {
-    boolean old = format == Entry.OLD_FORMAT;
+  static Sources decode(Decoder in, FeatureLevel level) {
+    boolean old = !level.has(FeatureLevel.STATED_CURSORS);
     var sources = new Sources();
     in.list(each -> Source.decode(each, old))
         .forEach(source -> sources.byName.put(source.name(), source));
@@ -508,9 +527,9 @@ final class Sources {
       sources.lastChanges.put(in.string(), in.varint());
     }
     if (!old) {
-      sources.setAside.restore(in, sources.byName.values());
+      sources.setAside.restore(in.varint(), sources.byName.values());
     }
-    if (format > Entry.FORMAT_3) {
+    if (level.has(SENDER_HISTORY)) {
       for (int left = in.count(); left > 0; left--) {
         sources.coverages.put(in.string(), Coverage.decode(in));
       }

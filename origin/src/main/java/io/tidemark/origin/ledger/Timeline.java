@@ -1,7 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import java.util.ArrayList;
@@ -49,11 +50,15 @@ public record Timeline(String mark, long generation, List<Span> reused) {
     return new Timeline(mark, nextGeneration, List.copyOf(next));
   }
 
-  void encode(Encoder out) {
-    out.string(mark).varint(generation);
-    out.list(reused, Span::encode);
+  void write(FieldWriter out) {
+    out.string(1, mark).uint(2, generation).messages(3, reused, Span::write);
   }
 
+  static Timeline read(FieldReader in) {
+    return new Timeline(in.string(1), in.uint(2), in.messages(3, Span::read));
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static Timeline decode(Decoder in) {
     return new Timeline(in.string(), in.varint(), in.list(Span::decode));
   }

@@ -3,6 +3,8 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.List;
@@ -138,17 +140,34 @@ final class WriterHistory {
     return usedAtMillis;
   }
 
-  void encode(Rope.Builder rope) {
-    Encoder out = rope.encoder().varint(usedAtMillis).varint(lastSeq);
-    ring.encode(rope, lastSeq);
-    out.list(faults.entrySet(), (entry, to) -> to.varint(entry.getKey()).raw(entry.getValue()));
+  /** All but its ring. */
+  void write(FieldWriter out) {
+    out.uint(1, usedAtMillis).uint(2, lastSeq);
+    faults.forEach((seq, bytes) -> out.message(3, to -> to.uint(1, seq).bytes(2, bytes)));
   }
 
+  void shareRing(Rope.Builder rope) {
+    ring.encode(rope, lastSeq);
+  }
+
+  static WriterHistory read(FieldReader in, Decoder rings, int kept) {
+    var history = open(kept, in.uint(1), in.uint(2), rings);
+    in.forEach(
+        3, each -> history.keepFaults(each.uint(1), each.view(2).list(Receipt.Fault::decode)));
+    return history;
+  }
+
+  private static WriterHistory open(int kept, long usedAtMillis, long lastSeq, Decoder ring) {
+    Decoder.require(lastSeq >= 0, "negative write number");
+    var history = new WriterHistory(kept, usedAtMillis);
+    history.lastSeq = lastSeq;
+    history.ring.decode(ring, lastSeq);
+    return history;
+  }
+
+  /** As releases up to 0.3.0 stored it. */
   static WriterHistory decode(Decoder in, int kept) {
-    var history = new WriterHistory(kept, in.varint());
-    history.lastSeq = in.varint();
-    Decoder.require(history.lastSeq >= 0, "negative write number");
-    history.ring.decode(in, history.lastSeq);
+    var history = open(kept, in.varint(), in.varint(), in);
     for (int left = in.count(); left > 0; left--) {
       history.keepFaults(in.varint(), in.list(Receipt.Fault::decode));
     }

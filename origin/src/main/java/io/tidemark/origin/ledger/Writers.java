@@ -1,10 +1,13 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
+
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.time.Duration;
@@ -42,15 +45,15 @@ final class Writers {
   private long opened;
   private long faultBytes;
 
-  /** Whether the entry that is being applied is of an earlier release, which listed no ids. */
-  private boolean earlier;
+  /** That of the entry that is being applied. */
+  private FeatureLevel level = FeatureLevel.CURRENT;
 
   String open(UUID logId, long drawn, long nowMillis) {
     if (generated.size() >= GENERATED_CAP) {
       forgetIdlest();
     }
     String id = prefix(logId) + ++opened + (drawn == 0 ? "" : "-" + Long.toHexString(drawn));
-    if (earlier) {
+    if (!level.has(SENDER_HISTORY)) {
       expired.unlistedThrough(opened);
     }
     generated.put(id, new WriterHistory(Submission.NUMBERS_KEPT, nowMillis));
@@ -67,8 +70,8 @@ final class Writers {
     return serial.find() ? Long.parseLong(serial.group(1)) : 0;
   }
 
-  void beginEntry(long nowMillis, boolean ofEarlierRelease) {
-    earlier = ofEarlierRelease;
+  void beginEntry(long nowMillis, FeatureLevel entryLevel) {
+    level = entryLevel;
     long before = nowMillis - GENERATED_LIFE.toMillis();
     while (!generated.isEmpty() && generated.firstEntry().getValue().usedAtMillis() < before) {
       forgetIdlest();
@@ -78,7 +81,7 @@ final class Writers {
   private void forgetIdlest() {
     Map.Entry<String, WriterHistory> idlest = generated.pollFirstEntry();
     faultBytes -= idlest.getValue().faultBytes();
-    if (!earlier) {
+    if (level.has(SENDER_HISTORY)) {
       expired.add(idlest.getKey(), serial(idlest.getKey()), idlest.getValue().lastSeq());
     }
   }
@@ -173,16 +176,33 @@ final class Writers {
     faultBytes -= former == null ? 0 : former.faultBytes();
   }
 
-  void encode(Rope.Builder rope) {
-    Encoder out = rope.encoder().varint(opened);
-    for (var writers : List.of(named, generated)) {
-      out.varint(writers.size());
-      writers.forEach((name, history) -> {
-        out.string(name);
-        history.encode(rope);
-      });
-    }
-    expired.encode(out);
+  /** All but the rings, which are too large to copy. */
+  void write(FieldWriter out) {
+    out.uint(1, opened).map(2, named, (history, to) -> to.message(2, history::write));
+    out.map(3, generated, (history, to) -> to.message(2, history::write))
+        .message(4, expired::write);
+  }
+
+  /** Appends the rings, in the order in which {@link #write} lists their writers. */
+  void shareRings(Rope.Builder rope) {
+    named.values().forEach(history -> history.shareRing(rope));
+    generated.values().forEach(history -> history.shareRing(rope));
+  }
+
+  static Writers read(FieldReader in, Decoder rings) {
+    var writers = new Writers();
+    writers.opened = in.uint(1);
+    writers.named.putAll(readHistories(in, 2, rings, KEPT));
+    writers.generated.putAll(readHistories(in, 3, rings, Submission.NUMBERS_KEPT));
+    writers.faultBytes = writers.all().mapToLong(WriterHistory::faultBytes).sum();
+    writers.expired = in.message(4, ExpiredIds::read);
+    return writers;
+  }
+
+  private static Map<String, WriterHistory> readHistories(
+      FieldReader in, int field, Decoder rings, int kept) {
+    return in.map(
+        field, each -> each.message(2, history -> WriterHistory.read(history, rings, kept)));
   }
 
   /** {@code old} is as an earlier release wrote it. */

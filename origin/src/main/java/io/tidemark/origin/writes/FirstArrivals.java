@@ -1,6 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Proposal;
@@ -25,7 +26,7 @@ final class FirstArrivals {
       byHash.pollFirstEntry();
     }
     var words = new Encoder().i64(Write.fingerprint(save.parts()));
-    save.claim().encode(words);
+    save.claim().write(new FieldWriter(words));
     long hash = Shards.hash(words.array(), 0, words.length());
     Tries before = byHash.get(hash);
     long firstNanos = before == null || isOver(before, atNanos) ? atNanos : before.firstNanos;

@@ -3,7 +3,8 @@ package io.tidemark.origin.writes;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -40,9 +41,7 @@ public final class WarmUp implements EntryBatcher.Log, WriterQueues.Applied {
   }
 
   private static Outcome asIfForwarded(Outcome outcome) {
-    var out = new Encoder();
-    outcome.encode(out);
-    return Decoder.whole(out.toBytes(), Outcome::decode);
+    return Outcome.read(FieldReader.of(FieldWriter.toBytes(outcome::write)));
   }
 
   @Override

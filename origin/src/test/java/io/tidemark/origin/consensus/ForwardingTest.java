@@ -29,7 +29,7 @@ class ForwardingTest {
   @BeforeEach
   void start() {
     var answering = new PeerLinks(leader.env(), Map.of());
-    leader.env().loop().execute(() -> answering.listen(_ -> completedFuture(ANSWER::encode)));
+    leader.env().loop().execute(() -> answering.listen(_ -> completedFuture(ANSWER::write)));
     Runnable tick =
         () -> {
           links.dropSilent();

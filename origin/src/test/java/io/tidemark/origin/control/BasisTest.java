@@ -3,8 +3,8 @@ package io.tidemark.origin.control;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +63,6 @@ class BasisTest {
   void aBasisIsStoredWithItsVersion() {
     var terms =
         new Terms("night", 0, true, true, new Basis(5, Map.of("a", 930L, "b", -1L), 3, "ab"));
-    var out = new Encoder();
-    terms.encode(out);
-    assertThat(Decoder.whole(out.toBytes(), Terms::decode)).isEqualTo(terms);
+    assertThat(Terms.read(FieldReader.of(FieldWriter.toBytes(terms::write)))).isEqualTo(terms);
   }
 }

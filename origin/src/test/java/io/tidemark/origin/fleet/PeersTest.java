@@ -204,7 +204,9 @@ class PeersTest {
         refused++;
         continue;
       }
-      assertThat(Gossip.fromBytes(decoded.toBytes())).isEqualTo(decoded);
+      if (decoded != null) { // Or it has become a kind that only a later release knows.
+        assertThat(Gossip.fromBytes(decoded.toBytes())).isEqualTo(decoded);
+      }
     }
     assertThat(refused).isPositive();
   }

@@ -12,6 +12,7 @@ import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -37,7 +38,7 @@ class AdmissionTest {
   private final TestLedger output = new TestLedger();
   private ControlState control = new ControlState();
   private Ledger ledger = new Ledger(1, control, output);
-  private int format = 4;
+  private FeatureLevel level = FeatureLevel.CURRENT;
   private long startsBy;
   private int drafts;
   private long seq;
@@ -45,9 +46,10 @@ class AdmissionTest {
   /** Every step goes through an entry's bytes and then a snapshot's. */
   private Outcome apply(Proposal proposal) {
     var out = new Encoder();
-    new Entry(TestLedger.LOG, 1_000_000, 5, List.of(proposal), format).encode(out);
-    Outcome outcome =
-        ledger.apply(ledger.index() + 1, Decoder.whole(out.toBytes(), Entry::decode)).getFirst();
+    new Entry(TestLedger.LOG, 1_000_000, 5, List.of(proposal)).encode(out);
+    List<Proposal> read = Decoder.whole(out.toBytes(), Entry::decode).proposals();
+    var entry = new Entry(TestLedger.LOG, 1_000_000, 5, read, level);
+    Outcome outcome = ledger.apply(ledger.index() + 1, entry).getFirst();
     byte[] snapshot = ledger.snapshot();
     empty();
     ledger.restore(snapshot);
@@ -65,10 +67,8 @@ class AdmissionTest {
 
   /** Gives the code of its refusal. */
   private String command(Command command) {
-    var in =
-        new Decoder(((Outcome.Answered) apply(new Proposal.Command(command.toBytes()))).answer());
-    in.varint();
-    return in.string();
+    var answered = (Outcome.Answered) apply(new Proposal.Command(command.toBytes()));
+    return FieldReader.of(answered.answer()).string(2);
   }
 
   private NewVersion draft(Terms terms, boolean held) {
@@ -145,12 +145,9 @@ class AdmissionTest {
   }
 
   private void startRestore(String id, Cursors cursors) {
-    var out = new Encoder();
-    cursors.encode(out);
+
     empty();
-    var startRestore =
-        new Proposal.StartRestore(
-            id, new UUID(7, 7), Decoder.whole(out.toBytes(), Cursors::decode));
+    var startRestore = new Proposal.StartRestore(id, new UUID(7, 7), cursors);
     assertThat(refusal(startRestore)).isNull();
   }
 
@@ -230,30 +227,30 @@ class AdmissionTest {
 
   @Test
   void aClusterThatTheFormerReleaseRestoredIsAskedAboutDirectWritesToo() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     startRestore("restore", Cursors.none(5));
     command(new Command.Commit(draft(terms("restore", null), true)));
     apply(new Proposal.FinishRestore("restore"));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publish(0)).isEqualTo("former_changes");
   }
 
   @Test
   void aSourceThatTheFormerReleasePlacedHasAFloor() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     apply(move(-1, 999, List.of()));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publish(499)).isEqualTo("stamp_before_start");
     assertThat(publish(999)).isEqualTo(TAKEN);
   }
 
   @Test
   void aWriteThatTheFormerReleaseSavedAtAStandbyMayBeDirect() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     startRestore("follow", Cursors.none(5));
     apply(new Proposal.FinishRestore("follow"));
     direct(Change.increment("k", "n", 1));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     feed(0);
     assertThat(ledger.seed().lastDirectWrite()).isEqualTo(1);
   }
@@ -262,11 +259,11 @@ class AdmissionTest {
   void aStandbyOfTheFormerReleaseKnowsWhichVersionsItHasTaken() {
     for (long startedBy : List.of(2L, 3L)) {
       empty();
-      format = Entry.FORMAT_3;
+      level = FeatureLevel.STATED_CURSORS;
       startRestore("follow", Cursors.none(5));
       apply(new Proposal.FinishRestore("follow"));
       command(new Command.Commit(draft(terms("follow-v2-at-5", null), true)));
-      format = 4;
+      level = FeatureLevel.CURRENT;
       var own = new IdempotencyKey.Offsets(Copy.SOURCE, -1, 5, 0, "log");
       var reaches = List.of(new Copy.Reach("t", "", 9, false));
       var standings = List.of(new Standing("t", "", 0, startedBy, 9));
@@ -279,21 +276,21 @@ class AdmissionTest {
 
   @Test
   void aSourceThatTheFormerReleaseStampedHasAFloor() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     apply(move(-1, 999, List.of()));
     command(new Command.Commit(draft(terms("", Map.of("t", 999L)), true), null));
     feed(1199);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publish(499)).isEqualTo("stamp_before_start");
     assertThat(publish(999)).isEqualTo(TAKEN);
   }
 
   @Test
   void aSourceThatTheFormerReleasePlacedAndFedHasAFloor() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     apply(move(-1, 999, List.of()));
     feed(1199);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publish(499)).isEqualTo("stamp_before_start");
     assertThat(publish(1199)).isEqualTo(TAKEN);
   }
@@ -302,22 +299,22 @@ class AdmissionTest {
   void theNightsOfTheFormerReleaseGoOnAcrossTheUpgrade() {
     for (long stamp : List.of(-1L, 10L)) {
       empty();
-      format = Entry.FORMAT_3;
+      level = FeatureLevel.STATED_CURSORS;
       feed(20, junk(15));
       command(new Command.Commit(draft(terms("", Map.of("t", stamp)), true)));
       feed(40);
-      format = 4;
+      level = FeatureLevel.CURRENT;
       assertThat(publish(30)).isEqualTo(TAKEN);
     }
   }
 
   @Test
   void aBuildThatMayPassAReplayOfTheFormerReleaseIsAskedOnce() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     feed(5, junk(3));
     apply(replay());
     Cursors backup = ledger.cursors(1);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publish(5)).isEqualTo("replayed_records");
     assertThat(publish(5, Guess.REPLAYED)).isEqualTo(TAKEN);
     feed(9);
@@ -328,7 +325,7 @@ class AdmissionTest {
   }
 
   private void publishUnderTheFormerRelease(Map<String, Long> offsets) {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     assertThat(command(new Command.Commit(draft(terms("", offsets), true)))).isEqualTo(TAKEN);
   }
 
@@ -348,7 +345,7 @@ class AdmissionTest {
   void aTableFromBeforeTheFormerReleaseStartedASourceDoesNotHideItsRecords() {
     startUnderTheFormerRelease();
     feed(100);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(publishCutAt(1)).isEqualTo("stamp_before_start");
     rollBackTo(1);
     assertThat(kept()).singleElement().matches(each -> each.record().records() == 100);
@@ -362,7 +359,7 @@ class AdmissionTest {
     publishUnderTheFormerRelease(null);
     feed(120);
     publishUnderTheFormerRelease(Map.of("t", 110L));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     for (long version : List.of(4L, 3L, 2L)) {
       assertThat(publishCutAt(version)).isEqualTo(TAKEN);
       rollBackTo(version);
@@ -377,7 +374,7 @@ class AdmissionTest {
       startUnderTheFormerRelease();
       rollBackTo(1);
       publishUnderTheFormerRelease(mended ? Map.of("t", 99L) : null);
-      format = 4;
+      level = FeatureLevel.CURRENT;
       feed(100);
       assertThat(kept()).hasSize(mended ? 0 : 1);
       rollBackTo(3);
@@ -391,7 +388,7 @@ class AdmissionTest {
     startUnderTheFormerRelease();
     rollBackTo(1);
     Cursors backup = ledger.cursors(1);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     restore(backup);
     assertThat(kept()).hasSize(1);
   }
@@ -463,12 +460,12 @@ class AdmissionTest {
   void aLossBelowAStampOfTheFormerReleaseSetsTheSourceAdrift() {
     for (long stamp : List.of(9L, 14L)) {
       empty();
-      format = Entry.FORMAT_3;
+      level = FeatureLevel.STATED_CURSORS;
       var notes = new FeedNotes(null, "mark", false, FieldCounts.NONE, List.of());
       var claim = new IdempotencyKey.Offsets("t", -1, 19, 0, "", notes);
       apply(new Proposal.Save(claim, List.of(change(19)), false, List.of()));
       publishUnderTheFormerRelease(Map.of("t", stamp));
-      format = 4;
+      level = FeatureLevel.CURRENT;
       apply(move(19, 9, List.of()));
       assertThat(ledger.sources().getFirst().timeline().mark())
           .isEqualTo(stamp > 9 ? "adrift" : "");
@@ -477,11 +474,11 @@ class AdmissionTest {
 
   @Test
   void aRecordThatTheFormerReleasesBuildHasPassedIsNotReplayedAfterARestore() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     feed(2, junk(1));
     publishUnderTheFormerRelease(Map.of("t", 2L));
     Cursors before = ledger.cursors(1);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     direct(Change.delete("k"));
     var subscriber = new CursorBook(before);
     subscriber.apply(output.batches.getLast().contents());
@@ -494,12 +491,12 @@ class AdmissionTest {
 
   @Test
   void aClusterThatTheFormerReleaseRestoredDoesNotKnowWhatItsBuildsHadPassed() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     feed(2, junk(1));
     startRestore("restore", ledger.cursors(1));
     command(new Command.Commit(draft(terms("restore", null), true)));
     apply(new Proposal.FinishRestore("restore"));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
   }
 
@@ -507,7 +504,7 @@ class AdmissionTest {
   void aRecordThatNoBuildHasPassedIsReplayedAfterAnUpgradeOrARestore() {
     publishUnderTheFormerRelease(null);
     feed(2, junk(1));
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(refusal(replay())).isNull();
 
     empty();
@@ -518,10 +515,10 @@ class AdmissionTest {
 
   @Test
   void aSourceThatTheFormerReleasePlacedHasAFloorAfterARestore() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     apply(move(-1, 999, List.of()));
     Cursors backup = ledger.cursors(1);
-    format = 4;
+    level = FeatureLevel.CURRENT;
     restore(backup);
     assertThat(publish(499, Guess.FORMER)).isEqualTo("stamp_before_start");
     assertThat(publish(999, Guess.FORMER)).isEqualTo(TAKEN);
@@ -745,7 +742,7 @@ class AdmissionTest {
 
   @Test
   void entriesOfTheFormerReleaseGoByItsRulesAndItsStampsStillCount() {
-    format = Entry.FORMAT_3;
+    level = FeatureLevel.STATED_CURSORS;
     feed(5, junk(1), junk(2));
     command(new Command.Commit(draft(terms("", Map.of("t", 5L)), true)));
     assertThat(refusal(replay())).isNull();
@@ -757,7 +754,7 @@ class AdmissionTest {
         .isNotEmpty()
         .allMatch(source -> source.past() == null);
 
-    format = 4;
+    level = FeatureLevel.CURRENT;
     assertThat(refusal(replay())).isEqualTo(Reason.ALREADY_BUILT);
   }
 

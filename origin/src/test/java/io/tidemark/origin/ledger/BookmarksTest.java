@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -82,20 +85,16 @@ class BookmarksTest {
   }
 
   @Test
-  void aClaimOfTheFormerReleaseKeepsItsBytesAndItsRule() {
+  void aClaimOfTheFormerReleaseKeepsItsRule() {
     byte[] old = new Encoder().u8(50).string("a").varint(1).string("10").i64(7).toBytes();
-    var claim = (IdempotencyKey.Marked) Decoder.whole(old, IdempotencyKey::decode);
-    var out = new Encoder();
-    claim.encode(out);
+    var claim = (IdempotencyKey.Marked) Decoder.whole(old, PositionalIdempotencyKey::decode);
 
-    assertThat(out.toBytes()).isEqualTo(old);
+    assertThat(claim).isEqualTo(new IdempotencyKey.Marked("a", 1, "10", 7, null, Erased.ASK));
     assertThat(bookmarks.settle(claim, 0)).isNull();
   }
 
   private void restart() {
-    var out = new Encoder();
-    bookmarks.encode(out);
-    bookmarks = Decoder.whole(out.toBytes(), in -> Bookmarks.decode(in, /* old= */ false));
+    bookmarks = Bookmarks.read(FieldReader.of(FieldWriter.toBytes(bookmarks::write)));
   }
 
   @Test

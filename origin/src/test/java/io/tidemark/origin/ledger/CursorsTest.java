@@ -179,7 +179,7 @@ class CursorsTest {
   void anEntryOfTheFirstReleaseMakesTheBatchThatItMadeThen() {
     var log = new TestLedger();
     List<Proposal> old = List.of(numbered("w", 1, 1, ONE));
-    log.ledger.apply(0, new Entry(TestLedger.LOG, 5, 5, old, Entry.OLD_FORMAT));
+    log.ledger.apply(0, new Entry(TestLedger.LOG, 5, 5, old, FeatureLevel.PLAIN_BATCHES));
     assertThat(log.batches.getFirst().chain())
         .isEqualTo(Batch.of(0, Batch.FIRST_CHAIN, 5, List.of(Write.of(ONE))).chain());
   }

@@ -92,7 +92,7 @@ class ManyWritersTest {
     var history = WriterHistory.seeded(Writers.KEPT, Writers.KEPT, new long[Writers.KEPT], 0);
     var receipt = new Receipt(0, 1, List.of());
     history.add(1, receipt, 0);
-    history.encode(new Rope.Builder());
+    history.shareRing(new Rope.Builder());
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     history.add(2, receipt, 0);

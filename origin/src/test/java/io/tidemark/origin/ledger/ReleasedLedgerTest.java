@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.PositionalCursors;
 import io.tidemark.origin.control.ControlState;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -28,7 +29,7 @@ class ReleasedLedgerTest {
   }
 
   private void assertSameState() throws IOException {
-    Cursors then = Decoder.whole(released("cursors"), Cursors::decode);
+    Cursors then = Decoder.whole(released("cursors"), PositionalCursors::decode);
     Cursors now = ledger.cursors(2);
     assertThat(ledger.chain()).isEqualTo(CHAIN);
     assertThat(now.position()).isEqualTo(then.position());
@@ -68,16 +69,16 @@ class ReleasedLedgerTest {
   void theHolesOfItsSeedAreForgottenAsInItsSnapshot() {
     var source = new Cursors.Source("t-0", "", 9, 3, 0, false, "", "", List.of());
     var sources = new Sources();
-    sources.beginEntry(Entry.FORMAT_3, false, new ControlState());
+    sources.beginEntry(FeatureLevel.STATED_CURSORS, false, new ControlState());
     sources.seed(Cursors.none(7).withSources(List.of(source)), 0);
-    sources.beginEntry(Entry.FORMAT_3 + 1, true, new ControlState());
+    sources.beginEntry(FeatureLevel.SENDER_HISTORY, true, new ControlState());
     assertThat(sources.coverage("t-0").isHole(5)).isFalse();
   }
 
   @Test
   void itsCursorsKeepTheirBytes() throws IOException {
     var again = new Encoder();
-    Decoder.whole(released("cursors"), Cursors::decode).encode(again);
+    PositionalCursors.encode(Decoder.whole(released("cursors"), PositionalCursors::decode), again);
     assertThat(again.toBytes()).isEqualTo(released("cursors"));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -57,7 +58,9 @@ class SourcesTest {
   @Test
   void aSourceOfTheFormerReleaseGoesOnFromItsOffset() {
     member.ledger.restore(HexFormat.of().parseHex(RELEASED_SNAPSHOT));
-    member.apply(Decoder.whole(HexFormat.of().parseHex(RELEASED_ENTRY), Entry::decode));
+    member.ledger.apply(
+        member.ledger.index() + 1,
+        Decoder.whole(HexFormat.of().parseHex(RELEASED_ENTRY), Entry::decode));
 
     assertThat(source().offset()).isEqualTo(12);
     assertThat(source().setAside()).isEqualTo(4);
@@ -147,7 +150,7 @@ class SourcesTest {
   void aDeclinedWriteCarriesNoneOfItsRecords() {
     var out = new Encoder();
     new Proposal.Decline(junk(-1, 9, 1000).claim(), new Outcome.Refused(Reason.BUSY, ""))
-        .encode(out);
+        .write(new FieldWriter(out));
 
     assertThat(out.length()).isLessThan(100);
   }

@@ -4,7 +4,7 @@ import io.tidemark.api.seed.LogCursors;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Standing;
 import io.tidemark.formats.Json;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a backup its cursors, and seeds an empty cluster with them. Each route is safe to repeat.
  *
- * @param awaitsSeed whether a cluster that is empty takes no writes until it is seeded
+ * @param awaitsRestore whether a cluster that is empty takes no writes until it is seeded
  */
 public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRestore) {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
@@ -137,9 +137,8 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     if (!sound) {
       throw ApiException.badRequest("these are not cursors as /v1/cursors gives them");
     }
-    var encoded = new Encoder();
-    cursors.encode(encoded);
-    Limits.check("a part of a seed", encoded.length(), PART_BYTES);
+
+    Limits.check("a part of a seed", FieldWriter.toBytes(cursors::write).length, PART_BYTES);
   }
 
   private static boolean isName(@Nullable String name) {

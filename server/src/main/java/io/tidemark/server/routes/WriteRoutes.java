@@ -184,10 +184,11 @@ public final class WriteRoutes {
       byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake
         .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
-        .thenApply(outcome ->
-            outcome instanceof Outcome.Saved saved && Submission.readsConfirmation(body)
-                ? binary(new Confirmation(saved.receipt(), saved.restart())::encode)
-                : binary(receipt(outcome)::encode));
+        .thenApply(outcome -> {
+          long restart = outcome instanceof Outcome.Saved saved ? saved.restart() : 0;
+          return Response.of(
+              Response.BINARY, new Confirmation(receipt(outcome), restart).toBytes());
+        });
   }
 
   Response save(Proposal.Save save) throws Exception {

@@ -3,8 +3,8 @@ package io.tidemark.origin.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.formats.Json;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.server.status.StatusAssembler;
@@ -41,8 +41,7 @@ class FleetCostBenchmark {
       System.out.printf(
           "%,d subscribers: share reports %.1f ms (%,d B), decide %.1f ms, totals %.1f ms, whole JSON %.1f ms (%,d B), Raft snapshot %,d B%n",
           size,
-          millis(() ->
-              story.watch.hear(Decoder.whole(encode(reports), in -> in.list(Report::decode)))),
+          millis(() -> story.watch.hear(FieldReader.of(encode(reports)).messages(1, Report::read))),
           encode(reports).length,
           millis(() ->
               deciders.forEach(
@@ -55,7 +54,7 @@ class FleetCostBenchmark {
   }
 
   private static byte[] encode(List<Report> reports) {
-    return new Encoder().list(reports, Report::encode).toBytes();
+    return FieldWriter.toBytes(out -> out.messages(1, reports, Report::write));
   }
 
   /** The thread's mean CPU time, after as many rounds to warm up. */

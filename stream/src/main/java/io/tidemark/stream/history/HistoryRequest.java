@@ -1,8 +1,8 @@
 package io.tidemark.stream.history;
 
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
 import io.tidemark.stream.log.Slice;
 import java.util.UUID;
@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param logId null only from an origin that has yet to learn it
  */
 record HistoryRequest(long id, Role role, @Nullable UUID logId, Question question) {
-  private static final int FORMAT = 2;
 
   /** What is asked. */
   sealed interface Question {}
@@ -44,49 +43,49 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
 
   record Digests(long version) implements Question {}
 
+  /** One that only a later release knows. It is answered as unavailable. */
+  record Unknown(int kind) implements Question {}
+
   byte[] toBytes() {
-    var out =
-        new Encoder()
-            .u8(FORMAT)
-            .varint(id)
-            .constant(role)
-            .optional(logId, (log, to) -> to.uuid(log));
-    return (switch (question) {
-          case Log log ->
-              out.u8(0)
-                  .varint(log.after)
-                  .varint(log.through)
-                  .bool(log.takesSealed)
-                  .varint(log.offset)
-                  .bool(log.flows);
-          case Digests digests -> out.u8(1).varint(digests.version);
-          case Stop _ -> out.u8(2);
-        })
-        .toBytes();
+    return FieldWriter.toBytes(
+        out -> out.uint(1, id).constant(2, role).uuid(3, logId).message(4, this::writeQuestion));
+  }
+
+  private void writeQuestion(FieldWriter out) {
+    switch (question) {
+      case Log q ->
+          out.message(
+              1,
+              to -> {
+                to.uint(1, q.after).uint(2, q.through).bool(3, q.takesSealed);
+                to.uint(4, q.offset).bool(5, q.flows);
+              });
+      case Digests q -> out.message(2, to -> to.uint(1, q.version));
+      case Stop _ -> out.message(3, _ -> {});
+      case Unknown q -> out.message(q.kind, _ -> {});
+    }
   }
 
   static HistoryRequest fromBytes(byte[] frame) {
-    return Decoder.whole(
-        frame,
-        in ->
-            new HistoryRequest(
-                in.format("history", FORMAT).varint(),
-                in.constant(Role.values()),
-                in.optional(Decoder::uuid),
-                question(in)));
+    var in = FieldReader.of(frame);
+    return new HistoryRequest(
+        in.uint(1),
+        in.constant(2, Role.values()),
+        in.optionalUuid(3),
+        in.message(4, question -> question.oneOf("question", HistoryRequest::readQuestion)));
   }
 
-  private static Question question(Decoder in) {
-    return switch (in.u8()) {
-      case 0 -> {
+  private static Question readQuestion(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 -> {
         var log =
-            new Log(in.varint(), in.varint(), in.bool(), in.upTo(Integer.MAX_VALUE), in.bool());
+            new Log(in.uint(1), in.uint(2), in.bool(3), in.upTo(4, Integer.MAX_VALUE), in.bool(5));
         Decoder.require(log.after >= 0 && log.through > log.after, "empty range");
         yield log;
       }
-      case 1 -> new Digests(in.varint());
-      case 2 -> new Stop();
-      default -> throw new MalformedException("unknown question");
+      case 2 -> new Digests(in.uint(1));
+      case 3 -> new Stop();
+      default -> new Unknown(kind);
     };
   }
 }

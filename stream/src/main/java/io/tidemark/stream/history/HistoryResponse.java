@@ -2,9 +2,9 @@ package io.tidemark.stream.history;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Slice;
@@ -37,39 +37,44 @@ record HistoryResponse(long id, Answer answer) {
   record Missing(long through) implements Answer {}
 
   byte[] toBytes() {
-    var out =
-        new Encoder(answer instanceof Log log ? 32 + (int) Batches.weight(log.batches) : 128)
-            .varint(id);
+    var bytes =
+        new Encoder(answer instanceof Log log ? 32 + (int) Batches.weight(log.batches) : 128);
+    new FieldWriter(bytes).uint(1, id).message(2, this::writeAnswer);
+    return bytes.toBytes();
+  }
+
+  private void writeAnswer(FieldWriter out) {
     switch (answer) {
-      case Log log -> out.u8(0).list(log.batches, Batch::encode);
-      case Sealed sealed -> sealed.manifest.encode(out.u8(1));
-      case Digests digests -> digests.digests.encode(out.u8(2));
-      case Busy busy -> out.u8(3).varint(busy.retryMillis);
-      case Unavailable unavailable -> out.u8(4).string(unavailable.reason);
-      case Dropped dropped -> out.u8(5).varint(dropped.through);
-      case Missing missing -> out.u8(6).varint(missing.through);
-      case Sliced sliced -> sliced.slice.encode(out.u8(7));
+      case Log a ->
+          out.message(1, to -> to.value(1, a.batches, (all, raw) -> raw.list(all, Batch::encode)));
+      case Sealed a -> out.message(2, to -> to.value(1, a.manifest, ChunkId::encode));
+      case Digests a -> out.message(3, a.digests, ShardDigests::write);
+      case Busy a -> out.message(4, to -> to.uint(1, a.retryMillis));
+      case Unavailable a -> out.message(5, to -> to.string(1, a.reason));
+      case Dropped a -> out.message(6, to -> to.uint(1, a.through));
+      case Missing a -> out.message(7, to -> to.uint(1, a.through));
+      case Sliced a -> out.message(8, a.slice, Slice::write);
     }
-    return out.toBytes();
   }
 
   static HistoryResponse fromBytes(byte[] frame) {
-    return Decoder.whole(
-        frame,
-        in ->
-            new HistoryResponse(
-                in.varint(),
-                switch (in.u8()) {
-                  case 0 -> new Log(Batches.decodeVerified(in));
-                  case 1 -> new Sealed(ChunkId.decode(in));
-                  case 2 -> new Digests(ShardDigests.decode(in));
-                  case 3 -> new Busy(in.upTo(60_000));
-                  case 4 -> new Unavailable(in.string());
-                  case 5 -> new Dropped(in.varint());
-                  case 6 -> new Missing(in.varint());
-                  case 7 -> new Sliced(Slice.decode(in));
-                  default -> throw new MalformedException("unknown answer");
-                }));
+    var in = FieldReader.of(frame);
+    return new HistoryResponse(
+        in.uint(1), in.message(2, answer -> answer.oneOf("answer", HistoryResponse::readAnswer)));
+  }
+
+  private static Answer readAnswer(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 -> new Log(in.value(1, Batches::decodeVerified));
+      case 2 -> new Sealed(in.value(1, ChunkId::decode));
+      case 3 -> new Digests(ShardDigests.read(in));
+      case 4 -> new Busy(in.upTo(1, 60_000));
+      case 5 -> new Unavailable(in.string(1));
+      case 6 -> new Dropped(in.uint(1));
+      case 7 -> new Missing(in.uint(1));
+      case 8 -> new Sliced(Slice.read(in));
+      default -> new Unavailable("only a later release knows its answer");
+    };
   }
 
   /** Whether this is something that the question allows. */

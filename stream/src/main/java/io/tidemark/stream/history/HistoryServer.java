@@ -53,7 +53,7 @@ public final class HistoryServer {
   private static final int MAX_READS_AT_ONCE = 16;
   private static final int MAX_OPEN_PER_LINK = 256;
   private static final long MAX_QUEUED_BYTES = 4 << 20;
-  private static final int MAX_REQUEST_BYTES = 128;
+  private static final int MAX_REQUEST_BYTES = 4096;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
   private static final long NO_FLOW = -1;
   private static final HistoryResponse.Busy BUSY = new HistoryResponse.Busy(400);
@@ -112,6 +112,9 @@ public final class HistoryServer {
     }
     return switch (request.question()) {
       case HistoryRequest.Stop _ -> throw new IllegalArgumentException("a stop has no answer");
+      case HistoryRequest.Unknown _ ->
+          completedFuture(
+              new HistoryResponse.Unavailable("only a later release knows that question"));
       case HistoryRequest.Digests asked ->
           isSpent()
               ? completedFuture(BUSY)

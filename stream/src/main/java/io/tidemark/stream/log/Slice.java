@@ -2,7 +2,8 @@ package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
 import java.util.Arrays;
 
@@ -34,14 +35,14 @@ public record Slice(Batch piece, int offset, int length) {
     return offset + piece.packed().length;
   }
 
-  public void encode(Encoder out) {
-    piece.encode(out.varint(offset).varint(length));
+  public void write(FieldWriter out) {
+    out.uint(1, offset).uint(2, length).value(3, piece, Batch::encode);
   }
 
-  public static Slice decode(Decoder in) {
-    int offset = in.upTo(MAX_LENGTH);
-    int length = in.upTo(MAX_LENGTH);
-    var slice = new Slice(Batch.decode(in), offset, length);
+  public static Slice read(FieldReader in) {
+    int offset = in.upTo(1, MAX_LENGTH);
+    int length = in.upTo(2, MAX_LENGTH);
+    var slice = new Slice(in.value(3, Batch::decode), offset, length);
     Decoder.require(slice.end() > offset && slice.end() <= length, "a slice out of range");
     return slice;
   }

@@ -90,7 +90,10 @@ final class Child implements Link.Receiver {
       Decoder.require(
           frame.length <= (isRelay() ? MAX_RELAY_BYTES : MAX_SUBSCRIBER_BYTES),
           "an oversized message");
-      handle(Up.fromBytes(frame));
+      Up message = Up.fromBytes(frame);
+      if (message != null) {
+        handle(message);
+      }
     } catch (MalformedException e) {
       refuse(String.valueOf(e.getMessage()), Duration.ofSeconds(5));
     }

@@ -4,7 +4,8 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;
@@ -61,11 +62,6 @@ sealed interface Down {
       List<StateDigest> digests,
       List<Batch> batches)
       implements Down {
-    private static final int ROOTED = 1;
-    private static final int DRAINING = 2;
-    private static final int HEAD = 4;
-    private static final int TICK = 8;
-    private static final int DIGESTS = 16;
 
     Frame with(List<Batch> others) {
       return new Frame(
@@ -73,45 +69,29 @@ sealed interface Down {
     }
 
     /** Leaves out whatever it can, as a subscriber gets well over a hundred a second. */
-    private void encode(Codebook book, Encoder out) {
-      boolean endsAtHead =
-          !batches.isEmpty()
-              && batches.getLast().through() == head
-              && batches.getLast().chain() == chain;
-      out.u8(
-          (rooted ? ROOTED : 0)
-              | (draining ? DRAINING : 0)
-              | (endsAtHead ? 0 : HEAD)
-              | (tick == null ? 0 : TICK)
-              | (digests.isEmpty() ? 0 : DIGESTS));
-      book.write(batches, out.i64(sentNanos).u8(intervalMillis));
-      if (!endsAtHead) {
-        out.varint(head).i64(chain);
+    private void write(Codebook book, FieldWriter out) {
+      out.fixed(1, sentNanos).bool(2, !rooted).bool(3, draining).uint(4, intervalMillis);
+      Batch last = batches.isEmpty() ? null : batches.getLast();
+      if (last == null || last.through() != head || last.chain() != chain) {
+        out.optionalUint(5, head).fixed(6, chain);
       }
-      if (tick != null) {
-        tick.encode(out);
-      }
-      if (!digests.isEmpty()) {
-        out.list(digests, StateDigest::encode);
-      }
+      out.message(7, tick, Tick::write).messages(8, digests, StateDigest::write);
+      out.value(9, last == null ? null : batches, book::write);
     }
 
-    private static Frame decode(Codebook book, Decoder in) {
-      int flags = in.u8();
-      long sentNanos = in.i64();
-      int intervalMillis = in.u8();
-      List<Batch> batches = book.read(in);
-      boolean endsAtHead = (flags & HEAD) == 0;
+    private static Frame read(Codebook book, FieldReader in) {
+      List<Batch> batches = in.has(9) ? in.value(9, book::read) : List.of();
+      boolean endsAtHead = !in.has(5);
       Decoder.require(!endsAtHead || !batches.isEmpty(), "a frame with no head");
       return new Frame(
-          sentNanos,
-          (flags & ROOTED) != 0,
-          (flags & DRAINING) != 0,
-          intervalMillis,
-          endsAtHead ? batches.getLast().through() : in.varint(),
-          endsAtHead ? batches.getLast().chain() : in.i64(),
-          (flags & TICK) == 0 ? null : Tick.decode(in),
-          (flags & DIGESTS) == 0 ? List.of() : in.list(StateDigest::decode),
+          in.fixed(1),
+          !in.bool(2),
+          in.bool(3),
+          in.upTo(4, 60_000),
+          endsAtHead ? batches.getLast().through() : in.uint(5),
+          endsAtHead ? batches.getLast().chain() : in.fixed(6),
+          in.optionalMessage(7, Tick::read),
+          in.messages(8, StateDigest::read),
           batches);
     }
   }
@@ -127,19 +107,20 @@ sealed interface Down {
   }
 
   default byte[] toBytes(Codebook book) {
-    var out =
+    var bytes =
         new Encoder(this instanceof Frame frame ? 256 + (int) Batches.weight(frame.batches) : 32);
+    var out = new FieldWriter(bytes);
     switch (this) {
-      case Refusal refusal -> out.u8(0).string(refusal.reason).varint(refusal.retryMillis);
-      case Pong pong -> out.u8(1).i64(pong.childNanos).i64(pong.parentNanos);
-      case NewCatalog news -> out.u8(2).bytes(news.catalog.toBytes());
-      case Jump jump -> out.u8(3).varint(jump.position).i64(jump.chain);
-      case Frame frame -> frame.encode(book, out.u8(4));
-      case Part part -> out.u8(5).bool(part.last).bytes(part.bytes);
-      case NewCodebook news -> news.book.encode(out.u8(6));
-      case Sliced sliced -> sliced.slice.encode(out.u8(7));
+      case Refusal m -> out.message(1, to -> to.string(1, m.reason).uint(2, m.retryMillis));
+      case Pong m -> out.message(2, to -> to.fixed(1, m.childNanos).fixed(2, m.parentNanos));
+      case NewCatalog m -> out.message(3, to -> to.bytes(1, m.catalog.toBytes()));
+      case Jump m -> out.message(4, to -> to.uint(1, m.position).fixed(2, m.chain));
+      case Frame m -> out.message(5, to -> m.write(book, to));
+      case Part m -> out.message(6, to -> to.bool(1, m.last).bytes(2, m.bytes));
+      case NewCodebook m -> out.message(7, to -> to.value(1, m.book, Codebook::encode));
+      case Sliced m -> out.message(8, m.slice, Slice::write);
     }
-    return out.toBytes();
+    return bytes.toBytes();
   }
 
   /** This message as it is sent: whole, or if large as {@link Part}s. */
@@ -157,20 +138,22 @@ sealed interface Down {
     return parts;
   }
 
-  static Down fromBytes(byte[] frame, Codebook book) {
-    return Decoder.whole(
-        frame,
-        in ->
-            switch (in.u8()) {
-              case 0 -> new Refusal(in.string(), in.upTo(60_000));
-              case 1 -> new Pong(in.i64(), in.i64());
-              case 2 -> new NewCatalog(Catalog.fromBytes(in.bytes()));
-              case 3 -> new Jump(in.varint(), in.i64());
-              case 4 -> Frame.decode(book, in);
-              case 5 -> new Part(in.bool(), in.bytes());
-              case 6 -> new NewCodebook(Codebook.decode(in));
-              case 7 -> new Sliced(Slice.decode(in));
-              default -> throw new MalformedException("unknown message");
-            });
+  /** Null for a message that only a later release knows. */
+  static @Nullable Down fromBytes(byte[] frame, Codebook book) {
+    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, book));
+  }
+
+  private static @Nullable Down read(int kind, FieldReader in, Codebook book) {
+    return switch (kind) {
+      case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
+      case 2 -> new Pong(in.fixed(1), in.fixed(2));
+      case 3 -> new NewCatalog(Catalog.fromBytes(in.bytes(1)));
+      case 4 -> new Jump(in.uint(1), in.fixed(2));
+      case 5 -> Frame.read(book, in);
+      case 6 -> new Part(in.bool(1), in.bytes(2));
+      case 7 -> new NewCodebook(in.value(1, Codebook::decode));
+      case 8 -> new Sliced(Slice.read(in));
+      default -> null;
+    };
   }
 }

@@ -301,8 +301,9 @@ final class Parent implements Link.Receiver {
     send(new Up.Ping(now));
   }
 
-  private void handle(Down message) {
+  private void handle(@Nullable Down message) {
     switch (message) {
+      case null -> {} // Only a later release knows it.
       case Down.Refusal refusal ->
           owner.onLost(
               this, "it refused: " + refusal.reason(), Duration.ofMillis(refusal.retryMillis()));

@@ -1,15 +1,14 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.stream.Report;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a child sends its parent. */
 public sealed interface Up {
-  int FORMAT = 3;
 
   /** The longest interval that a child may ask for, which leaves room for a lane to round it up. */
   int LONGEST_INTERVAL_MILLIS = 100;
@@ -39,35 +38,35 @@ public sealed interface Up {
   record Reports(List<Report> reports) implements Up {}
 
   default byte[] toBytes() {
-    var out = new Encoder();
-    switch (this) {
-      case Hello hello -> {
-        hello.node.encode(out.u8(0).u8(FORMAT));
-        out.varint(hello.intervalMillis);
-      }
-      case Ping ping -> out.u8(1).i64(ping.childNanos);
-      case Follow follow -> out.u8(2).varint(follow.after).bool(follow.primary);
-      case Standby _ -> out.u8(3);
-      case Reports reports -> out.u8(4).list(reports.reports, Report::encode);
-      case Ask ask -> out.u8(5).varint(ask.after);
-    }
-    return out.toBytes();
+    return FieldWriter.toBytes(this::write);
   }
 
-  static Up fromBytes(byte[] frame) {
-    return Decoder.whole(
-        frame,
-        in ->
-            switch (in.u8()) {
-              case 0 ->
-                  new Hello(
-                      Node.decode(in.format("stream", FORMAT)), in.upTo(LONGEST_INTERVAL_MILLIS));
-              case 1 -> new Ping(in.i64());
-              case 2 -> new Follow(in.varint(), in.bool());
-              case 3 -> new Standby();
-              case 4 -> new Reports(in.list(Report::decode));
-              case 5 -> new Ask(in.varint());
-              default -> throw new MalformedException("unknown message");
-            });
+  private void write(FieldWriter out) {
+    switch (this) {
+      case Hello m ->
+          out.message(1, to -> to.message(1, m.node, Node::write).uint(2, m.intervalMillis));
+      case Ping m -> out.message(2, to -> to.fixed(1, m.childNanos));
+      case Follow m -> out.message(3, to -> to.uint(1, m.after).bool(2, m.primary));
+      case Standby _ -> out.message(4, _ -> {});
+      case Reports m -> out.message(5, to -> to.messages(1, m.reports, Report::write));
+      case Ask m -> out.message(6, to -> to.uint(1, m.after));
+    }
+  }
+
+  /** Null for a message that only a later release knows. */
+  static @Nullable Up fromBytes(byte[] frame) {
+    return FieldReader.of(frame).oneOf(Up::read);
+  }
+
+  private static @Nullable Up read(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 -> new Hello(in.message(1, Node::read), in.upTo(2, LONGEST_INTERVAL_MILLIS));
+      case 2 -> new Ping(in.fixed(1));
+      case 3 -> new Follow(in.uint(1), in.bool(2));
+      case 4 -> new Standby();
+      case 5 -> new Reports(in.messages(1, Report::read));
+      case 6 -> new Ask(in.uint(1));
+      default -> null;
+    };
   }
 }

@@ -1,10 +1,12 @@
 package io.tidemark.stream.tree;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Digest;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
@@ -82,10 +84,10 @@ class MessagesTest {
   }
 
   @Test
-  void anUnknownFormatIsRefusedByName() {
-    byte[] hello = new Up.Hello(NODE, 20).toBytes();
-    hello[1] = 9;
-    assertThatThrownBy(() -> Up.fromBytes(hello)).hasMessageContaining("stream format version 9");
+  void aLaterReleasesMessageIsPassedOver() {
+    byte[] later = FieldWriter.toBytes(out -> out.message(99, to -> to.uint(1, 7)));
+    assertThat(Up.fromBytes(later)).isNull();
+    assertThat(read(later)).isNull();
   }
 
   private static Down read(byte[] frame) {

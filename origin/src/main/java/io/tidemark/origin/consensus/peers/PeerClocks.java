@@ -1,6 +1,5 @@
 package io.tidemark.origin.consensus.peers;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.io.Clock;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,7 +32,7 @@ public final class PeerClocks {
       dueNanos = clock.nanos() + ASK_EVERY_NANOS;
       for (String peer : peers) {
         links
-            .call(peer, new PeerRequest.AskTime(), Decoder::i64)
+            .call(peer, new PeerRequest.AskTime(), answer -> answer.uint(1))
             .thenAccept(millis -> latest.put(peer, new Reading(millis, clock.nanos())));
       }
     }

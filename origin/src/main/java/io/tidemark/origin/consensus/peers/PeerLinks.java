@@ -3,6 +3,8 @@ package io.tidemark.origin.consensus.peers;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -27,18 +29,23 @@ import org.jspecify.annotations.Nullable;
  * a request is long in arriving, its receiver says so, so that a slow link is not taken for dead.
  */
 public final class PeerLinks {
-  private static final int FORMAT = 2;
+
   private static final Duration SILENCE = Duration.ofSeconds(2);
   private static final long NOTE_NANOS = SILENCE.toNanos() / 4;
 
-  /** In place of a call's id, before that of the last whole request: the next one is arriving. */
-  private static final long ARRIVING = 0;
+  // The fields of a request and of an answer.
+  private static final int ID = 1;
+  private static final int BODY = 2;
+  private static final int FAILURE = 3;
 
-  private record Waiter(CompletableFuture<Decoder> answer, Runnable onArriving) {}
+  /** In place of an answer, the id of the last whole request: the next one is arriving. */
+  private static final int ARRIVING_AFTER = 4;
+
+  private record Waiter(CompletableFuture<FieldReader> answer, Runnable onArriving) {}
 
   /** Answers a peer. The future may complete on any thread. */
   public interface Handler {
-    CompletableFuture<Consumer<Encoder>> handle(PeerRequest request);
+    CompletableFuture<Consumer<FieldWriter>> handle(PeerRequest request);
   }
 
   private final Env env;
@@ -59,22 +66,22 @@ public final class PeerLinks {
 
   /** Completes on the loop. */
   public <T> CompletableFuture<T> call(
-      String peer, PeerRequest request, Function<Decoder, T> reader) {
+      String peer, PeerRequest request, Function<FieldReader, T> reader) {
     return call(peer, request, reader, () -> {});
   }
 
   /** {@code onArriving} runs whenever the peer says that more of this request has come. */
   public <T> CompletableFuture<T> call(
-      String peer, PeerRequest request, Function<Decoder, T> reader, Runnable onArriving) {
+      String peer, PeerRequest request, Function<FieldReader, T> reader, Runnable onArriving) {
     String address = addresses.get(peer);
     if (closed || address == null) {
       return CompletableFuture.failedFuture(new IOException("no way to reach " + peer));
     }
-    var out = new Encoder().u8(FORMAT).varint(++calls);
-    request.encode(out);
+    long id = ++calls;
+    byte[] frame = FieldWriter.toBytes(out -> out.uint(ID, id).message(BODY, request::write));
     return outgoing
         .computeIfAbsent(peer, _ -> new Outgoing(peer, address))
-        .send(calls, out.toBytes(), onArriving)
+        .send(id, frame, onArriving)
         .thenApply(reader);
   }
 
@@ -111,11 +118,11 @@ public final class PeerLinks {
       this.link = env.network().connect(address, Plane.CONSENSUS, this);
     }
 
-    CompletableFuture<Decoder> send(long id, byte[] frame, Runnable onArriving) {
+    CompletableFuture<FieldReader> send(long id, byte[] frame, Runnable onArriving) {
       if (waiting.isEmpty()) {
         heardNanos = env.clock().nanos();
       }
-      var answer = new CompletableFuture<Decoder>();
+      var answer = new CompletableFuture<FieldReader>();
       waiting.put(id, new Waiter(answer, onArriving));
       link.send(frame);
       return answer;
@@ -127,17 +134,18 @@ public final class PeerLinks {
           link.peerMayBe(Role.ORIGIN) && link.peerMayBeNamed(peer),
           "its credentials are for another node");
       heardNanos = env.clock().nanos();
-      var in = new Decoder(frame).format("consensus message", FORMAT);
-      long id = in.varint();
-      String failure = in.optional(Decoder::string);
+      var in = FieldReader.of(frame);
+      long id = in.uint(ID);
+      String failure = in.optionalMessage(FAILURE, cause -> cause.string(1));
+      FieldReader body = in.view(BODY).fields();
       Waiter waiter = waiting.remove(id);
-      if (id == ARRIVING) {
-        Optional.ofNullable(waiting.higherEntry(in.varint()))
+      if (in.has(ARRIVING_AFTER)) {
+        Optional.ofNullable(waiting.higherEntry(in.uint(ARRIVING_AFTER)))
             .ifPresent(next -> next.getValue().onArriving().run());
       } else if (waiter != null && failure != null) {
         waiter.answer().completeExceptionally(new IOException(failure));
       } else if (waiter != null) {
-        waiter.answer().complete(in);
+        waiter.answer().complete(body);
       }
     }
 
@@ -175,7 +183,7 @@ public final class PeerLinks {
         notedNanos = now;
       } else if (now - notedNanos >= NOTE_NANOS) {
         notedNanos = now;
-        link.send(new Encoder().u8(FORMAT).varint(ARRIVING).bool(false).varint(lastId).toBytes());
+        link.send(FieldWriter.toBytes(out -> out.optionalUint(ARRIVING_AFTER, lastId)));
       }
     }
 
@@ -183,22 +191,27 @@ public final class PeerLinks {
     public void onFrame(byte[] frame) {
       Decoder.require(link.peerMayBe(Role.ORIGIN), "the peer is not an origin");
       Decoder.require(!closed, "shutting down");
-      var in = new Decoder(frame).format("consensus message", FORMAT);
-      long id = in.varint();
+      var in = FieldReader.of(frame);
+      long id = in.uint(ID);
       lastId = id;
       notedNanos = null;
-      handler
-          .handle(PeerRequest.decode(in))
-          .whenCompleteAsync(
-              (answer, failure) -> {
-                var out = new Encoder().u8(FORMAT).varint(id);
-                out.optional(failure, (cause, to) -> to.string(Failures.describe(cause)));
-                if (failure == null) {
-                  answer.accept(out);
-                }
-                link.send(out.toBytes());
-              },
-              env.loop());
+      PeerRequest request = in.view(BODY).fields().oneOf(PeerRequest::read);
+      CompletableFuture<Consumer<FieldWriter>> answered =
+          request == null
+              ? CompletableFuture.failedFuture(
+                  new IOException("only a later release knows this request"))
+              : handler.handle(request);
+      answered.whenCompleteAsync(
+          (answer, failure) -> {
+            var bytes = new Encoder();
+            var out = new FieldWriter(bytes).uint(ID, id);
+            out.message(FAILURE, failure, (cause, to) -> to.string(1, Failures.describe(cause)));
+            if (failure == null) {
+              out.message(BODY, answer);
+            }
+            link.send(bytes.toBytes());
+          },
+          env.loop());
     }
 
     @Override

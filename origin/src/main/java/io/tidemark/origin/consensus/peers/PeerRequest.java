@@ -1,9 +1,9 @@
 package io.tidemark.origin.consensus.peers;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
+import org.jspecify.annotations.Nullable;
 
 /** What one member asks of another. */
 public sealed interface PeerRequest {
@@ -13,18 +13,20 @@ public sealed interface PeerRequest {
   /** Answered with the peer's wall clock. */
   record AskTime() implements PeerRequest {}
 
-  default void encode(Encoder out) {
+  default void write(FieldWriter out) {
     switch (this) {
-      case Forward request -> request.proposal.encode(out.u8(0));
-      case AskTime _ -> out.u8(1);
+      case Forward request ->
+          out.message(1, to -> to.message(1, request.proposal, Proposal::write));
+      case AskTime _ -> out.message(2, _ -> {});
     }
   }
 
-  static PeerRequest decode(Decoder in) {
-    return switch (in.u8()) {
-      case 0 -> new Forward(Proposal.decode(in));
-      case 1 -> new AskTime();
-      default -> throw new MalformedException("unknown kind of request");
+  /** Null for a request that only a later release knows. */
+  static @Nullable PeerRequest read(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 -> new Forward(in.message(1, Proposal::read));
+      case 2 -> new AskTime();
+      default -> null;
     };
   }
 }

@@ -170,7 +170,7 @@ public final class Router {
         : links.call(
             target,
             new PeerRequest.Forward(each.proposal),
-            Outcome::decode,
+            Outcome::read,
             () -> each.startAt(env.clock().nanos()));
   }
 

@@ -1,0 +1,52 @@
+package io.tidemark.core;
+
+import java.util.List;
+
+/**
+ * Names the changes since release 0.4.0 that alter a state or the ledger, and that no node may
+ * therefore pass over. The origins enable each once, in the log, when every running node has it.
+ * docs/internals/formats.md says how to add one.
+ */
+public final class Features {
+  /** The field in which a stored record or a batch names the features that its reader needs. */
+  public static final int FIELD = 15;
+
+  private static final List<String> SUPPORTED = List.of();
+
+  private Features() {}
+
+  /** Those that this build has. */
+  public static List<String> supported() {
+    return SUPPORTED;
+  }
+
+  /** Those of the names that this build lacks. */
+  public static List<String> missing(List<String> names) {
+    return names.isEmpty()
+        ? names
+        : names.stream().filter(name -> !SUPPORTED.contains(name)).toList();
+  }
+
+  /** Throws {@link MissingFeatureException} unless this build has them all. */
+  public static void require(List<String> names) {
+    List<String> missing = missing(names);
+    if (!missing.isEmpty()) {
+      throw new MissingFeatureException(missing);
+    }
+  }
+
+  /** The record, once it is sure that this build has the features that it names. */
+  public static FieldReader checked(FieldReader record) {
+    require(record.strings(FIELD));
+    return record;
+  }
+
+  /** What to tell the operator of a node that lacks these. */
+  public static String describeMissing(List<String> missing) {
+    return "the cluster uses the %s %s, which release %s lacks: upgrade this node"
+        .formatted(
+            missing.size() == 1 ? "feature" : "features",
+            String.join(", ", missing),
+            NodeInfo.RELEASE);
+  }
+}

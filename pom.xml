@@ -36,6 +36,7 @@
     <module>follow</module>
     <module>cli</module>
     <module>rig</module>
+    <module>suite</module>
     <module>experiments/stream</module>
     <module>experiments/ratis</module>
     <module>benchmarks</module>
@@ -237,6 +238,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
@@ -297,7 +303,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g ${test.jvm}</argLine>
+            <argLine>"@${maven.multiModuleProjectDirectory}/suite/jvm.options" ${test.jvm}</argLine>
             <systemPropertyVariables>
               <tidemark.home>${maven.multiModuleProjectDirectory}</tidemark.home>
             </systemPropertyVariables>

@@ -1,7 +1,7 @@
-"""Runs each script that shows an open bug on real processes. Every one is expected to fail.
+"""Runs each script that shows a bug on real processes. Those that the file `fixed` names must hold.
 
-A script exits with 1 if it saw its bug, 0 if the promise held, and 2 if it could not run. Several are races that can
-hold by luck, so only a suite that mostly cannot run fails. Delete a script once its bug has a fix and a test.
+A script exits with 1 if it saw its bug, 0 if the promise held, and 2 if it could not run. Several open bugs are
+races that can hold by luck, so they fail the suite only if most of them cannot run.
 """
 
 import os
@@ -15,10 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPTS = Path(__file__).resolve().parent / "src/test"
+FIXED = (SCRIPTS.parent.parent / "fixed").read_text().splitlines()
 LOGS = Path("out/known-issues")
 LIMIT_S = 480
 PORTS_A_LANE = 200
-SHOWN, HELD, NOT_RUN = "failed as expected", "HELD", "COULD NOT RUN"
+SHOWN, HELD, NOT_RUN, BROKEN = "failed as expected", "held", "COULD NOT RUN", "BROKEN AGAIN"
 
 
 def play(script: Path, bases: "queue.Queue[int]") -> str:
@@ -35,6 +36,9 @@ def play(script: Path, bases: "queue.Queue[int]") -> str:
             child.wait()
     bases.put(base)
     verdict = {0: HELD, 1: SHOWN}.get(child.returncode, NOT_RUN)
+    if script.stem in FIXED and verdict != HELD:
+        verdict = BROKEN
+        print((LOGS / f"{script.stem}.log").read_text(errors="replace")[-4000:])
     print(f"{verdict:18} {script.relative_to(SCRIPTS)} ({time.monotonic() - began:.0f} s)", flush=True)
     return verdict
 
@@ -42,7 +46,7 @@ def play(script: Path, bases: "queue.Queue[int]") -> str:
 def main(words: list[str]) -> int:
     # The files that the scripts import have no dash in their names.
     scripts = [s for s in sorted(SCRIPTS.glob("*/*-*.py")) if not words or any(word in str(s) for word in words)]
-    lanes = max(1, len(os.sched_getaffinity(0)) // 4)
+    lanes = max(1, len(os.sched_getaffinity(0)) // 2)
     bases: "queue.Queue[int]" = queue.Queue()
     for lane in range(lanes):
         bases.put(int(os.environ.get("PORT_BASE", 27000)) + PORTS_A_LANE * lane)
@@ -50,7 +54,8 @@ def main(words: list[str]) -> int:
     with ThreadPoolExecutor(lanes) as pool:
         verdicts = Counter(pool.map(lambda script: play(script, bases), scripts))
     print(", ".join(f"{count} {verdict.lower()}" for verdict, count in verdicts.items()) + f"; see {LOGS}")
-    return int(verdicts[NOT_RUN] > len(scripts) / 2)
+    still_open = [script for script in scripts if script.stem not in FIXED]
+    return int(verdicts[BROKEN] > 0 or verdicts[NOT_RUN] > len(still_open) / 2)
 
 
 if __name__ == "__main__":

@@ -63,7 +63,8 @@ record Fork(Path home, Path out, List<String> flags) {
     command.addAll(flags);
     command.add("-cp");
     command.add(job.module().classPath() + ":" + System.getProperty("java.class.path"));
-    command.add(Worker.class.getName());
+    // By name, as only the workers have JUnit.
+    command.add("io.tidemark.suite.Worker");
     command.add(results.toString());
     command.add(Integer.toString(job.part()));
     command.add(Integer.toString(job.parts()));

@@ -36,11 +36,10 @@ public final class Suite {
     try (var lanes = Executors.newFixedThreadPool(Integer.parseInt(arguments[1]))) {
       Runtime.getRuntime()
           .addShutdownHook(
-              new Thread(
-                  () -> {
-                    lanes.shutdownNow();
-                    stop.run();
-                  }));
+              new Thread(() -> {
+                lanes.shutdownNow();
+                stop.run();
+              }));
       for (var job : suite.jobs.stream().map(job -> lanes.submit(() -> suite.run(job))).toList()) {
         results.addAll(job.get());
       }

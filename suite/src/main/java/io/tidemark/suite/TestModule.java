@@ -23,7 +23,8 @@ record TestModule(Path folder, List<String> flags, List<String> classes) {
       Path sources = folder.resolve("src/test/java");
       if (Files.isDirectory(sources)) {
         modules.add(
-            new TestModule(folder, words(folder, "//*[local-name()='test.jvm']"), classes(sources)));
+            new TestModule(
+                folder, words(folder, "//*[local-name()='test.jvm']"), classes(sources)));
       }
     }
     return modules;

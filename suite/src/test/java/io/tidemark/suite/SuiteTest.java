@@ -55,10 +55,11 @@ class SuiteTest {
     for (int part = 0; part < parts; part++) {
       Worker.run(List.of(tests.getName()), part, parts, results::add);
     }
-    assertThat(results).allSatisfy(result -> {
-      assertThat(result.className()).isEqualTo(tests.getName());
-      assertThat(result.line().lines().map(Result::parse)).containsExactly(result);
-    });
+    assertThat(results)
+        .allSatisfy(result -> {
+          assertThat(result.className()).isEqualTo(tests.getName());
+          assertThat(result.line().lines().map(Result::parse)).containsExactly(result);
+        });
     return results.stream().map(result -> result.outcome() + " " + result.test()).toList();
   }
 
@@ -86,7 +87,10 @@ class SuiteTest {
 
     List<Job> jobs = Job.plan(List.of(module), Map.of("C3", 130L, "C4", 12L, "Gone", 500L));
 
-    assertThat(jobs).extracting(Job::name).doesNotHaveDuplicates().startsWith("C3-1of3", "C3-2of3", "C3-3of3");
+    assertThat(jobs)
+        .extracting(Job::name)
+        .doesNotHaveDuplicates()
+        .startsWith("C3-1of3", "C3-2of3", "C3-3of3");
     assertThat(jobs.stream().filter(job -> job.part() == 0).flatMap(job -> job.classes().stream()))
         .containsExactlyInAnyOrderElementsOf(classes);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.suite;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ class SuiteTest {
   static class Unprepared {
     @BeforeAll
     static void prepare() {
-      throw new IllegalStateException("no cluster");
+      fail("no cluster");
     }
 
     @Test

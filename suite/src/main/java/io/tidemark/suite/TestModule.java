@@ -21,7 +21,8 @@ record TestModule(Path folder, List<String> flags, List<String> classes) {
     for (String name : words(home, "/*/*[local-name()='modules']")) {
       Path folder = home.resolve(name);
       Path sources = folder.resolve("src/test/java");
-      if (Files.isDirectory(sources)) {
+      boolean onRequest = !words(folder, "//*[local-name()='skipTests']").isEmpty();
+      if (Files.isDirectory(sources) && !onRequest) {
         modules.add(
             new TestModule(
                 folder, words(folder, "//*[local-name()='test.jvm']"), classes(sources)));

@@ -1,20 +1,52 @@
 /*
- * Raft's safety with the safe start, when member 0 may come back with any old disk or an empty one.
- * `check` beside this file runs it.
+ * Raft's safety with the safe start. Member 0 may come back with any old disk, an empty one, or (with ABANDONED) a
+ * copy from a history that all members gave up by going back. `check` beside this file runs it.
  *
- * A leader adds one entry, so a log is named by its last term, and parent[] gives the rest.
+ * Entries form a tree, and a log is named by its last entry. Entry 0 is the state in which all begin.
+ * An entry's number stands for its epoch and index, so two entries of one term and index can still be told apart.
+ * A leader adds its first entry at once, and another only when its last is committed.
  * A leader's log outlives it, so its appends may arrive at any later time, in part or again.
  * A vote or acknowledgement is counted as it is made: rounds can only discard one that is late.
  * A follower syncs as it takes entries. A leader's own entry is unsynced until it counts itself.
  * Pre-vote and hand-over only decide when a member stands, and here any member may stand at any time.
  */
-#define MAJORITY (N / 2 + 1)
-#define BIT(m) (1 << (m))
-#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
-#define HOLDS(log, entry) (ancestors[log] & BIT(entry))
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+#ifndef WRITES
+#define WRITES 0
+#endif
 #ifndef TOO_FEW
 #define TOO_FEW 0
 #endif
+
+/* Entry t is the first of term t. Then come the abandoned history's two, and those that leaders add later. */
+#define STRAY (TERMS + 1)
+#define ENTRIES (STRAY + 2 + WRITES)
+
+#define MAJORITY (N / 2 + 1)
+#define BIT(m) (1 << (m))
+#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
+#define HOLDS(log, e) (entry[log].ancestors & BIT(e))
+#define EXISTS(e) HOLDS(e, e)
+#define RANK(e) (16 * entry[e].term + entry[e].index)
+#define BELOW(a, b) (RANK(a) < RANK(b))
+
+/* Within one history, a log that ends no earlier than another's anchor holds it. */
+#define CONTRADICTS(a, b) (!BELOW(a, entry[b].anchor) && !HOLDS(a, entry[b].anchor))
+#ifdef NO_FORKS
+#define FORKED(a, b) false
+#else
+#define FORKED(a, b) (CONTRADICTS(a, b) || CONTRADICTS(b, a))
+#endif
+
+/* A first entry confirms nothing to anyone. Until a write does, an abandoned history is as good as any. */
+#ifdef ABANDONED
+#define CONFIRMS (ME.last != ME.term)
+#else
+#define CONFIRMS true
+#endif
+
 #define NONE 7
 #define NOBODY 6
 #define FOLLOWER 0
@@ -22,31 +54,42 @@
 #define LEADER 2
 #define STARTING 3
 
+typedef Entry {
+  unsigned term : 3;
+  unsigned index : 4;
+  unsigned parent : 4;
+  unsigned anchor : 4; /* The last first entry that its leader went on from, and so had seen committed. */
+  unsigned ancestors : 15
+}
+
 typedef Member {
   unsigned role : 2;
   unsigned term : 3;
   unsigned vote : 3 = NOBODY;
-  unsigned last : 3;
-  unsigned floor : 3;
+  unsigned last : 4;
+  unsigned floor : 4;
   unsigned counted : 5; /* Votes, acknowledgements or answers, by its role. */
-  unsigned unseen : 5;  /* Those whose new epoch it has yet to see. */
+  unsigned unseen : 5;  /* Those whose new incarnation it has yet to see. */
+  unsigned forked : 5;  /* Those that answered from another history. */
   unsigned unsynced : 1
 }
 
+Entry entry[ENTRIES];
 Member member[N];
-byte parent[TERMS + 1];
-byte ancestors[TERMS + 1] = 1;
-byte led;       /* The terms that have had a leader. */
-byte committed; /* The terms whose entry was committed. */
-byte restarts, stands;
+byte ledTo[TERMS + 1];     /* By term, its leader's last entry; 0 if it has had no leader. */
+byte confirmed[TERMS + 1]; /* By term, the last entry that must never be lost. */
+byte added, restarts, stands;
 byte lastToStand; /* All but member 0 are alike, so they are numbered in the order in which they first stand. */
 bool lost;
 hidden byte k, j;
 
+#define ME member[m]
+#define IT member[p]
 #define IS_COUNTING(m) (member[m].role == CANDIDATE || member[m].role == LEADER)
+#define HAS_QUORUM (COUNT(ME.counted) >= MAJORITY)
 
 inline retire(who) {
-  member[who].role = FOLLOWER; member[who].counted = 0; member[who].unseen = 0
+  member[who].role = FOLLOWER; member[who].counted = 0; member[who].unseen = 0; member[who].forked = 0
 }
 
 inline adopt(who, later) {
@@ -56,7 +99,7 @@ inline adopt(who, later) {
   fi
 }
 
-inline newEpoch(who) {
+inline newIncarnation(who) {
 #ifndef NO_ROUNDS
   for (k : 0 .. N - 1) {
     if
@@ -69,7 +112,7 @@ inline newEpoch(who) {
   skip
 }
 
-/* The first word of a new epoch ends the round, and is not counted itself. */
+/* The first word of a new incarnation ends the round, and is not counted itself. */
 inline count(by, from) {
   if
   :: member[by].unseen & BIT(from) ->
@@ -79,11 +122,11 @@ inline count(by, from) {
   fi
 }
 
-/* Every leader's log holds all that an earlier term committed, whichever came first in time. */
+/* Every leader's log holds all that an earlier term confirmed, whichever came first in time. */
 inline checkCompleteness() {
   for (k : 1 .. TERMS) {
     for (j : k .. TERMS) {
-      assert(!(committed & BIT(k)) || !(led & BIT(j)) || HOLDS(j, k))
+      assert(!ledTo[j] || HOLDS(ledTo[j], confirmed[k]))
     }
   }
   skip
@@ -93,43 +136,61 @@ inline restart(who) {
   retire(who);
   member[who].role = STARTING; member[who].vote = NOBODY; member[who].floor = 0;
   if
-  :: member[who].unsynced -> member[who].last = parent[member[who].last]; member[who].unsynced = 0
+  :: member[who].unsynced -> member[who].last = entry[member[who].last].parent; member[who].unsynced = 0
   :: else
   fi;
-  newEpoch(who)
+  newIncarnation(who)
 }
 
-#define ME member[m]
-#define IT member[p]
+inline make(e, after, inTerm, itsAnchor) {
+  entry[e].term = inTerm; entry[e].index = entry[after].index + 1; entry[e].parent = after;
+  entry[e].anchor = itsAnchor; entry[e].ancestors = entry[after].ancestors | BIT(e)
+}
+
+inline append(next, nextAnchor) {
+  make(next, ME.last, ME.term, nextAnchor);
+  ME.last = next; ledTo[ME.term] = next; ME.unsynced = 1; ME.counted = 0
+}
 
 /* What one member does by itself. */
 proctype Alone(byte m) {
 end:
   do
   :: d_step {
-    ME.role != STARTING && ME.term < TERMS && ME.last >= ME.floor && stands < STANDS && m <= lastToStand + 1 ->
+    ME.role != STARTING && ME.term < TERMS && !BELOW(ME.last, ME.floor) && stands < STANDS && m <= lastToStand + 1 ->
     stands++; lastToStand = (m > lastToStand -> m : lastToStand);
     retire(m); ME.term++; ME.vote = m; ME.role = CANDIDATE; ME.counted = BIT(m)
   }
   :: d_step {
-    ME.role == CANDIDATE && COUNT(ME.counted) >= MAJORITY ->
-    assert(!(led & BIT(ME.term)));
-    led = led | BIT(ME.term);
-    parent[ME.term] = ME.last; ancestors[ME.term] = ancestors[ME.last] | BIT(ME.term);
-    ME.last = ME.term; ME.unsynced = 1; ME.role = LEADER; ME.counted = 0;
+    ME.role == CANDIDATE && HAS_QUORUM ->
+    assert(!ledTo[ME.term]);
+    append(ME.term, entry[ME.last].anchor); ME.role = LEADER;
     checkCompleteness()
   }
   :: d_step {
     ME.role == LEADER && ME.unsynced -> ME.unsynced = 0; ME.counted = ME.counted | BIT(m)
   }
   :: d_step {
-    ME.role == LEADER && COUNT(ME.counted) >= MAJORITY && !(committed & BIT(ME.term)) ->
-    committed = committed | BIT(ME.term);
+    ME.role == LEADER && HAS_QUORUM && confirmed[ME.term] != ME.last && CONFIRMS ->
+    confirmed[ME.term] = ME.last;
     checkCompleteness()
+  }
+  :: d_step {
+    ME.role == LEADER && HAS_QUORUM && !ME.unsynced && added < WRITES ->
+    append(STRAY + 2 + added, ME.term); added++
   }
   :: d_step { ME.role != STARTING && restarts < RESTARTS -> restarts++; restart(m) }
   :: d_step {
     ME.role == STARTING && COUNT(ME.counted) > N - MAJORITY - TOO_FEW -> retire(m)
+  }
+  /* It sets its journal aside, and starts again with none. */
+  :: d_step {
+#ifdef YIELD_TO_ONE
+    ME.forked ->
+#else
+    COUNT(ME.forked) >= MAJORITY ->
+#endif
+    restart(m); ME.term = 0; ME.last = 0
   }
   od
 }
@@ -142,36 +203,53 @@ end:
     IT.role == CANDIDATE && ME.role != STARTING && ME.term <= IT.term ->
     adopt(m, IT.term);
     if
-    :: (ME.vote == NONE || ME.vote == p) && IT.last >= ME.last && IT.last >= ME.floor ->
-      ME.vote = p; count(p, m)
+    :: (ME.vote == NONE || ME.vote == p) && !BELOW(IT.last, ME.last) && !BELOW(IT.last, ME.floor) ->
+      ME.vote = p;
+#ifdef NO_ANCHOR_IN_VOTES
+      count(p, m)
+#else
+      if
+      :: HOLDS(IT.last, entry[ME.last].anchor) -> count(p, m)
+      :: else
+      fi
+#endif
     :: else
     fi
   }
   :: d_step {
-    IT.role == LEADER && ME.role != STARTING && ME.term == IT.term && ME.last == IT.term ->
+    IT.role == LEADER && ME.role != STARTING && ME.term == IT.term && ME.last == IT.last ->
     count(p, m)
   }
   :: d_step {
-    ME.role == STARTING && !(ME.counted & BIT(p)) ->
+    ME.role == STARTING && !(ME.counted & BIT(p)) && !FORKED(ME.last, IT.last) ->
     ME.counted = ME.counted | BIT(p);
 #ifndef NO_TERM
     ME.term = (IT.term > ME.term -> IT.term : ME.term);
 #endif
 #ifndef NO_FLOOR
-    ME.floor = (IT.last > ME.floor -> IT.last : ME.floor);
+    ME.floor = (BELOW(ME.floor, IT.last) -> IT.last : ME.floor);
 #endif
-    newEpoch(p)
+    newIncarnation(p)
+  }
+  :: d_step {
+    !(ME.forked & BIT(p)) && FORKED(ME.last, IT.last) ->
+    assert(EXISTS(STRAY)); /* Logs of one history never look forked. */
+    ME.forked = ME.forked | BIT(p)
   }
   od
 }
 
-/* Term t's log as far as the entry of term e reaches a member, or is found on a restored disk. */
+/* Salvage: it copies from a peer whose log ends later, even in a term that it has left behind. */
+#define MAY_COPY(source) (ME.role == FOLLOWER && BELOW(ME.last, ME.floor) && BELOW(ME.last, source) && \
+  entry[source].term <= ME.term && !HOLDS(ME.last, e) && HOLDS(e, entry[ME.last].anchor))
+
+/* Term t's log as far as entry e reaches a member, or is found on a restored disk. */
 proctype Log(byte t; byte e) {
   byte m;
 end:
   do
   :: atomic {
-    (led & BIT(t)) && HOLDS(t, e) ->
+    ledTo[t] && HOLDS(ledTo[t], e) ->
     select (m : 0 .. N - 1);
     if
     :: ME.role != STARTING && (ME.term < t || (ME.term == t && ME.role != LEADER)) ->
@@ -180,23 +258,45 @@ end:
       :: !HOLDS(ME.last, e) -> ME.last = e; ME.unsynced = 0
       :: else
       fi
-    /* Salvage: it copies from a peer whose log ends later, even in a term that it has left behind. */
-    :: ME.role == FOLLOWER && ME.last < ME.floor && ME.last < t && t <= ME.term && !HOLDS(ME.last, e) ->
-      ME.last = e; ME.unsynced = 0
+    :: MAY_COPY(ledTo[t]) -> retire(m); ME.last = e; ME.unsynced = 0
     :: true
     fi;
     m = 0
   }
+#ifdef ABANDONED
+  :: atomic {
+    t == 0 && (e == STRAY || e == STRAY + 1) && EXISTS(e) ->
+    select (m : 0 .. N - 1);
+    if
+    :: member[0].role != STARTING && HOLDS(member[0].last, e) && MAY_COPY(member[0].last) ->
+      retire(m); ME.last = e; ME.unsynced = 0
+    :: true
+    fi;
+    m = 0
+  }
+  /* That history had a leader in any term, at the same index as this one's or further on. */
+  :: atomic {
+    !lost && t > 0 && (e == STRAY || e == STRAY + 1) ->
+    make(STRAY, 0, t, 0);
+    if
+    :: true
+    :: entry[STRAY].index = 8
+    fi;
+    d_step { make(STRAY + 1, STRAY, t, STRAY); lost = true; restart(0); ME.term = t; ME.last = e }
+  }
+#else
   :: d_step {
-    !lost && t <= ME.term && e <= t && (e == 0 || (led & BIT(e))) ->
+    !lost && t <= ME.term && EXISTS(e) && entry[e].term <= t ->
     lost = true; restart(0); ME.term = t; ME.last = e
   }
+#endif
   od
 }
 
 init {
   byte a, b;
   atomic {
+    entry[0].ancestors = 1;
     for (a : 0 .. N - 1) {
       run Alone(a);
       for (b : 0 .. N - 1) {
@@ -207,7 +307,7 @@ init {
       }
     }
     for (a : 0 .. TERMS) {
-      for (b : 0 .. a) { run Log(a, b) }
+      for (b : 0 .. ENTRIES - 1) { run Log(a, b) }
     }
   }
 }

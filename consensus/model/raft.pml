@@ -88,6 +88,18 @@ hidden byte k, j;
 #define IS_COUNTING(m) (member[m].role == CANDIDATE || member[m].role == LEADER)
 #define HAS_QUORUM (COUNT(ME.counted) >= MAJORITY)
 
+#ifdef NO_ANCHOR_IN_VOTES
+#define VOTE_COUNTS true
+#else
+#define VOTE_COUNTS HOLDS(IT.last, entry[ME.last].anchor)
+#endif
+
+#ifdef YIELD_TO_ONE
+#define IS_OUTVOTED ME.forked
+#else
+#define IS_OUTVOTED (COUNT(ME.forked) >= MAJORITY)
+#endif
+
 inline retire(who) {
   member[who].role = FOLLOWER; member[who].counted = 0; member[who].unseen = 0; member[who].forked = 0
 }
@@ -147,167 +159,134 @@ inline make(e, after, inTerm, itsAnchor) {
   entry[e].anchor = itsAnchor; entry[e].ancestors = entry[after].ancestors | BIT(e)
 }
 
-inline append(next, nextAnchor) {
+inline append(m, next, nextAnchor) {
   make(next, ME.last, ME.term, nextAnchor);
   ME.last = next; ledTo[ME.term] = next; ME.unsynced = 1; ME.counted = 0
 }
 
-/* What one member does by itself. */
-proctype Alone(byte m) {
-end:
-  do
-  :: d_step {
-    ME.role != STARTING && ME.term < TERMS && !BELOW(ME.last, ME.floor) && stands < STANDS && m <= lastToStand + 1 ->
-    stands++; lastToStand = (m > lastToStand -> m : lastToStand);
-    retire(m); ME.term++; ME.vote = m; ME.role = CANDIDATE; ME.counted = BIT(m)
-  }
-  :: d_step {
-    ME.role == CANDIDATE && HAS_QUORUM ->
-    assert(!ledTo[ME.term]);
-    append(ME.term, entry[ME.last].anchor); ME.role = LEADER;
-    checkCompleteness()
-  }
-  :: d_step {
-    ME.role == LEADER && ME.unsynced -> ME.unsynced = 0; ME.counted = ME.counted | BIT(m)
-  }
-  :: d_step {
-    ME.role == LEADER && HAS_QUORUM && confirmed[ME.term] != ME.last && CONFIRMS ->
-    confirmed[ME.term] = ME.last;
-    checkCompleteness()
-  }
-  :: d_step {
-    ME.role == LEADER && HAS_QUORUM && !ME.unsynced && added < WRITES ->
-    append(STRAY + 2 + added, ME.term); added++
-  }
-  :: d_step { ME.role != STARTING && restarts < RESTARTS -> restarts++; restart(m) }
-  :: d_step {
-    ME.role == STARTING && COUNT(ME.counted) > N - MAJORITY - TOO_FEW -> retire(m)
-  }
-  /* It sets its journal aside, and starts again with none. */
-  :: d_step {
-#ifdef YIELD_TO_ONE
-    ME.forked ->
-#else
-    COUNT(ME.forked) >= MAJORITY ->
-#endif
-    restart(m); ME.term = 0; ME.last = 0
-  }
-  od
+/* What member m does by itself. */
+
+inline stand(m) {
+  ME.role != STARTING && ME.term < TERMS && !BELOW(ME.last, ME.floor) && stands < STANDS && m <= lastToStand + 1 ->
+  stands++; lastToStand = (m > lastToStand -> m : lastToStand);
+  retire(m); ME.term++; ME.vote = m; ME.role = CANDIDATE; ME.counted = BIT(m)
+}
+
+inline win(m) {
+  ME.role == CANDIDATE && HAS_QUORUM ->
+  assert(!ledTo[ME.term]);
+  append(m, ME.term, entry[ME.last].anchor); ME.role = LEADER;
+  checkCompleteness()
+}
+
+inline sync(m) {
+  ME.role == LEADER && ME.unsynced -> ME.unsynced = 0; ME.counted = ME.counted | BIT(m)
+}
+
+inline confirm(m) {
+  ME.role == LEADER && HAS_QUORUM && confirmed[ME.term] != ME.last && CONFIRMS ->
+  confirmed[ME.term] = ME.last;
+  checkCompleteness()
+}
+
+inline write(m) {
+  ME.role == LEADER && HAS_QUORUM && !ME.unsynced && added < WRITES ->
+  append(m, STRAY + 2 + added, ME.term); added++
+}
+
+inline crash(m) {
+  ME.role != STARTING && restarts < RESTARTS -> restarts++; restart(m)
+}
+
+inline start(m) {
+  ME.role == STARTING && COUNT(ME.counted) > N - MAJORITY - TOO_FEW -> retire(m)
+}
+
+/* It sets its journal aside, and starts again with none. */
+inline disown(m) {
+  IS_OUTVOTED -> restart(m); ME.term = 0; ME.last = 0
 }
 
 /* What member m does for a message from p. */
-proctype Hears(byte m; byte p) {
-end:
-  do
-  :: d_step {
-    IT.role == CANDIDATE && ME.role != STARTING && ME.term <= IT.term ->
-    adopt(m, IT.term);
+
+inline castVote(m, p) {
+  IT.role == CANDIDATE && ME.role != STARTING && ME.term <= IT.term ->
+  adopt(m, IT.term);
+  if
+  :: (ME.vote == NONE || ME.vote == p) && !BELOW(IT.last, ME.last) && !BELOW(IT.last, ME.floor) ->
+    ME.vote = p;
     if
-    :: (ME.vote == NONE || ME.vote == p) && !BELOW(IT.last, ME.last) && !BELOW(IT.last, ME.floor) ->
-      ME.vote = p;
-#ifdef NO_ANCHOR_IN_VOTES
-      count(p, m)
-#else
-      if
-      :: HOLDS(IT.last, entry[ME.last].anchor) -> count(p, m)
-      :: else
-      fi
-#endif
+    :: VOTE_COUNTS -> count(p, m)
     :: else
     fi
-  }
-  :: d_step {
-    IT.role == LEADER && ME.role != STARTING && ME.term == IT.term && ME.last == IT.last ->
-    count(p, m)
-  }
-  :: d_step {
-    ME.role == STARTING && !(ME.counted & BIT(p)) && !FORKED(ME.last, IT.last) ->
-    ME.counted = ME.counted | BIT(p);
+  :: else
+  fi
+}
+
+inline acknowledge(m, p) {
+  IT.role == LEADER && ME.role != STARTING && ME.term == IT.term && ME.last == IT.last -> count(p, m)
+}
+
+inline takeAnswer(m, p) {
+  ME.role == STARTING && !(ME.counted & BIT(p)) && !FORKED(ME.last, IT.last) ->
+  ME.counted = ME.counted | BIT(p); ME.forked = ME.forked & ~BIT(p);
 #ifndef NO_TERM
-    ME.term = (IT.term > ME.term -> IT.term : ME.term);
+  ME.term = (IT.term > ME.term -> IT.term : ME.term);
 #endif
 #ifndef NO_FLOOR
-    ME.floor = (BELOW(ME.floor, IT.last) -> IT.last : ME.floor);
+  ME.floor = (BELOW(ME.floor, IT.last) -> IT.last : ME.floor);
 #endif
-    newIncarnation(p)
-  }
-  :: d_step {
-    !(ME.forked & BIT(p)) && FORKED(ME.last, IT.last) ->
-    assert(EXISTS(STRAY)); /* Logs of one history never look forked. */
-    ME.forked = ME.forked | BIT(p)
-  }
-  od
+  newIncarnation(p)
 }
 
-/* Salvage: it copies from a peer whose log ends later, even in a term that it has left behind. */
-#define MAY_COPY(source) (ME.role == FOLLOWER && BELOW(ME.last, ME.floor) && BELOW(ME.last, source) && \
-  entry[source].term <= ME.term && !HOLDS(ME.last, e) && HOLDS(e, entry[ME.last].anchor))
+inline noteFork(m, p) {
+  !IS_COUNTING(m) && !(ME.forked & BIT(p)) && FORKED(ME.last, IT.last) ->
+  assert(EXISTS(STRAY)); /* Logs of one history never look forked. */
+  ME.forked = ME.forked | BIT(p)
+}
 
-/* Term t's log as far as entry e reaches a member, or is found on a restored disk. */
-proctype Log(byte t; byte e) {
-  byte m;
-end:
-  do
-  :: atomic {
-    ledTo[t] && HOLDS(ledTo[t], e) ->
-    select (m : 0 .. N - 1);
-    if
-    :: ME.role != STARTING && (ME.term < t || (ME.term == t && ME.role != LEADER)) ->
-      adopt(m, t); retire(m);
-      if
-      :: !HOLDS(ME.last, e) -> ME.last = e; ME.unsynced = 0
-      :: else
-      fi
-    :: MAY_COPY(ledTo[t]) -> retire(m); ME.last = e; ME.unsynced = 0
-    :: true
-    fi;
-    m = 0
-  }
+/* How member m comes to have the log that ends in entry e, in term t. */
+
+inline follow(m, t, e) {
+  ledTo[t] && HOLDS(ledTo[t], e) && ME.role != STARTING && (ME.term < t || (ME.term == t && ME.role != LEADER)) ->
+  adopt(m, t); retire(m);
+  if
+  :: !HOLDS(ME.last, e) -> ME.last = e; ME.unsynced = 0
+  :: else
+  fi
+}
+
+/* It copies from a peer whose log ends later, even in a term that it has left behind. */
+#define SOURCE (t == 0 -> member[0].last : ledTo[t])
+inline salvage(m, t, e) {
+  ME.role == FOLLOWER && BELOW(ME.last, ME.floor) && (t > 0 || member[0].role != STARTING) && HOLDS(SOURCE, e) &&
+    BELOW(ME.last, SOURCE) && entry[SOURCE].term <= ME.term && !HOLDS(ME.last, e) && HOLDS(e, entry[ME.last].anchor) ->
+  retire(m); ME.last = e; ME.unsynced = 0
+}
+
+inline swapDisk(m, t, e) {
 #ifdef ABANDONED
-  :: atomic {
-    t == 0 && (e == STRAY || e == STRAY + 1) && EXISTS(e) ->
-    select (m : 0 .. N - 1);
-    if
-    :: member[0].role != STARTING && HOLDS(member[0].last, e) && MAY_COPY(member[0].last) ->
-      retire(m); ME.last = e; ME.unsynced = 0
-    :: true
-    fi;
-    m = 0
-  }
-  /* That history had a leader in any term, at the same index as this one's or further on. */
-  :: atomic {
-    !lost && t > 0 && (e == STRAY || e == STRAY + 1) ->
-    make(STRAY, 0, t, 0);
-    if
-    :: true
-    :: entry[STRAY].index = 8
-    fi;
-    d_step { make(STRAY + 1, STRAY, t, STRAY); lost = true; restart(0); ME.term = t; ME.last = e }
-  }
+  /* That history had a leader in any term, whose log was as long as this one's, or longer by ABANDONED. */
+  m == 0 && !lost && t > 0 && (e == STRAY || e == STRAY + 1) ->
+  make(STRAY, 0, t, 0); entry[STRAY].index = 1 + ABANDONED; make(STRAY + 1, STRAY, t, STRAY);
 #else
-  :: d_step {
-    !lost && t <= ME.term && EXISTS(e) && entry[e].term <= t ->
-    lost = true; restart(0); ME.term = t; ME.last = e
-  }
+  m == 0 && !lost && t <= ME.term && EXISTS(e) && entry[e].term <= t ->
 #endif
-  od
+  lost = true; restart(m); ME.term = t; ME.last = e
 }
+
+/* One process takes every step. With one for each member and message, a search takes many times as long. */
+#define STEP(rule) :: d_step { rule }
+#define ALONE(m) STEP(stand(m)) STEP(win(m)) STEP(sync(m)) STEP(confirm(m)) STEP(write(m)) STEP(crash(m)) \
+  STEP(start(m)) STEP(disown(m))
+#define HEARS(m, p) STEP(castVote(m, p)) STEP(acknowledge(m, p)) STEP(takeAnswer(m, p)) STEP(noteFork(m, p))
+#define GETS(m, t, e) STEP(follow(m, t, e)) STEP(salvage(m, t, e)) STEP(swapDisk(m, t, e))
 
 init {
-  byte a, b;
-  atomic {
-    entry[0].ancestors = 1;
-    for (a : 0 .. N - 1) {
-      run Alone(a);
-      for (b : 0 .. N - 1) {
-        if
-        :: a != b -> run Hears(a, b)
-        :: else
-        fi
-      }
-    }
-    for (a : 0 .. TERMS) {
-      for (b : 0 .. ENTRIES - 1) { run Log(a, b) }
-    }
-  }
+  entry[0].ancestors = 1;
+end:
+  do
+/* `check` writes this file: ALONE for each member, HEARS for each pair, and GETS for each member, term and entry. */
+#include "steps.pml"
+  od
 }

@@ -6,6 +6,6 @@
 
 **Cause.** Going back to old copies keeps the log id and is marked nowhere.
 
-**Open.** No fix was tried, for lack of time.
+**Fix.** Entries carry their leader's epoch, and the safe start tells two histories apart: see [the decision](../abandoned-histories.md).
 
-**Test.** `known-issues/src/test/old-copies/copy-of-abandoned-history.py` is expected to fail.
+**Test.** `known-issues/src/test/old-copies/copy-of-abandoned-history.py`, `AbandonedHistoryScriptsTest`, three planted faults and the Spin model.

@@ -5,6 +5,8 @@ import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * that name. What cannot be sent is dropped.
  */
 final class Links {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final long REDIAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Each end of a link sends an empty frame this often, which shows that the link works. */
@@ -64,11 +66,8 @@ final class Links {
     this.settings = settings;
     this.inbox = inbox;
     this.greeting =
-        new Encoder()
-            .u8(FORMAT)
-            .string(settings.self())
-            .list(settings.members(), (name, out) -> out.string(name))
-            .toBytes();
+        FieldWriter.toBytes(
+            FORMAT, out -> out.string(1, settings.self()).strings(2, settings.members()));
     for (String name : settings.members()) {
       if (!name.equals(settings.self())) {
         String address = Objects.requireNonNull(addresses.get(name), "no address for " + name);
@@ -254,19 +253,22 @@ final class Links {
       Decoder.require(!closed, "shutting down");
       heardAt = env.clock().nanos();
       if (from < 0) {
-        greet(new Decoder(frame).format("Raft message", FORMAT));
+        greet(new Decoder(frame).format("Raft message", FORMAT).fields());
       } else if (frame.length > 0) {
         // Raft itself tells guests from members, by the log id in each message.
-        inbox.receive(from, Envelope.decode(frame));
+        Envelope envelope = Envelope.decode(frame);
+        if (envelope != null) {
+          inbox.receive(from, envelope);
+        }
       }
     }
 
-    private void greet(Decoder in) {
-      String name = in.string();
+    private void greet(FieldReader in) {
+      String name = in.string(1);
       Decoder.require(
           link.peerMayBe(Role.ORIGIN) && link.peerMayBeNamed(name),
           "its credentials are for another node");
-      if (!in.list(Decoder::string).equals(settings.members())
+      if (!in.strings(2).equals(settings.members())
           || !settings.members().contains(name)
           || name.equals(settings.self())) {
         String refusal = "it is %s of %s".formatted(settings.self(), settings.members());

@@ -17,7 +17,7 @@ public interface Machine {
    */
   void apply(EntryId id, byte[] entry);
 
-  /** Jumps ahead to a snapshot: this member's own as it starts, or the leader's. */
+  /** Jumps ahead to a snapshot: this member's own once it has found a leader, or the leader's. */
   void restore(EntryId last, Rope state);
 
   /**
@@ -27,6 +27,13 @@ public interface Machine {
    * its snapshot takes no more entries.
    */
   @Nullable CompletableFuture<Rope> snapshot();
+
+  /**
+   * The journal is of an abandoned history, and so is whatever the machine has kept on disk from
+   * earlier processes. This one has been given nothing. The future completes, on any thread, once
+   * that is durably gone. After a failure it is asked again.
+   */
+  CompletableFuture<?> discard();
 
   /** Called whenever the status has changed. */
   void onStatus(Status status);

@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.journal.DamageException;
 import io.tidemark.consensus.journal.Journal;
+import io.tidemark.consensus.raft.Disowned;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDriver.class);
   private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final String SET_ASIDE = "The Raft journal is set aside, and counts as empty: {}";
 
   private final Env env;
   private final Disk disk;
@@ -77,7 +79,7 @@ public final class RaftDriver {
 
   private void run(Journal.Opened opened) {
     if (opened.damage() != null) {
-      LOG.warn("The Raft journal is set aside, and counts as empty: {}", opened.damage());
+      LOG.warn(SET_ASIDE, opened.damage());
     }
     if (!closed) {
       running =
@@ -90,23 +92,62 @@ public final class RaftDriver {
               reporter,
               delay -> linkListener.accept(delay),
               failed);
+      running.disowned().thenAccept(this::onDisowned);
       running.start();
     }
+  }
+
+  private void onDisowned(Disowned why) {
+    LOG.warn(SET_ASIDE, why.reason());
+    running = null;
+
+    setAside(why);
+  }
+
+  /** The machine goes first, as only the journal shows that the rest must go. */
+  private void setAside(Disowned why) {
+    if (closed) {
+      return;
+    }
+    CompletableFuture<?> discarded =
+        why == Disowned.FORKED ? machine.discard() : CompletableFuture.completedFuture(why);
+    opening =
+        discarded
+            .thenCompose(_ ->
+                env.offload(() -> {
+                  Journal.setAside(disk);
+                  return why;
+                }))
+            .handleAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    open();
+                  } else {
+                    reportFailingDisk("its disk refuses writes", failure);
+                    env.loop().schedule(RETRY, () -> setAside(why));
+                  }
+                  return why;
+                },
+                env.loop());
+  }
+
+  private void reportFailingDisk(String what, Throwable failure) {
+    String trouble = what + " (" + Failures.describe(failure) + ")";
+    reporter.report(
+        new Status(
+            null,
+            false,
+            0,
+            null,
+            false,
+            "its disk, which fails",
+            Map.of(settings.self(), trouble)));
   }
 
   private @Nullable Void onUnopened(Throwable failure) {
     Throwable cause = Failures.cause(failure);
     if (cause instanceof IOException && !(cause instanceof DamageException)) {
-      String trouble = "its disk cannot be read (" + Failures.describe(cause) + ")";
-      reporter.report(
-          new Status(
-              null,
-              false,
-              0,
-              null,
-              false,
-              "its disk, which fails",
-              Map.of(settings.self(), trouble)));
+      reportFailingDisk("its disk cannot be read", cause);
       env.loop().schedule(RETRY, this::open);
     } else {
       failed.completeExceptionally(cause);

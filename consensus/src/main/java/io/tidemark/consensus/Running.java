@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Committed;
+import io.tidemark.consensus.raft.Disowned;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Event;
@@ -71,6 +72,7 @@ final class Running implements Output {
   private final Raft raft;
   private final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
   private final CompletableFuture<Void> idle = new CompletableFuture<>();
+  private final CompletableFuture<Disowned> disowned = new CompletableFuture<>();
   private @Nullable CompletableFuture<?> stopped;
   private @Nullable UUID tiedTo;
   private @Nullable EntryId applied;
@@ -113,11 +115,20 @@ final class Running implements Output {
     });
   }
 
+  /** Completes if this member gives its journal up, once it has stopped and closed the files. */
+  CompletableFuture<Disowned> disowned() {
+    return disowned;
+  }
+
   /** Raft's state cannot be trusted once anything has thrown, so the member falls silent. */
   private void guard(Runnable task) {
     if (stopped == null) {
       try {
         task.run();
+        Disowned why = raft.disowned();
+        if (why != null) {
+          stop().whenComplete((_, _) -> disowned.complete(why));
+        }
       } catch (RuntimeException | Error e) {
         stop();
         failed.completeExceptionally(e);
@@ -279,7 +290,7 @@ final class Running implements Output {
               if (failure == null) {
                 snapshotAt = 0;
                 renewing = false;
-                raft.onSnapshot(new Snapshot(at, state));
+                raft.onSnapshot(at, state);
                 settle();
               } else {
                 LOG.debug("No Raft snapshot at {}: {}", at, Failures.describe(failure));

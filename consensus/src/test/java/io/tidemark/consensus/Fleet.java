@@ -157,6 +157,7 @@ final class Fleet {
     Duration stallAtNextPulse;
     long lastWrite;
     int restores;
+    int discards;
 
     Origin(String name) {
       this.name = name;
@@ -236,6 +237,12 @@ final class Fleet {
     public CompletableFuture<Rope> snapshot() {
       return CompletableFuture.completedFuture(
           Rope.of(ByteBuffer.allocate(stateBytes).putLong(lastWrite).array()));
+    }
+
+    @Override
+    public CompletableFuture<?> discard() {
+      discards++;
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -77,6 +77,31 @@ class RaftDriverTest {
   }
 
   @Test
+  void aJournalOfAnAbandonedHistoryNeverReachesTheMachine() {
+    var fleet = new Fleet(seed, 3);
+    fleet.origins.forEach(Origin::start);
+    fleet.sim.runFor(ofSeconds(1));
+    var monday = fleet.origins.stream().map(origin -> origin.host.disk().copy()).toList();
+    Origin last = fleet.origins.getLast();
+    fleet.leader().driver.propose(new byte[2 << 20]);
+    fleet.sim.runFor(ofSeconds(1));
+    var tuesday = last.host.disk().copy();
+    assertThat(tuesday).containsKey("raft/snapshot");
+    fleet.origins.forEach(origin -> origin.host.kill());
+    fleet.origins.forEach(
+        origin -> origin.host.disk().restore(monday.get(fleet.origins.indexOf(origin))));
+    fleet.settle();
+
+    last.host.kill();
+    last.host.disk().restore(tuesday);
+    last.start();
+    awaitCaughtUp(fleet, last);
+    assertThat(last.discards).isOne();
+    assertThat(last.restores).isZero();
+    assertThat(last.host.disk().paths()).contains("raft/damaged-snapshot");
+  }
+
+  @Test
   void followersHearOfACommitAtOnce() {
     var fleet = new Fleet(seed, 3).settle();
     long next = fleet.saved() + 1;

@@ -1,7 +1,9 @@
 package io.tidemark.simkit;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** A host's disk, seen from its top folder, with the faults that can be done to it. */
@@ -73,6 +75,24 @@ public final class SimDisk extends SimFolder {
   /** Deletes everything, durably. */
   public void wipe() {
     volume.wipe();
+  }
+
+  /** Every file by its path, as it reads now. */
+  public Map<String, byte[]> copy() {
+    var copy = new TreeMap<String, byte[]>();
+    volume.files.forEach((path, content) -> copy.put(path, content.read(0, content.size())));
+    return copy;
+  }
+
+  /** Replaces everything with a {@link #copy}, durably. */
+  public void restore(Map<String, byte[]> copy) {
+    wipe();
+    copy.forEach((path, bytes) -> {
+      var content = new Content();
+      content.write(0, bytes, 0, bytes.length);
+      content.sync();
+      volume.files.put(path, content);
+    });
   }
 
   void losePower() {

@@ -3,6 +3,8 @@ package io.tidemark.consensus.journal;
 import io.tidemark.consensus.raft.Ballot;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -17,18 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class BallotFile {
   static final String NAME = "ballot";
-  private static final int FORMAT = 1;
+
   private static final int SLOT_BYTES = 4096;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   /** {@code salt} goes into the checksums of the entries. */
   record Slot(long serial, long salt, List<String> members, Ballot ballot) {
     byte[] encode() {
-      var out = new Encoder().u8(FORMAT).varint(serial).i64(salt);
-      out.list(members, (name, to) -> to.string(name))
-          .optional(ballot.logId(), (id, to) -> to.uuid(id))
-          .varint(ballot.term())
-          .optional(ballot.vote(), (name, to) -> to.string(name));
+      var out = new Encoder().u8(Positional.FIELDS);
+      new FieldWriter(out)
+          .uint(1, serial)
+          .fixed(2, salt)
+          .strings(3, members)
+          .uuid(4, ballot.logId())
+          .uint(5, ballot.term())
+          .optionalString(6, ballot.vote());
       return ByteBuffer.allocate(HEADER_BYTES + out.length())
           .putLong(Shards.hash(out.array(), 0, out.length()))
           .putInt(out.length())
@@ -88,11 +93,15 @@ final class BallotFile {
         || hash != Shards.hash(both, at + HEADER_BYTES, length)) {
       return null;
     }
-    var in = new Decoder(both, at + HEADER_BYTES, length).format("Raft journal", FORMAT);
+    var bytes = new Decoder(both, at + HEADER_BYTES, length);
+    if (bytes.format("Raft journal", 1, Positional.FIELDS) < Positional.FIELDS) {
+      return Positional.slot(bytes);
+    }
+    FieldReader in = bytes.fields();
     return new Slot(
-        in.varint(),
-        in.i64(),
-        in.list(Decoder::string),
-        new Ballot(in.optional(Decoder::uuid), in.varint(), in.optional(Decoder::string)));
+        in.uint(1),
+        in.fixed(2),
+        in.strings(3),
+        new Ballot(in.optionalUuid(4), in.uint(5), in.optionalString(6)));
   }
 }

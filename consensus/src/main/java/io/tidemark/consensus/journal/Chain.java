@@ -5,6 +5,7 @@ import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
+import io.tidemark.consensus.raft.Write;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +17,9 @@ final class Chain {
   private final List<LogEntry> entries = new ArrayList<>();
   private EntryId base = EntryId.NONE;
 
-  void add(Frame frame) {
+  private long commit = -1;
+
+  void add(Write.OfEntries frame) {
     if (has(frame.previous())) {
       entries.subList((int) (frame.previous().index() - base.index()), entries.size()).clear();
     } else {
@@ -24,18 +27,21 @@ final class Chain {
       base = frame.previous();
     }
     entries.addAll(frame.entries());
+    commit = frame.commit();
   }
 
   private boolean has(EntryId id) {
     long count = id.index() - base.index();
     return count == 0
         ? id.equals(base)
-        : count > 0 && count <= entries.size() && entries.get((int) count - 1).term() == id.term();
+        : count > 0
+            && count <= entries.size()
+            && entries.get((int) count - 1).idAt(id.index()).equals(id);
   }
 
   Stored finish(Ballot ballot, Snapshot snapshot) throws DamageException {
     if (has(snapshot.last())) {
-      return new Stored(ballot, snapshot, base, entries);
+      return new Stored(ballot, snapshot, base, entries, Math.max(commit, snapshot.last().index()));
     }
     if (base.index() > snapshot.last().index()) {
       throw new DamageException("entries up to " + base + " are damaged or missing");

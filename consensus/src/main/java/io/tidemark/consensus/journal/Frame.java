@@ -2,15 +2,15 @@ package io.tidemark.consensus.journal;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
-import io.tidemark.core.Decoder;
+import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.Shards;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one sync adds to a segment: entries that replace all that follows {@code previous}.
+ * What one sync adds to a segment.
  *
  * <p>Its header has a check of its own, which depends on a secret and on where the frame lies. So
  * frames can be found again behind a bad stretch, and no bytes inside an entry can pass for one.
@@ -18,14 +18,22 @@ import org.jspecify.annotations.Nullable;
  * @param start its position
  * @param end the position after it
  */
-record Frame(EntryId previous, List<LogEntry> entries, int start, int end) {
+record Frame(Write.OfEntries content, int start, int end) {
   private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-  static Encoder body(EntryId previous, List<LogEntry> entries) {
-    int room = 64 + entries.stream().mapToInt(entry -> entry.bytes().length + 20).sum();
+  static Encoder body(Write.OfEntries content) {
+    int room = 96 + content.entries().stream().mapToInt(entry -> entry.bytes().length + 32).sum();
     var out = new Encoder(room).length(HEADER_BYTES);
-    previous.encode(out);
-    return out.list(entries, LogEntry::encode);
+    Positional.beginFields(out)
+        .message(1, content.previous()::write)
+        .messages(2, content.entries(), LogEntry::write)
+        .uint(3, content.commit(), -1);
+    return out;
+  }
+
+  private static Write.OfEntries read(FieldReader in) {
+    return new Write.OfEntries(
+        in.message(1, EntryId::read), in.messages(2, LogEntry::read), in.uint(3, -1));
   }
 
   /** Fills in the header of a {@link #body}. */
@@ -47,9 +55,10 @@ record Frame(EntryId previous, List<LogEntry> entries, int start, int end) {
         long hash = bytes.getLong(at + Integer.BYTES);
         if (bytes.getLong(at + Integer.BYTES + Long.BYTES) == check(salt, at, length, hash)
             && hash == Shards.hash(segment, at + HEADER_BYTES, length)) {
-          var in = new Decoder(segment, at + HEADER_BYTES, length);
           return new Frame(
-              EntryId.decode(in), in.list(LogEntry::decode), at, at + HEADER_BYTES + length);
+              Positional.read(segment, at + HEADER_BYTES, length, Frame::read, Positional::frame),
+              at,
+              at + HEADER_BYTES + length);
         }
       }
     }

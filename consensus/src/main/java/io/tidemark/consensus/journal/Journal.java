@@ -7,7 +7,6 @@ import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
 import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Rope;
@@ -76,8 +75,11 @@ public final class Journal implements Closeable {
         for (long bytes = 0; to < entries.size() && bytes < settings.sizes().segmentBytes(); to++) {
           bytes += entries.get(to).bytes().length + 1;
         }
-        journal.segments.append(previous, entries.subList(from, to));
-        previous = new EntryId(entries.get(to - 1).term(), state.base().index() + to);
+        EntryId last = entries.get(to - 1).idAt(state.base().index() + to);
+        journal.segments.append(
+            new Write.OfEntries(
+                previous, entries.subList(from, to), Math.min(state.commit(), last.index())));
+        previous = last;
       }
       disk.sync();
       journal.save(state.ballot());
@@ -143,7 +145,12 @@ public final class Journal implements Closeable {
       byte[] bytes = disk.load(SNAPSHOT);
       return bytes == null
           ? Snapshot.NONE
-          : Decoder.whole(bytes, in -> new Snapshot(EntryId.decode(in), Rope.of(in.bytes())));
+          : Positional.read(
+              bytes,
+              0,
+              bytes.length,
+              in -> new Snapshot(in.message(1, Snapshot.Header::read), Rope.of(in.bytes(2))),
+              Positional::snapshot);
     } catch (MalformedException e) {
       throw new DamageException("the snapshot is damaged");
     }
@@ -155,8 +162,11 @@ public final class Journal implements Closeable {
         .toList();
   }
 
-  /** The ballot goes first, so that a crash half-way leaves a folder that is still damaged. */
-  private static void setAside(Disk disk) throws IOException {
+  /**
+   * Renames the files of a journal that is not open, so that the folder counts as empty. The ballot
+   * goes first, so that a crash half-way leaves a folder that is damaged.
+   */
+  public static void setAside(Disk disk) throws IOException {
     if (exists(disk)) {
       discardDamaged(disk);
       disk.rename(BallotFile.NAME, SET_ASIDE + BallotFile.NAME);
@@ -191,7 +201,7 @@ public final class Journal implements Closeable {
         confirm();
         save(next.ballot());
       }
-      case Write.OfEntries next -> segments.append(next.previous(), next.entries());
+      case Write.OfEntries next -> segments.append(next);
       case Write.OfSnapshot next -> {
         save(next.snapshot());
         segments.purge(next.purgeThrough());
@@ -221,8 +231,10 @@ public final class Journal implements Closeable {
 
   private void save(Snapshot snapshot) throws IOException {
     var out = new Encoder();
-    snapshot.last().encode(out);
-    disk.save(SNAPSHOT, out.varint(snapshot.state().length()).toBytes(), snapshot.state());
+    Positional.beginFields(out)
+        .message(1, snapshot.header()::write)
+        .header(2, snapshot.state().length());
+    disk.save(SNAPSHOT, out.toBytes(), snapshot.state());
   }
 
   /** Does not block. */

@@ -1,7 +1,6 @@
 package io.tidemark.consensus.journal;
 
-import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.consensus.raft.LogEntry;
+import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -71,8 +70,8 @@ final class JournalFiles {
         starts.put(number, Long.MAX_VALUE);
         Frame last = null;
         for (Frame frame; (frame = Frame.find(bytes, salt + number, position)) != null; ) {
-          starts.merge(number, frame.previous().index(), Math::min);
-          chain.add(frame);
+          starts.merge(number, frame.content().previous().index(), Math::min);
+          chain.add(frame.content());
           position = frame.end();
           last = frame;
         }
@@ -100,8 +99,8 @@ final class JournalFiles {
   }
 
   /** After a failure the next frame takes the same place. */
-  void append(EntryId previous, List<LogEntry> entries) throws IOException {
-    Encoder frame = Frame.body(previous, entries);
+  void append(Write.OfEntries content) throws IOException {
+    Encoder frame = Frame.body(content);
     if (position > 0 && (ending || position > segmentBytes - frame.length())) {
       ending = false;
       close();
@@ -112,7 +111,7 @@ final class JournalFiles {
     Frame.seal(frame, salt + number, position);
     segment.write(position, frame.array(), 0, frame.length());
     segment.sync();
-    starts.merge(number, previous.index(), Math::min);
+    starts.merge(number, content.previous().index(), Math::min);
     position += frame.length();
   }
 

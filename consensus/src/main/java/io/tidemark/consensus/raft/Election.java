@@ -112,7 +112,7 @@ final class Election {
     if (time.now() < loyalUntil || !self.storage.isBallotSynced() || !isGoodEnough(ask.last())) {
       return false;
     }
-    self.send(from, new PreVoteGranted(ask.poll()));
+    self.send(from, new PreVoteGranted(ask.poll(), self.storage.committed()));
     // Of two that poll at once, one makes way. It does so seldom, in case the other cannot win.
     boolean precedes = grants != 0 && self.rank < from && ask.last().equals(self.log.last());
     if (!precedes && time.since(yieldedAt) > YIELD_EVERY) {
@@ -130,7 +130,7 @@ final class Election {
 
   /** Says whether a majority now wants it to stand. */
   boolean onGranted(int from, PreVoteGranted granted, boolean leaderLives) {
-    if (grants != 0 && granted.poll() == poll) {
+    if (grants != 0 && granted.poll() == poll && self.log.holds(granted.committed())) {
       grants |= 1 << from;
       grantedAt[from] = time.now();
     }
@@ -193,7 +193,7 @@ final class Election {
 
   /** For a vote of this term. */
   void onVote(int from, Vote vote) {
-    if (standing && vote.round() == self.round()) {
+    if (standing && vote.round() == self.round() && self.log.holds(vote.committed())) {
       votes |= 1 << from;
     }
   }
@@ -207,7 +207,7 @@ final class Election {
       votes |= 1 << self.rank;
       rest();
     } else if (owedTo != Self.NOBODY) {
-      self.send(owedTo, new Vote(self.term(), owedRound));
+      self.send(owedTo, new Vote(self.term(), owedRound, self.storage.committed()));
     }
     owedTo = Self.NOBODY;
     if (loyalUntil == Long.MAX_VALUE) {

@@ -1,22 +1,26 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message, with what every message says of its sender.
  *
  * @param cluster a digest of its log id
- * @param epoch changes when it starts, and when it learns that a peer has: see {@link Self#round}
+ * @param incarnation changes when it starts, and when it learns that a peer has: see {@link
+ *     Self#round}
  */
-public record Envelope(long cluster, long epoch, Message message) {
+public record Envelope(long cluster, long incarnation, Message message) {
   public byte[] encode() {
-    var out = new Encoder().i64(cluster).i64(epoch);
-    Messages.encode(message, out);
-    return out.toBytes();
+    return FieldWriter.toBytes(
+        out -> Messages.write(message, out).fixed(1, cluster).fixed(2, incarnation));
   }
 
-  public static Envelope decode(byte[] frame) {
-    return Decoder.whole(frame, in -> new Envelope(in.i64(), in.i64(), Messages.decode(in)));
+  /** Null for a kind of message that this release does not know. */
+  public static @Nullable Envelope decode(byte[] frame) {
+    var in = FieldReader.of(frame);
+    Message message = in.oneOf(Messages::read);
+    return message == null ? null : new Envelope(in.fixed(1), in.fixed(2), message);
   }
 }

@@ -49,7 +49,7 @@ final class Follower implements Role {
   private long statedMatched = -1;
   private long statedSynced = -1;
   private boolean answerDue;
-  private EntryId arriving = EntryId.NONE;
+  private Snapshot.Header arriving = Snapshot.NONE.header();
   private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
   private long busyUntil;
@@ -134,6 +134,9 @@ final class Follower implements Role {
     if (self.isCrowded()) {
       self.note(Event.IGNORED_AN_APPEND_WHEN_CROWDED);
     } else if (!log.has(previous)) {
+      if (!log.holds(previous)) {
+        self.requireUncommitted(previous.index());
+      }
       boolean early = previous.index() < log.base().index();
       self.note(early ? Event.REJECTED_BEFORE_BASE : Event.REJECTED_AN_APPEND);
       EntryId hint = log.id(Math.max(log.lastNotAfter(previous), log.base().index()));
@@ -146,27 +149,31 @@ final class Follower implements Role {
 
   /** A snapshot that misses a piece is sent again, when the append that follows it is rejected. */
   private void onPiece(Piece piece) {
-    if (piece.offset() == 0) {
-      arriving = piece.last();
+    if (piece.header() != null) {
+      arriving = piece.header();
       pieces = new Rope.Builder();
     }
-    if (!piece.last().equals(arriving) || piece.offset() != pieces.length()) {
+    EntryId last = arriving.last();
+    if (!piece.last().equals(last) || piece.offset() != pieces.length()) {
       self.note(Event.DROPPED_A_STRAY_PIECE);
       return;
     }
     if (pieces.share(piece.bytes().toBytes(), piece.bytes().length()).length() < piece.size()) {
       return;
     }
-    if (log.has(arriving) || arriving.index() < log.base().index()) {
+    if (log.holds(last)) {
       self.note(Event.HAD_THE_SNAPSHOT);
     } else {
-      self.requireUncommitted(arriving.index());
+      self.requireUncommitted(last.index());
+      if (!arriving.ancestry().includes(self.storage.committed())) {
+        throw new ForkException(self.storage.committed());
+      }
       self.note(Event.INSTALLED_SNAPSHOT);
       self.storage.install(new Snapshot(arriving, pieces.build()), self.commit());
     }
-    matched = Math.max(matched, arriving.index());
-    leaderCommit = Math.max(leaderCommit, arriving.index());
-    arriving = EntryId.NONE;
+    matched = Math.max(matched, last.index());
+    leaderCommit = Math.max(leaderCommit, last.index());
+    arriving = Snapshot.NONE.header();
     pieces = new Rope.Builder();
   }
 

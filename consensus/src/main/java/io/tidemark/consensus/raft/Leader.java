@@ -27,6 +27,8 @@ final class Leader implements Role {
   /** The index of this term's first entry, which is empty. */
   private final long first;
 
+  private final long epoch;
+
   private @Nullable Progress heir;
   private IntPredicate heirs = _ -> false;
   private boolean heirTold;
@@ -39,7 +41,8 @@ final class Leader implements Role {
     for (int peer : self.peers) {
       followers.add(new Progress(self, peer));
     }
-    log.append(new LogEntry(self.term(), new byte[0]));
+    epoch = self.random.nextLong(1, Long.MAX_VALUE);
+    log.append(new LogEntry(self.term(), epoch, new byte[0]));
     first = log.lastIndex();
     followers.forEach(Progress::heartbeat);
   }
@@ -64,7 +67,7 @@ final class Leader implements Role {
     if (bytes.length > self.sizes.messageBytes()) {
       followers.forEach(follower -> follower.announce(bytes.length));
     }
-    log.append(new LogEntry(self.term(), bytes));
+    log.append(new LogEntry(self.term(), epoch, bytes));
     return log.last();
   }
 

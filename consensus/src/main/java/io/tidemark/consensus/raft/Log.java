@@ -12,9 +12,14 @@ final class Log {
   private EntryId base;
   private long baseWeight;
 
-  Log(EntryId base, List<LogEntry> entries) {
-    this.base = base;
-    entries.forEach(this::append);
+  private Ancestry ancestry = Ancestry.NONE;
+
+  Log(Stored stored) {
+    base = stored.base();
+    int covered = (int) (stored.snapshot().last().index() - base.index());
+    stored.entries().subList(0, covered).forEach(this::append);
+    ancestry = stored.snapshot().header().ancestry();
+    stored.entries().stream().skip(covered).forEach(this::append);
   }
 
   /** The entry before the first that is held. */
@@ -32,11 +37,25 @@ final class Log {
 
   /** For an index from the base's to the last. */
   EntryId id(long index) {
-    return new EntryId(term(index), index);
+    return index == base.index() ? base : entry(index).idAt(index);
   }
 
   boolean has(EntryId id) {
-    return id.index() >= base.index() && id.index() <= lastIndex() && term(id.index()) == id.term();
+    return id.index() >= base.index() && id.index() <= lastIndex() && id(id.index()).equals(id);
+  }
+
+  /** Whether it has that entry, or had it before a snapshot took its place. */
+  boolean holds(EntryId id) {
+    return id.index() < base.index() ? ancestry.includes(id) : has(id);
+  }
+
+  /** See {@link Outline#anchor}. */
+  EntryId anchor() {
+    return ancestry.anchor(lastIndex());
+  }
+
+  Snapshot.Header headerAt(long index) {
+    return new Snapshot.Header(id(index), ancestry.through(index));
   }
 
   LogEntry entry(long index) {
@@ -49,7 +68,9 @@ final class Log {
    */
   long lastNotAfter(EntryId other) {
     long index = Math.min(other.index(), lastIndex());
-    while (index >= base.index() && term(index) > other.term()) {
+    while (index >= base.index()
+        && id(index).term() >= other.term()
+        && !id(index).hasLeaderOf(other)) {
       index--;
     }
     return index;
@@ -74,10 +95,12 @@ final class Log {
   void append(LogEntry entry) {
     long weight = weight(lastIndex()) + entry.bytes().length + Sizes.ENTRY_OVERHEAD_BYTES;
     slots.add(new Slot(entry, weight));
+    ancestry = ancestry.with(last());
   }
 
   void dropAfter(long index) {
     slots.subList((int) (index - base.index()), slots.size()).clear();
+    ancestry = ancestry.through(index);
   }
 
   void dropThrough(long index) {
@@ -87,13 +110,10 @@ final class Log {
     slots.subList(0, count).clear();
   }
 
-  void restartAfter(EntryId id) {
+  void restartAfter(Snapshot.Header snapshot) {
     slots.clear();
-    base = id;
-  }
-
-  private long term(long index) {
-    return index == base.index() ? base.term() : entry(index).term();
+    base = snapshot.last();
+    ancestry = snapshot.ancestry();
   }
 
   private long weight(long index) {

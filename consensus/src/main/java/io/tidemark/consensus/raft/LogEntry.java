@@ -1,18 +1,28 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.zip.CRC32C;
 
 /**
  * One entry. An empty one is Raft's own, and is not applied. Its bytes never change.
  *
+ * @param epoch see {@link EntryId}
  * @param sum of the bytes as they came. An entry can wait in memory for days, and the wire and the
  *     journal would seal a flipped bit as sound
  */
-public record LogEntry(long term, byte[] bytes, int sum) {
+public record LogEntry(long term, long epoch, byte[] bytes, int sum) {
+  public LogEntry(long term, long epoch, byte[] bytes) {
+    this(term, epoch, bytes, sumOf(bytes));
+  }
+
+  /** With no epoch. */
   public LogEntry(long term, byte[] bytes) {
-    this(term, bytes, sumOf(bytes));
+    this(term, 0, bytes);
+  }
+
+  public EntryId idAt(long index) {
+    return new EntryId(term, epoch, index);
   }
 
   private static int sumOf(byte[] bytes) {
@@ -32,11 +42,11 @@ public record LogEntry(long term, byte[] bytes, int sum) {
     return bytes;
   }
 
-  public void encode(Encoder out) {
-    out.varint(term).bytes(soundBytes());
+  public void write(FieldWriter out) {
+    out.uint(1, term).fixed(2, epoch).bytes(3, soundBytes());
   }
 
-  public static LogEntry decode(Decoder in) {
-    return new LogEntry(in.varint(), in.bytes());
+  public static LogEntry read(FieldReader in) {
+    return new LogEntry(in.uint(1), in.fixed(2), in.bytes(3));
   }
 }

@@ -19,12 +19,27 @@ public sealed interface Message {
   sealed interface FromLeader extends InTerm {}
 
   /** The safe start's question. {@code life} tells the asking process from all others. */
-  record Ask(long life, long nonce) implements Message {}
+  record Ask(long life, long nonce, Outline log) implements Message {}
 
-  /** {@code founding} says that the id is fresh, so a first entry may be made under it. */
+  /**
+   * The answer to it.
+   *
+   * @param founding says that the id is fresh, so a first entry may be made under it
+   * @param fit how this log stands to the asker's
+   */
   record Answer(
-      long nonce, @Nullable UUID logId, boolean founding, boolean started, long term, EntryId last)
-      implements Message {}
+      long nonce,
+      @Nullable UUID logId,
+      boolean founding,
+      boolean started,
+      long term,
+      Outline log,
+      Outline.Fit fit)
+      implements Message {
+    EntryId last() {
+      return log.last();
+    }
+  }
 
   /**
    * Goes from each member to each, to measure links.
@@ -42,11 +57,12 @@ public sealed interface Message {
   /** Asks whether a vote could be had in {@code nextTerm}. It changes nobody's term. */
   record PreVote(long nextTerm, long poll, EntryId last) implements Message {}
 
-  record PreVoteGranted(long poll) implements Message {}
+  record PreVoteGranted(long poll, EntryId committed) implements Message {}
 
   record AskVote(long term, long round, EntryId last) implements InTerm {}
 
-  record Vote(long term, long round) implements InTerm {}
+  /** It counts only for a log that holds {@code committed}, as one of another history may not. */
+  record Vote(long term, long round, EntryId committed) implements InTerm {}
 
   /** The answer to anything from an earlier term. */
   record Stale(long term) implements InTerm {}
@@ -60,8 +76,9 @@ public sealed interface Message {
       long term, long round, long attempt, long commit, EntryId previous, List<LogEntry> entries)
       implements FromLeader, InLine {}
 
-  /** A stretch of a snapshot of {@code size} bytes. */
-  record Piece(long term, EntryId last, int size, int offset, Rope bytes)
+  /** A stretch of a snapshot of {@code size} bytes. The first has the header. */
+  record Piece(
+      long term, EntryId last, Snapshot.@Nullable Header header, int size, int offset, Rope bytes)
       implements FromLeader, InLine {}
 
   record Commit(long term, long commit) implements FromLeader, InLine {}

@@ -1,127 +1,172 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Rope;
+import org.jspecify.annotations.Nullable;
 
-/** The messages' encoding. An index may be -1, so one more is written. */
+/** The messages' encoding. Kinds are numbered from 3, after the fields of the {@link Envelope}. */
 final class Messages {
+  private static final long NO_INDEX = -1;
+
   private Messages() {}
 
-  static void encode(Message message, Encoder out) {
-    switch (message) {
-      case Message.Ask m -> out.u8(0).i64(m.life()).i64(m.nonce());
-      case Message.Answer m ->
-          m.last()
-              .encode(
-                  out.u8(1)
-                      .i64(m.nonce())
-                      .optional(m.logId(), (id, to) -> to.uuid(id))
-                      .bool(m.founding())
-                      .bool(m.started())
-                      .varint(m.term()));
-      case Message.Pulse m -> {
-        out.u8(2).i64(m.life()).varint(m.stamp()).varint(m.unbroken()).varint(m.echo());
-        m.last().encode(out.string(m.trouble()).bytes(m.grades()));
-      }
-      case Message.Fetch m -> m.after().encode(out.u8(15).varint(m.term()));
-      case Message.Offer m -> {
-        m.asked().encode(out.u8(16).varint(m.term()));
-        m.last().encode(out);
-        m.previous().encode(out);
-        out.list(m.entries(), LogEntry::encode);
-      }
-      case Message.PreVote m -> m.last().encode(out.u8(3).varint(m.nextTerm()).i64(m.poll()));
-      case Message.PreVoteGranted m -> out.u8(4).i64(m.poll());
-      case Message.AskVote m -> m.last().encode(out.u8(5).varint(m.term()).i64(m.round()));
-      case Message.Vote m -> out.u8(6).varint(m.term()).i64(m.round());
-      case Message.Stale m -> out.u8(7).varint(m.term());
+  static FieldWriter write(Message message, FieldWriter out) {
+    return switch (message) {
+      case Message.Pulse m ->
+          out.message(
+              3,
+              to ->
+                  to.fixed(1, m.life())
+                      .uint(2, m.stamp())
+                      .uint(3, m.unbroken())
+                      .uint(4, m.echo())
+                      .string(5, m.trouble())
+                      .bytes(6, m.grades())
+                      .message(7, m.last()::write));
       case Message.Heartbeat m ->
-          out.u8(8)
-              .varint(m.term())
-              .i64(m.round())
-              .varint(m.commit() + 1)
-              .varint(m.sent() + 1)
-              .varint(m.flightBytes());
-      case Message.Append m -> {
-        m.previous()
-            .encode(
-                out.u8(9)
-                    .varint(m.term())
-                    .i64(m.round())
-                    .varint(m.attempt())
-                    .varint(m.commit() + 1));
-        out.list(m.entries(), LogEntry::encode);
-      }
-      case Message.Piece m -> {
-        m.last().encode(out.u8(10).varint(m.term()));
-        out.varint(m.size()).varint(m.offset()).bytes(m.bytes().toBytes());
-      }
-      case Message.Commit m -> out.u8(11).varint(m.term()).varint(m.commit() + 1);
-      case Message.TakeOver m -> m.last().encode(out.u8(12).varint(m.term()));
+          out.message(
+              4,
+              to ->
+                  to.uint(1, m.term())
+                      .fixed(2, m.round())
+                      .uint(3, m.commit(), NO_INDEX)
+                      .uint(4, m.sent(), NO_INDEX)
+                      .uint(5, m.flightBytes()));
+      case Message.Append m ->
+          out.message(
+              5,
+              to ->
+                  to.uint(1, m.term())
+                      .fixed(2, m.round())
+                      .uint(3, m.attempt())
+                      .uint(4, m.commit(), NO_INDEX)
+                      .message(5, m.previous()::write)
+                      .messages(6, m.entries(), LogEntry::write));
+      case Message.Commit m ->
+          out.message(6, to -> to.uint(1, m.term()).uint(2, m.commit(), NO_INDEX));
       case Message.Ack m ->
-          out.u8(13).varint(m.term()).i64(m.round()).varint(m.matched() + 1).varint(m.synced() + 1);
-      case Message.Reject m -> m.hint().encode(out.u8(14).varint(m.term()).varint(m.attempt()));
-    }
+          out.message(
+              7,
+              to ->
+                  to.uint(1, m.term())
+                      .fixed(2, m.round())
+                      .uint(3, m.matched(), NO_INDEX)
+                      .uint(4, m.synced(), NO_INDEX));
+      case Message.Reject m ->
+          out.message(
+              8, to -> to.uint(1, m.term()).uint(2, m.attempt()).message(3, m.hint()::write));
+      case Message.Piece m ->
+          out.message(
+              9,
+              to ->
+                  to.uint(1, m.term())
+                      .message(2, m.last()::write)
+                      .message(3, m.header(), Snapshot.Header::write)
+                      .uint(4, m.size())
+                      .uint(5, m.offset())
+                      .bytes(6, m.bytes().toBytes()));
+      case Message.TakeOver m ->
+          out.message(10, to -> to.uint(1, m.term()).message(2, m.last()::write));
+      case Message.PreVote m ->
+          out.message(
+              11, to -> to.uint(1, m.nextTerm()).fixed(2, m.poll()).message(3, m.last()::write));
+      case Message.PreVoteGranted m ->
+          out.message(12, to -> to.fixed(1, m.poll()).message(2, m.committed()::write));
+      case Message.AskVote m ->
+          out.message(
+              13, to -> to.uint(1, m.term()).fixed(2, m.round()).message(3, m.last()::write));
+      case Message.Vote m ->
+          out.message(
+              14, to -> to.uint(1, m.term()).fixed(2, m.round()).message(3, m.committed()::write));
+      case Message.Stale m -> out.message(15, to -> to.uint(1, m.term()));
+      case Message.Ask m ->
+          out.message(
+              16, to -> to.fixed(1, m.life()).fixed(2, m.nonce()).message(3, m.log()::write));
+      case Message.Answer m ->
+          out.message(
+              17,
+              to ->
+                  to.fixed(1, m.nonce())
+                      .uuid(2, m.logId())
+                      .bool(3, m.founding())
+                      .bool(4, m.started())
+                      .uint(5, m.term())
+                      .message(6, m.log()::write)
+                      .constant(7, m.fit()));
+      case Message.Fetch m ->
+          out.message(18, to -> to.uint(1, m.term()).message(2, m.after()::write));
+      case Message.Offer m ->
+          out.message(
+              19,
+              to ->
+                  to.uint(1, m.term())
+                      .message(2, m.asked()::write)
+                      .message(3, m.last()::write)
+                      .message(4, m.previous()::write)
+                      .messages(5, m.entries(), LogEntry::write));
+    };
   }
 
-  static Message decode(Decoder in) {
-    return switch (in.u8()) {
-      case 0 -> new Message.Ask(in.i64(), in.i64());
-      case 1 ->
-          new Message.Answer(
-              in.i64(),
-              in.optional(Decoder::uuid),
-              in.bool(),
-              in.bool(),
-              in.varint(),
-              EntryId.decode(in));
-      case 2 ->
+  static @Nullable Message read(int kind, FieldReader in) {
+    return switch (kind) {
+      case 3 ->
           new Message.Pulse(
-              in.i64(),
-              in.varint(),
-              in.varint(),
-              in.varint(),
-              in.string(),
-              in.bytes(),
-              EntryId.decode(in));
-      case 3 -> new Message.PreVote(in.varint(), in.i64(), EntryId.decode(in));
-      case 4 -> new Message.PreVoteGranted(in.i64());
-      case 5 -> new Message.AskVote(in.varint(), in.i64(), EntryId.decode(in));
-      case 6 -> new Message.Vote(in.varint(), in.i64());
-      case 7 -> new Message.Stale(in.varint());
-      case 8 ->
+              in.fixed(1),
+              in.uint(2),
+              in.uint(3),
+              in.uint(4),
+              in.string(5),
+              in.bytes(6),
+              in.message(7, EntryId::read));
+      case 4 ->
           new Message.Heartbeat(
-              in.varint(), in.i64(), in.varint() - 1, in.varint() - 1, in.varint());
-      case 9 ->
+              in.uint(1), in.fixed(2), in.uint(3, NO_INDEX), in.uint(4, NO_INDEX), in.uint(5));
+      case 5 ->
           new Message.Append(
-              in.varint(),
-              in.i64(),
-              in.varint(),
-              in.varint() - 1,
-              EntryId.decode(in),
-              in.list(LogEntry::decode));
-      case 10 ->
+              in.uint(1),
+              in.fixed(2),
+              in.uint(3),
+              in.uint(4, NO_INDEX),
+              in.message(5, EntryId::read),
+              in.messages(6, LogEntry::read));
+      case 6 -> new Message.Commit(in.uint(1), in.uint(2, NO_INDEX));
+      case 7 ->
+          new Message.Ack(in.uint(1), in.fixed(2), in.uint(3, NO_INDEX), in.uint(4, NO_INDEX));
+      case 8 -> new Message.Reject(in.uint(1), in.uint(2), in.message(3, EntryId::read));
+      case 9 ->
           new Message.Piece(
-              in.varint(),
-              EntryId.decode(in),
-              in.upTo(Integer.MAX_VALUE),
-              in.upTo(Integer.MAX_VALUE),
-              Rope.of(in.bytes()));
-      case 11 -> new Message.Commit(in.varint(), in.varint() - 1);
-      case 12 -> new Message.TakeOver(in.varint(), EntryId.decode(in));
-      case 13 -> new Message.Ack(in.varint(), in.i64(), in.varint() - 1, in.varint() - 1);
-      case 14 -> new Message.Reject(in.varint(), in.varint(), EntryId.decode(in));
-      case 15 -> new Message.Fetch(in.varint(), EntryId.decode(in));
-      case 16 ->
+              in.uint(1),
+              in.message(2, EntryId::read),
+              in.optionalMessage(3, Snapshot.Header::read),
+              in.upTo(4, Integer.MAX_VALUE),
+              in.upTo(5, Integer.MAX_VALUE),
+              Rope.of(in.bytes(6)));
+      case 10 -> new Message.TakeOver(in.uint(1), in.message(2, EntryId::read));
+      case 11 -> new Message.PreVote(in.uint(1), in.fixed(2), in.message(3, EntryId::read));
+      case 12 -> new Message.PreVoteGranted(in.fixed(1), in.message(2, EntryId::read));
+      case 13 -> new Message.AskVote(in.uint(1), in.fixed(2), in.message(3, EntryId::read));
+      case 14 -> new Message.Vote(in.uint(1), in.fixed(2), in.message(3, EntryId::read));
+      case 15 -> new Message.Stale(in.uint(1));
+      case 16 -> new Message.Ask(in.fixed(1), in.fixed(2), in.message(3, Outline::read));
+      case 17 ->
+          new Message.Answer(
+              in.fixed(1),
+              in.optionalUuid(2),
+              in.bool(3),
+              in.bool(4),
+              in.uint(5),
+              in.message(6, Outline::read),
+              in.constant(7, Outline.Fit.values()));
+      case 18 -> new Message.Fetch(in.uint(1), in.message(2, EntryId::read));
+      case 19 ->
           new Message.Offer(
-              in.varint(),
-              EntryId.decode(in),
-              EntryId.decode(in),
-              EntryId.decode(in),
-              in.list(LogEntry::decode));
-      default -> throw new MalformedException("unknown Raft message");
+              in.uint(1),
+              in.message(2, EntryId::read),
+              in.message(3, EntryId::read),
+              in.message(4, EntryId::read),
+              in.messages(5, LogEntry::read));
+      default -> null;
     };
   }
 }

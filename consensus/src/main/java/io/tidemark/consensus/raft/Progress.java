@@ -163,7 +163,9 @@ final class Progress {
     int offset = 0;
     do {
       Rope bytes = state.slice(offset, self.sizes.messageBytes());
-      self.send(peer, new Piece(self.term(), snapshot.last(), state.length(), offset, bytes));
+      Snapshot.Header header = offset == 0 ? snapshot.header() : null;
+      self.send(
+          peer, new Piece(self.term(), snapshot.last(), header, state.length(), offset, bytes));
       offset += bytes.length();
     } while (offset < state.length());
     sent = snapshot.last();

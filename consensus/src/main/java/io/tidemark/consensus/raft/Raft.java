@@ -15,6 +15,7 @@ import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.Stale;
 import io.tidemark.consensus.raft.Message.TakeOver;
 import io.tidemark.consensus.raft.Message.Vote;
+import io.tidemark.core.Rope;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.TreeMap;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * follower  -> no leader   a later term, which it may begin itself
  * leader    -> no leader   a later term, or no word from a majority
  * any       -> starting    it has no entry, and all that had any have lost them (SafeStart)
+ * any       -> disowned    its journal is of another history (SafeStart). It must be given no more
  * </pre>
  */
 public final class Raft {
@@ -70,7 +72,7 @@ public final class Raft {
         leader.heartbeat();
       }
     } else if (role instanceof Follower follower) {
-      follower.tick();
+      orDisown(follower::tick);
     }
     if (isLed()) {
       health.onLed();
@@ -120,7 +122,7 @@ public final class Raft {
     self.time.advance(clock);
     Message message = envelope.message();
     if (envelope.cluster() == self.cluster()) {
-      sawEpoch(from, envelope.epoch());
+      sawIncarnation(from, envelope.incarnation());
     } else if (!(message instanceof Ask || message instanceof Answer)) {
       if (envelope.cluster() != 0 && self.logId() != null) {
         health.onStranger(from);
@@ -130,7 +132,7 @@ public final class Raft {
     switch (message) {
       case Ask ask -> {
         if (start.isNews(from, ask)) {
-          sawEpoch(self.rank, self.random.nextLong());
+          sawIncarnation(self.rank, self.random.nextLong());
         }
         start.answer(from, ask);
       }
@@ -145,8 +147,8 @@ public final class Raft {
     }
   }
 
-  private void sawEpoch(int member, long epoch) {
-    if (self.sawEpoch(member, epoch)) {
+  private void sawIncarnation(int member, long incarnation) {
+    if (self.sawIncarnation(member, incarnation)) {
       election.onNewRound();
       if (role instanceof Leader leader) {
         leader.onNewRound();
@@ -223,7 +225,7 @@ public final class Raft {
       throw new IllegalStateException(
           "%s is a second leader of term %d".formatted(self.name(from), self.term()));
     }
-    follower.onMessage(message);
+    orDisown(() -> follower.onMessage(message));
     if (message instanceof TakeOver order
         && order.last().equals(self.log.last())
         && !follower.isOvertaken(order)
@@ -231,6 +233,28 @@ public final class Raft {
       self.note(Event.TOOK_OVER);
       stand();
     }
+  }
+
+  /**
+   * Once the machine has been given entries of one history, only a new process can take another.
+   */
+  private void orDisown(Runnable following) {
+    try {
+      following.run();
+    } catch (ForkException e) {
+      if (self.hasJoined()) {
+        throw e;
+      }
+      start.onFork();
+    }
+  }
+
+  /**
+   * Why this member has given its journal up, or null. The machine has been given nothing of it. It
+   * must be set aside, and a new member started with none.
+   */
+  public @Nullable Disowned disowned() {
+    return start.disowned();
   }
 
   private void assume(Role next) {
@@ -286,6 +310,9 @@ public final class Raft {
 
   /** The machine's next step, which counts as applied from now on. */
   public @Nullable Committed nextCommitted() {
+    if (!self.hasJoined() || disowned() != null) {
+      return null;
+    }
     Snapshot snapshot = self.storage.snapshot();
     boolean opening = applied < 0 && snapshot.last().index() >= 0;
     if (opening || applied < self.log.base().index()) {
@@ -312,9 +339,9 @@ public final class Raft {
   }
 
   /** Takes a snapshot that {@link #snapshotDue} asked for, unless the leader's has overtaken it. */
-  public void onSnapshot(Snapshot snapshot) {
-    if (snapshot.last().index() > self.storage.snapshot().last().index()) {
-      self.storage.compact(snapshot);
+  public void onSnapshot(EntryId last, Rope state) {
+    if (last.index() > self.storage.snapshot().last().index()) {
+      self.storage.compact(new Snapshot(self.log.headerAt(last.index()), state));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A log's first entry is made only under an id that is <em>founding</em>: it was drawn among the
  * very processes that run now, and none is known to have an entry. An empty member that holds any
  * other id has only borrowed it, and gives it up once no peer has entries of that log.
+ *
+ * <p>Members that all went back to old disks have abandoned a history, and a disk of it may turn up
+ * later. An answer from another history than this member's counts as none. If a majority gives such
+ * answers, this member's is the abandoned one, and it disowns its journal.
  */
 final class SafeStart {
   private static final long ASK_EVERY = 50 * MS;
@@ -36,6 +41,7 @@ final class SafeStart {
   private boolean startedOver;
   private boolean founding;
   private EntryId floor = EntryId.NONE;
+  private @Nullable Disowned disowned;
   private long nonce;
   private long askingSince;
   private long askAt;
@@ -59,6 +65,20 @@ final class SafeStart {
     return floor;
   }
 
+  @Nullable Disowned disowned() {
+    return disowned;
+  }
+
+  /** A leader has turned out to be of another history. */
+  void onFork() {
+    disown(Disowned.FORKED);
+  }
+
+  private void disown(Disowned why) {
+    self.note(Event.DISOWNED_ITS_JOURNAL);
+    disowned = why;
+  }
+
   /** Whether it has started over since the last call. It may be through again already. */
   boolean takeStartOver() {
     boolean did = startedOver;
@@ -72,7 +92,7 @@ final class SafeStart {
   }
 
   private boolean isAsking() {
-    return !started || !allows(self.log.last());
+    return disowned == null && (!started || !self.hasJoined() || !allows(self.log.last()));
   }
 
   private boolean isEmpty() {
@@ -83,7 +103,7 @@ final class SafeStart {
     if (isAsking() && self.time.now() >= askAt) {
       askAt = self.time.now() + ASK_EVERY;
       for (int peer : self.peers) {
-        self.send(peer, new Ask(self.life, nonce));
+        self.send(peer, new Ask(self.life, nonce, self.outline()));
       }
       review();
     }
@@ -106,12 +126,18 @@ final class SafeStart {
    * never gets it.
    */
   void answer(int to, Ask ask) {
-    self.send(to, ownAnswer(ask.nonce()));
+    self.send(to, ownAnswer(ask.nonce(), ask.log()));
   }
 
-  private Answer ownAnswer(long to) {
+  private Answer ownAnswer(long to, Outline asker) {
     return new Answer(
-        to, self.logId(), founding && isEmpty(), started, self.term(), self.log.last());
+        to,
+        self.logId(),
+        founding && isEmpty(),
+        started,
+        self.term(),
+        self.outline(),
+        asker.fitOf(self.log));
   }
 
   void onAnswer(int from, Answer answer) {
@@ -122,6 +148,43 @@ final class SafeStart {
   }
 
   private void review() {
+    if (isMajority(this::isForked)) {
+      disown(Disowned.FORKED);
+    } else if (!started && isMajority(this::isPastEarlierRelease)) {
+      disown(Disowned.WITHOUT_EPOCHS);
+    } else {
+      reviewFloor();
+    }
+  }
+
+  /**
+   * A member that has run with a leader since its start is not outvoted: the others' disks may all
+   * be wrong.
+   */
+  private boolean isMajority(IntPredicate against) {
+    return !self.hasJoined() && Arrays.stream(self.peers).filter(against).count() >= self.majority;
+  }
+
+  private boolean isForked(int peer) {
+    Answer answer = answers[peer];
+    return answer != null
+        && isOfThisLog(answer)
+        && answer.fit().forksFrom(answer.log().fitOf(self.log));
+  }
+
+  /**
+   * Entries with no epoch match any of the same term, so they are trusted only while all have such.
+   */
+  private boolean isPastEarlierRelease(int peer) {
+    Answer answer = answers[peer];
+    return answer != null
+        && isOfThisLog(answer)
+        && !isEmpty()
+        && self.log.last().epoch() == 0
+        && answer.log().anchor().epoch() != 0;
+  }
+
+  private void reviewFloor() {
     if (started && isEmpty() && !founding && isLogGone()) {
       started = false;
       startedOver = true;
@@ -192,9 +255,11 @@ final class SafeStart {
 
   private @Nullable Answer answerOf(int peer) {
     Answer answer = answers[peer];
-    return answer != null && answer.logId() != null && Objects.equals(answer.logId(), self.logId())
-        ? answer
-        : null;
+    return answer != null && isOfThisLog(answer) && !isForked(peer) ? answer : null;
+  }
+
+  private boolean isOfThisLog(Answer answer) {
+    return answer.logId() != null && answer.logId().equals(self.logId());
   }
 
   private boolean isWaived(int peer) {
@@ -209,7 +274,7 @@ final class SafeStart {
     UUID own = self.logId();
     var offers = new ArrayList<Answer>();
     if (founding) {
-      offers.add(ownAnswer(nonce));
+      offers.add(ownAnswer(nonce, Outline.EMPTY));
     }
     boolean mayDraw = true;
     for (int peer : self.peers) {
@@ -246,16 +311,21 @@ final class SafeStart {
   String awaited(FailureDetector health) {
     var parts = new ArrayList<String>();
     for (int peer : self.peers) {
-      Answer answer = answers[peer];
       if (answerOf(peer) == null && !isWaived(peer)) {
-        boolean stranger = answer == null ? health.isStranger(peer) : answer.logId() != null;
-        String why =
-            stranger
-                ? "it belongs to another cluster"
-                : answer == null ? self.obstacle(peer) : "it has yet to join the cluster";
-        parts.add(self.name(peer) + " (" + why + ")");
+        parts.add(self.name(peer) + " (" + whyAwaited(peer, health) + ")");
       }
     }
     return parts.isEmpty() ? "its peers" : String.join(" and ", parts);
+  }
+
+  private String whyAwaited(int peer, FailureDetector health) {
+    Answer answer = answers[peer];
+    if (isForked(peer)) {
+      return "its log is of another history: empty the folder of whichever origin was given a copy of the abandoned one";
+    }
+    if (answer == null ? health.isStranger(peer) : answer.logId() != null) {
+      return "it belongs to another cluster";
+    }
+    return answer == null ? self.obstacle(peer) : "it has yet to join the cluster";
   }
 }

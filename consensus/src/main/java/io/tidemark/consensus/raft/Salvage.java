@@ -49,9 +49,22 @@ final class Salvage {
     }
   }
 
+  /** The source may be of another history. */
+  private boolean contradictsCommits(Offer offer) {
+    long index = offer.previous().index();
+    for (LogEntry entry : offer.entries()) {
+      if (!log.holds(entry.idAt(++index))) {
+        return index <= self.storage.committed().index();
+      }
+    }
+    return false;
+  }
+
   /** Says whether the log may have changed. */
   boolean onOffer(int from, Offer offer) {
-    if (!offer.asked().equals(cursor) || !log.last().isBelow(offer.last())) {
+    if (!offer.asked().equals(cursor)
+        || contradictsCommits(offer)
+        || !log.last().isBelow(offer.last())) {
       return false;
     }
     if (!log.has(offer.previous())) {

@@ -25,9 +25,10 @@ final class Self {
   final long life;
 
   private final Output out;
-  private final long[] epochs;
+  private final long[] incarnations;
   private long round;
   private long commit;
+  private boolean joined;
 
   Self(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     this.settings = settings;
@@ -42,8 +43,8 @@ final class Self {
     this.log = storage.log;
     this.life = random.nextLong();
     this.out = out;
-    this.epochs = new long[size];
-    this.epochs[rank] = random.nextLong();
+    this.incarnations = new long[size];
+    this.incarnations[rank] = random.nextLong();
     this.round = random.nextLong() >>> 2;
     this.commit = stored.snapshot().last().index();
   }
@@ -73,8 +74,25 @@ final class Self {
     return commit;
   }
 
+  /** The log is that of a leader through this index, and committed. */
   void commit(long index) {
-    commit = Math.max(commit, index);
+    joined = joined || index >= Math.max(0, storage.committed().index());
+    if (joined) {
+      commit = Math.max(commit, index);
+      storage.onCommit(commit);
+    }
+  }
+
+  /**
+   * Whether a leader has shown that what the disk held as committed is of its history. Until then
+   * the machine is given nothing.
+   */
+  boolean hasJoined() {
+    return joined;
+  }
+
+  Outline outline() {
+    return new Outline(log.last(), storage.committed(), log.anchor());
   }
 
   /**
@@ -84,7 +102,7 @@ final class Self {
     long index = previous.index();
     for (LogEntry entry : entries) {
       index++;
-      if (index <= log.lastIndex() && log.entry(index).term() != entry.term()) {
+      if (index <= log.lastIndex() && !log.has(entry.idAt(index))) {
         requireUncommitted(index);
         storage.dropAfter(index - 1);
       }
@@ -96,9 +114,8 @@ final class Self {
   }
 
   void requireUncommitted(long index) {
-    if (index <= commit) {
-      throw new IllegalStateException(
-          "a later log lacks the committed entry %d: saved writes have been lost".formatted(index));
+    if (index <= storage.committed().index()) {
+      throw new ForkException(storage.committed());
     }
   }
 
@@ -109,25 +126,25 @@ final class Self {
 
   /**
    * Votes and acknowledgements count together only if they echo the same round, and a round ends
-   * whenever any member's epoch is seen to change. So a promise that a member made before it lost
-   * its disk is never counted with one that another made after answering its safe start.
+   * whenever any member's incarnation is seen to change. So a promise that a member made before it
+   * lost its disk is never counted with one that another made after answering its safe start.
    */
   long round() {
     return round;
   }
 
   /** Says whether that began a round. */
-  boolean sawEpoch(int member, long epoch) {
-    if (epochs[member] == epoch) {
+  boolean sawIncarnation(int member, long incarnation) {
+    if (incarnations[member] == incarnation) {
       return false;
     }
-    epochs[member] = epoch;
+    incarnations[member] = incarnation;
     round++;
     return true;
   }
 
   void send(int to, Message message) {
-    out.send(to, new Envelope(cluster(), epochs[rank], message));
+    out.send(to, new Envelope(cluster(), incarnations[rank], message));
   }
 
   String obstacle(int peer) {

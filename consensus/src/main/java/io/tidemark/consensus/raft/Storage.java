@@ -53,6 +53,9 @@ final class Storage {
   private long savedSnapshot;
   private long synced;
 
+  /** How far the log is known to be committed, by this process or an earlier one. */
+  private long committed;
+
   /** How far the write under way still agrees with the log. */
   private long writingThrough;
 
@@ -65,7 +68,8 @@ final class Storage {
   private long slowFor;
 
   Storage(Stored stored, Sizes sizes, Time time, Output out) {
-    this.log = new Log(stored.base(), stored.entries());
+    this.log = new Log(stored);
+    this.committed = stored.commit();
     this.time = time;
     this.sizes = sizes;
     this.out = out;
@@ -96,6 +100,15 @@ final class Storage {
     return snapshot;
   }
 
+  /** The last entry that is known to be committed, in the history that this log is of. */
+  EntryId committed() {
+    return log.id(Math.max(committed, log.anchor().index()));
+  }
+
+  void onCommit(long index) {
+    committed = Math.max(committed, index);
+  }
+
   void dropAfter(long index) {
     out.note(
         entries.busy && writingThrough > index ? Event.TRUNCATED_WHILE_WRITING : Event.TRUNCATED);
@@ -111,7 +124,8 @@ final class Storage {
 
   /** Replaces the log, of which only the part through {@code commit} is known to be right. */
   void install(Snapshot next, long commit) {
-    log.restartAfter(next.last());
+    log.restartAfter(next.header());
+    committed = next.last().index();
     snapshot = next;
     distrustAfter(commit);
   }
@@ -133,7 +147,7 @@ final class Storage {
         List<LogEntry> next = log.after(synced, sizes.segmentBytes());
         writingThrough = synced + next.size();
         begin(entries, log.bytes(synced, writingThrough));
-        return new Write.OfEntries(log.id(synced), next);
+        return new Write.OfEntries(log.id(synced), next, Math.min(committed, writingThrough));
       }
     }
     if (savedSnapshot < snapshot.last().index() && isBallotSynced() && isDue(snapshots)) {

@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param base the entry before the first of {@code entries}: {@link EntryId#NONE}, the snapshot's
  *     last, or an earlier one if the entries pass through the snapshot's last
+ * @param commit an index through which they are known to be committed
  */
-public record Stored(Ballot ballot, Snapshot snapshot, EntryId base, List<LogEntry> entries) {
+public record Stored(
+    Ballot ballot, Snapshot snapshot, EntryId base, List<LogEntry> entries, long commit) {
   public static final Stored EMPTY =
       new Stored(Ballot.NONE, Snapshot.NONE, EntryId.NONE, List.of());
 
@@ -16,17 +18,20 @@ public record Stored(Ballot ballot, Snapshot snapshot, EntryId base, List<LogEnt
     long kept = snapshot.last().index() - base.index();
     if (kept < 0
         || kept > entries.size()
-        || snapshot.last().term()
-            != (kept == 0 ? base.term() : entries.get((int) kept - 1).term())) {
+        || !snapshot
+            .last()
+            .equals(kept == 0 ? base : entries.get((int) kept - 1).idAt(base.index() + kept))) {
       throw new IllegalArgumentException(
           "%d entries after %s do not meet the snapshot at %s"
               .formatted(entries.size(), base, snapshot.last()));
     }
   }
 
+  public Stored(Ballot ballot, Snapshot snapshot, EntryId base, List<LogEntry> entries) {
+    this(ballot, snapshot, base, entries, snapshot.last().index());
+  }
+
   public EntryId last() {
-    return entries.isEmpty()
-        ? base
-        : new EntryId(entries.getLast().term(), base.index() + entries.size());
+    return entries.isEmpty() ? base : entries.getLast().idAt(base.index() + entries.size());
   }
 }

@@ -9,8 +9,11 @@ import java.util.List;
 public sealed interface Write {
   record OfBallot(Ballot ballot) implements Write {}
 
-  /** Entries, which replace all that follows {@code previous}, in one step. */
-  record OfEntries(EntryId previous, List<LogEntry> entries) implements Write {}
+  /**
+   * Entries, which replace all that follows {@code previous}, in one step. The log is committed
+   * through {@code commit}.
+   */
+  record OfEntries(EntryId previous, List<LogEntry> entries, long commit) implements Write {}
 
   /** A snapshot, after which the entries through {@code purgeThrough} may be deleted. */
   record OfSnapshot(Snapshot snapshot, long purgeThrough) implements Write {}

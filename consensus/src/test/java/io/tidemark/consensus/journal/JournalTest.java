@@ -67,7 +67,8 @@ class JournalTest {
         new EntryId(previousTerm, previous),
         IntStream.range(0, count)
             .mapToObj(i -> new LogEntry(term, new byte[] {1, 2, 3, 4, (byte) i}))
-            .toList());
+            .toList(),
+        -1);
   }
 
   private static Write snapshot(long term, long index, long purgeThrough) {
@@ -167,7 +168,8 @@ class JournalTest {
             entries(1, 2, 1, 3),
             entries(1, 5, 1, 3),
             entries(1, 8, 1, 3)));
-    int frameBytes = 44;
+    int frameBytes = 61;
+    int firstFrameBytes = 57;
     var verdicts = new StringBuilder();
     for (String path : disk.paths().stream().filter(JournalFiles::isSegment).toList()) {
       for (int at = 0; at < disk.size(path); at++) {
@@ -181,7 +183,8 @@ class JournalTest {
         disk.corrupt(path, at);
       }
     }
-    assertThat(verdicts.toString()).isEqualTo("d".repeat(3 * frameBytes) + "t".repeat(frameBytes));
+    assertThat(verdicts.toString())
+        .isEqualTo("d".repeat(firstFrameBytes + 2 * frameBytes) + "t".repeat(frameBytes));
   }
 
   @Test
@@ -209,10 +212,10 @@ class JournalTest {
     Journal journal = Journal.open(disk, ALONE, 6).journal();
     journal.prepareSpare();
     journal.write(ballot(7));
-    journal.write(entries(1, 2, 7, 8));
-    assertThatThrownBy(() -> journal.write(entries(7, 10, 7, 8))).hasMessageContaining("No space");
+    journal.write(entries(1, 2, 7, 6));
+    assertThatThrownBy(() -> journal.write(entries(7, 8, 7, 6))).hasMessageContaining("No space");
     journal.write(ballot(8));
-    assertThat(outline(read(disk))).contains("term=8").endsWith("last term 7 index 10");
+    assertThat(outline(read(disk))).contains("term=8").endsWith("last term 7 index 8");
   }
 
   @Test
@@ -255,16 +258,16 @@ class JournalTest {
     write(disk, OF_THREE, HISTORY.subList(0, 2));
     byte[] slot =
         ByteBuffer.allocate(13)
-            .putLong(Shards.hash(new byte[] {2}, 0, 1))
+            .putLong(Shards.hash(new byte[] {3}, 0, 1))
             .putInt(1)
-            .put((byte) 2)
+            .put((byte) 3)
             .array();
     try (Disk.File file = disk.open("ballot")) {
       file.write(0, slot, 0, slot.length);
     }
     assertThatThrownBy(() -> Journal.open(disk, OF_THREE, 6))
         .isInstanceOf(MalformedException.class)
-        .hasMessageContaining("Raft journal format version 2");
+        .hasMessageContaining("Raft journal format version 3");
     assertThat(disk.paths()).noneMatch(path -> path.startsWith("damaged"));
   }
 }

@@ -66,6 +66,34 @@ class Cluster {
     return id[0];
   }
 
+  /**
+   * Stops all members, and returns what their disks hold after another history that begins here.
+   * This cluster then goes on as if it had abandoned that one and gone back to old copies.
+   */
+  List<Map<String, byte[]>> abandon(int restarts, int writes) {
+    var other = new Cluster(sim.random().nextLong(), sites.size());
+    other.sizes = sizes;
+    for (Site site : sites) {
+      site.losePower();
+
+      Site twin = other.sites.get(site.rank);
+      twin.foreign = true;
+      twin.swapDisk(site.backUp());
+    }
+    for (int term = 0; term <= restarts; term++) {
+      other.sites.forEach(Site::kill);
+      other.sites.forEach(Site::start);
+      other.await("the other history has a leader", () -> other.leader() != null);
+      other.sim.runFor(Duration.ofMillis(2));
+    }
+    for (int write = 0; write < writes; write++) {
+      other.sim.runFor(Duration.ofMillis(10));
+      other.sites.forEach(other::propose);
+      other.sim.runFor(Duration.ofMillis(5));
+    }
+    return other.sites.stream().map(Site::backUp).toList();
+  }
+
   boolean isCommitted(EntryId id) {
     return id.index() <= invariants.commit() && invariants.committed(id.index()).equals(id);
   }

@@ -76,12 +76,12 @@ class ElectionScriptsTest {
     var voter = new Solo(1);
     voter.hear(B, new AskVote(2, 5, id(1, 0)));
     assertThat(voter.said(Vote.class)).isEmpty();
-    assertThat(voter.sync().said(Vote.class)).containsExactly(new Vote(2, 5));
+    assertThat(voter.sync().said(Vote.class)).containsExactly(Solo.vote(2, 5));
     assertThat(voter.hear(C, new AskVote(2, 6, id(1, 9))).sync().said(Vote.class)).isEmpty();
     assertThat(voter.hear(B, new AskVote(2, 7, id(1, 0))).said(Vote.class))
-        .containsExactly(new Vote(2, 7));
+        .containsExactly(Solo.vote(2, 7));
     assertThat(voter.hear(C, new AskVote(3, 8, id(1, 0))).sync().said(Vote.class))
-        .containsExactly(new Vote(3, 8));
+        .containsExactly(Solo.vote(3, 8));
   }
 
   @Test
@@ -99,7 +99,7 @@ class ElectionScriptsTest {
   void aCandidateWinsOnlyOnceItsOwnVoteIsSynced() {
     Solo candidate = candidate();
     AskVote ask = candidate.said(AskVote.class).getFirst();
-    candidate.hear(B, new Vote(2, ask.round())).hear(C, new Vote(2, ask.round()));
+    candidate.hear(B, Solo.vote(2, ask.round())).hear(C, Solo.vote(2, ask.round()));
     assertThat(candidate.raft.leader()).isNull();
     assertThat(candidate.sync().raft.leader()).isEqualTo("a");
     assertThat(candidate.terms()).as("a term begins with an entry").containsExactly(1, 2);
@@ -109,7 +109,7 @@ class ElectionScriptsTest {
   void aCandidateConcedesToALeaderOfItsTermAndIgnoresLateVotes() {
     Solo candidate = candidate().sync();
     AskVote ask = candidate.said(AskVote.class).getFirst();
-    candidate.hear(C, new Heartbeat(2, 1, -1, 0, 0)).hear(B, new Vote(2, ask.round()));
+    candidate.hear(C, new Heartbeat(2, 1, -1, 0, 0)).hear(B, Solo.vote(2, ask.round()));
     assertThat(candidate.raft.leader()).isEqualTo("c");
   }
 
@@ -117,7 +117,7 @@ class ElectionScriptsTest {
   void aCandidateAndALeaderBothVoteInALaterTerm() {
     assertThat(candidate().hear(C, new AskVote(3, 1, id(1, 0))).sync().said(Vote.class)).hasSize(1);
     Solo leader = candidate().sync();
-    leader.hear(B, new Vote(2, leader.said(AskVote.class).getFirst().round()));
+    leader.hear(B, Solo.vote(2, leader.said(AskVote.class).getFirst().round()));
     assertThat(leader.hear(C, new AskVote(3, 1, id(2, 1))).sync().said(Vote.class)).hasSize(1);
     assertThat(leader.raft.leader()).isNull();
   }
@@ -188,8 +188,8 @@ class ElectionScriptsTest {
     s.save();
     s.favour(null);
     mute.lift();
-    EntryId saved = s.saveEverywhere();
-    assertThat(saved.term()).isGreaterThan(2);
+    s.saveEverywhere();
+    assertThat(s.saveEverywhere().term()).isGreaterThan(2);
     assertThat(s.c.events).doesNotContain(Event.WON);
   }
 

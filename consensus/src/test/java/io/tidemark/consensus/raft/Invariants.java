@@ -18,7 +18,7 @@ final class Invariants {
     }
   }
 
-  private record Made(long previousTerm, byte[] bytes) {}
+  private record Made(EntryId previous, byte[] bytes) {}
 
   /** A committed entry, the term in which that was first seen, and the state that it leaves. */
   private record Settled(EntryId id, byte[] bytes, long inTerm, long state) {}
@@ -49,7 +49,7 @@ final class Invariants {
   }
 
   void check(Site site) {
-    if (site.foreign) {
+    if (site.foreign || site.abandoned) {
       return;
     }
     Self self = site.raft.self();
@@ -115,12 +115,11 @@ final class Invariants {
   private void logsMatch(Site site, Log log) {
     long from = log.has(site.seenLast) ? site.seenLast.index() : log.base().index();
     for (long index = from + 1; index <= log.lastIndex(); index++) {
-      var entry = new Made(log.id(index - 1).term(), log.entry(index).bytes());
+      var entry = new Made(log.id(index - 1), log.entry(index).bytes());
       Made first = made.putIfAbsent(log.id(index), entry);
       require(
           first == null
-              || (first.previousTerm == entry.previousTerm
-                  && Arrays.equals(first.bytes, entry.bytes)),
+              || (first.previous.equals(entry.previous) && Arrays.equals(first.bytes, entry.bytes)),
           "logs that share an entry share all before it",
           site);
     }
@@ -143,7 +142,9 @@ final class Invariants {
       require(disks >= self.majority, "a committed entry is on a majority's synced disks", site);
       committed.add(new Settled(id, bytes, self.term(), next(state(index - 1), bytes)));
     }
-    sites.stream().filter(any -> any.isUp() && !any.foreign).forEach(this::noBetterLogLacksACommit);
+    sites.stream()
+        .filter(any -> any.isUp() && !any.foreign && !any.abandoned)
+        .forEach(this::noBetterLogLacksACommit);
   }
 
   static long next(long state, byte[] entry) {
@@ -168,7 +169,7 @@ final class Invariants {
           ballot.term() == vote.term() && to.name.equals(ballot.vote()),
           "a vote is on disk before it is cast",
           site);
-    } else if (message instanceof Message.Ack ack && ack.synced() > commit()) {
+    } else if (message instanceof Message.Ack ack && !site.foreign && ack.synced() > commit()) {
       Log log = site.raft.self().log;
       require(ack.term() >= ballot.term(), "nothing is acknowledged after a later promise", site);
       require(
@@ -211,6 +212,10 @@ final class Invariants {
         after.term() > before.term() || (after.term() == before.term() && voteKept),
         "no term or vote goes back on disk",
         site);
+  }
+
+  void onDisowned(Site site) {
+    require(site.foreign || !site.forgot.isEmpty(), "no sound journal is given up", site);
   }
 
   void onDamage(Site site) {

@@ -102,6 +102,13 @@ class PlantedFaultsNightsTest {
                 "raft/SafeStart",
                 "self.promise(term, Ballot.NOBODY);",
                 "self.promise(term, term == self.term() ? self.storage.ballot().vote() : null);"),
+        new Plant("an answer from another history counts")
+            .edit(
+                "raft/SafeStart", "isOfThisLog(answer) && !isForked(peer)", "isOfThisLog(answer)"),
+        new Plant("one peer of another history outvotes a member")
+            .edit("raft/SafeStart", ".count() >= self.majority;", ".count() >= 1;"),
+        new Plant("a leader's epoch follows from its term")
+            .edit("raft/Leader", "self.random.nextLong(1, Long.MAX_VALUE)", "self.term()"),
         new Plant("promises from different rounds are counted together")
             .edit("raft/Leader", "followers.forEach(Progress::onNewRound);", "")
             .edit("raft/Self", "round++;", "")

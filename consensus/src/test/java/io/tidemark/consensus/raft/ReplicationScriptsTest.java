@@ -13,7 +13,6 @@ import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.TakeOver;
-import io.tidemark.consensus.raft.Message.Vote;
 import io.tidemark.core.Rope;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +26,7 @@ class ReplicationScriptsTest {
     var solo = new Solo(terms);
     long term = solo.raft.term();
     solo.hear(B, new TakeOver(term, solo.raft.self().log.last())).sync();
-    return solo.hear(B, new Vote(term + 1, solo.said(AskVote.class).getFirst().round())).sync();
+    return solo.hear(B, Solo.vote(term + 1, solo.said(AskVote.class).getFirst().round())).sync();
   }
 
   private static Ack ack(Solo leader, long synced) {
@@ -133,7 +132,7 @@ class ReplicationScriptsTest {
     Write underWay = follower.raft.nextWrite();
     follower.said(Ack.class);
     follower.hear(C, new AskVote(2, 1, id(1, 1))).finish(underWay);
-    assertThat(follower.sync().said(Message.class)).containsExactly(new Vote(2, 1));
+    assertThat(follower.sync().said(Message.class)).containsExactly(Solo.vote(2, 1));
   }
 
   @Test
@@ -231,7 +230,8 @@ class ReplicationScriptsTest {
 
   @Test
   void aSnapshotThatTheLogPassesThroughOnlyCommits() {
-    var follower = new Solo(1, 1, 1, 1).hear(B, new Piece(1, id(1, 2), 1, 0, Rope.of(new byte[1])));
+    var follower =
+        new Solo(1, 1, 1, 1).hear(B, Solo.piece(1, id(1, 2), 1, 0, Rope.of(new byte[1])));
     assertThat(follower.terms()).hasSize(4);
     assertThat(follower.commit()).isEqualTo(2);
   }
@@ -239,9 +239,9 @@ class ReplicationScriptsTest {
   @Test
   void anyOtherSnapshotReplacesTheLogAndIsAcknowledgedOnceSynced() {
     var follower = new Solo(1, 1, 1, 1);
-    follower.hear(B, new Piece(2, id(2, 2), 2, 0, Rope.of(new byte[] {5})));
+    follower.hear(B, Solo.piece(2, id(2, 2), 2, 0, Rope.of(new byte[] {5})));
     follower
-        .hear(B, new Piece(2, id(2, 2), 2, 1, Rope.of(new byte[] {6})))
+        .hear(B, Solo.piece(2, id(2, 2), 2, 1, Rope.of(new byte[] {6})))
         .hear(B, append(2, 2, id(2, 2), 2));
     assertThat(follower.terms()).containsExactly(2);
     assertThat(follower.said(Ack.class)).isEmpty();

@@ -3,10 +3,8 @@ package io.tidemark.consensus.raft;
 import io.tidemark.consensus.FaultyDisk;
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.core.Rope;
-import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimHost;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** One machine: the real Raft and the real journal, on a simulated disk. */
@@ -39,6 +36,9 @@ final class Site implements Output {
 
   /** Its disk is of another cluster, so the invariants of this one say nothing of it. */
   boolean foreign;
+
+  /** Its disk is of an abandoned history. The invariants spare it only until it has started. */
+  boolean abandoned;
 
   private final Cluster cluster;
   private final RandomGenerator random;
@@ -165,34 +165,15 @@ final class Site implements Output {
   }
 
   Map<String, byte[]> backUp() {
-    var files = new TreeMap<String, byte[]>();
-    for (String path : host.disk().paths()) {
-      try (Disk.File file = host.disk().open(path)) {
-        files.put(path, file.read(0, (int) file.size()));
-      } catch (IOException e) {
-        return Map.of();
-      }
-    }
-    return files;
+    return host.disk().copy();
   }
 
   /** Stops the member, and gives it a disk with these files. */
   void swapDisk(Map<String, byte[]> files) {
     forget();
-    host.disk().wipe();
+    host.disk().restore(files);
     host.disk().full(false);
     host.disk().broken(false);
-    try {
-      for (var entry : files.entrySet()) {
-        try (Disk.File file = host.disk().open(entry.getKey())) {
-          file.write(0, entry.getValue(), 0, entry.getValue().length);
-          file.sync();
-        }
-      }
-      host.disk().sync();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Stops the member, whose disk is about to lose something. */
@@ -234,6 +215,11 @@ final class Site implements Output {
       held.add(input);
     } else if (isUp()) {
       input.run();
+      if (raft.disowned() != null) {
+        setJournalAside();
+        return;
+      }
+      abandoned &= !raft.isStarted();
       cluster.invariants.check(this);
       if (cluster.batchesInputs && random.nextInt(4) == 0) {
         return;
@@ -245,6 +231,24 @@ final class Site implements Output {
       }
       apply();
     }
+  }
+
+  /** As the driver does. If the disk fails, the member stays down until it is started again. */
+  private void setJournalAside() {
+    cluster.invariants.onDisowned(this);
+    life++;
+    raft = null;
+    held.clear();
+    hung.clear();
+    swapped = true;
+    try {
+      Journal.setAside(disk);
+    } catch (IOException e) {
+      kill();
+      cluster.onCrash.accept(this);
+      return;
+    }
+    start();
   }
 
   private void begin(Write write) {
@@ -320,7 +324,7 @@ final class Site implements Output {
       Runnable take =
           () -> {
             snapshotting = false;
-            raft.onSnapshot(new Snapshot(due, Rope.of(bytes)));
+            raft.onSnapshot(due, Rope.of(bytes));
           };
       after(random.nextLong(50_000), () -> input(take));
     }

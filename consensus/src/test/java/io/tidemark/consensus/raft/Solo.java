@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import io.tidemark.core.Rope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,16 +20,20 @@ final class Solo implements Output {
 
   /** Its log has entries of these terms, and it is in the last of them. */
   Solo(long... terms) {
+    this(Outline.EMPTY, Outline.EMPTY, terms);
+  }
+
+  /** The same, once b and c have answered with these logs. */
+  Solo(Outline ofB, Outline ofC, long... terms) {
     long term = Arrays.stream(terms).max().orElse(0);
     var stored =
         new Stored(new Ballot(LOG_ID, term, null), Snapshot.NONE, EntryId.NONE, entries(terms));
     var settings = new Settings("a", List.of("a", "b", "c"), Set.of(), Settings.SNAPSHOT_BYTES);
     raft = new Raft(settings, stored, 0, new SplittableRandom(1), this);
     raft.tick(0);
-    var answer =
-        new Message.Answer(
-            said(Message.Ask.class).getFirst().nonce(), LOG_ID, true, true, term, EntryId.NONE);
-    hear(B, answer).hear(C, answer).sync();
+    long nonce = said(Message.Ask.class).getFirst().nonce();
+    hear(B, new Message.Answer(nonce, LOG_ID, true, true, term, ofB, Outline.Fit.HOLDS));
+    hear(C, new Message.Answer(nonce, LOG_ID, true, true, term, ofC, Outline.Fit.HOLDS)).sync();
   }
 
   static List<LogEntry> entries(long... terms) {
@@ -41,6 +46,15 @@ final class Solo implements Output {
 
   static Message.Append append(long term, long commit, EntryId previous, long... terms) {
     return new Message.Append(term, 1, 0, commit, previous, entries(terms));
+  }
+
+  static Message.Vote vote(long term, long round) {
+    return new Message.Vote(term, round, EntryId.NONE);
+  }
+
+  static Message.Piece piece(long term, EntryId last, int size, int offset, Rope bytes) {
+    Snapshot.Header header = offset == 0 ? new Snapshot(last, bytes).header() : null;
+    return new Message.Piece(term, last, header, size, offset, bytes);
   }
 
   Solo hear(int from, Message message) {

@@ -37,6 +37,7 @@ public final class Storm implements LongFunction<Map<String, Long>> {
     HUNG_DISK,
     EMPTY_DISK,
     OLD_DISK,
+    ABANDONED_DISK,
     DAMAGED_DISK,
     NO_SNAPSHOTS,
     HAND_OVER
@@ -72,6 +73,14 @@ public final class Storm implements LongFunction<Map<String, Long>> {
     private final Map<Site, Map<String, byte[]>> backups = new HashMap<>();
     private final int longestMillis = pick(100, 400, 400, 1500, 4000);
     private boolean raging = true;
+
+    /** The disks of a history that all have abandoned, and the first proposal since. */
+    private List<Map<String, byte[]>> abandoned = List.of();
+
+    private long wentBackAt;
+
+    /** Whether too few had left that history behind to outvote a member that was given its disk. */
+    private boolean undecided;
 
     Run(long seed) {
       super(seed, seed % 50 == 0 ? 1 : seed % 5 < 3 ? 3 : 5);
@@ -144,7 +153,9 @@ public final class Storm implements LongFunction<Map<String, Long>> {
           1500,
           () -> {
             Site site = anyone();
-            backups.put(site, site.backUp());
+            if (!site.abandoned) {
+              backups.put(site, site.backUp());
+            }
           });
       sim.runFor(Duration.ofMillis(pick(0, 500, 500)));
       often(
@@ -206,6 +217,7 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         }
         case EMPTY_DISK -> spoil(site, () -> site.swapDisk(Map.of()));
         case OLD_DISK -> spoil(site, () -> site.swapDisk(backups.getOrDefault(site, Map.of())));
+        case ABANDONED_DISK -> bringBackAnAbandonedDisk(site);
         case DAMAGED_DISK ->
             spoil(
                 site,
@@ -219,6 +231,32 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         }
         case HAND_OVER -> site.input(() -> site.raft.handOver(_ -> true));
       }
+    }
+
+    /** Until a write has been confirmed since all went back, either history may win. */
+    private void bringBackAnAbandonedDisk(Site site) {
+      if (abandoned.isEmpty()
+          && invariants.commit() >= 0
+          && sites.stream().allMatch(any -> any.forgot.isEmpty())) {
+        abandoned = abandon(pick(0, 0, 1, 4), pick(0, 1, 5, 40));
+        wentBackAt = proposed;
+        sites.forEach(any -> within(100, any::start));
+      }
+      EntryId confirmed = invariants.committed(invariants.commit());
+      if (abandoned.isEmpty() || proposals.getOrDefault(confirmed, -1L) < wentBackAt) {
+        within(200, () -> bringBackAnAbandonedDisk(site));
+        return;
+      }
+      spoil(
+          site,
+          () -> {
+            count("a disk of an abandoned history");
+            site.swapDisk(abandoned.get(site.rank));
+            site.abandoned = true;
+            undecided =
+                2 * sites.stream().filter(any -> any != site && any.synced.holds(confirmed)).count()
+                    < sites.size();
+          });
     }
 
     /** One member alone gets an entry, forgets it, and starts without hearing from the leader. */
@@ -289,7 +327,17 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         site.resume();
         site.start();
       }
+      if (undecided) {
+        sim.runFor(Duration.ofSeconds(2));
+        sites.stream().filter(site -> site.abandoned).forEach(this::emptyAsTold);
+      }
       awaitProgress(sites);
+    }
+
+    private void emptyAsTold(Site site) {
+      count("an operator emptied a disk");
+      site.swapDisk(Map.of());
+      site.start();
     }
 
     /** With five, one of the two that are lost comes back while the other stays dead. */

@@ -55,7 +55,11 @@ class StormTest {
     assertThat(counts.keySet())
         .containsAll(Arrays.stream(Event.values()).map(Event::name).toList())
         .contains(
-            "a damaged journal", "a crash inside a write", "no room for a spare", "a disk forgot");
+            "a damaged journal",
+            "a crash inside a write",
+            "no room for a spare",
+            "a disk forgot",
+            "a disk of an abandoned history");
   }
 
   @Test

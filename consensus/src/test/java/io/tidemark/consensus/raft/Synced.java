@@ -8,8 +8,8 @@ final class Synced {
   Ballot ballot = Ballot.NONE;
   long snapshot = -1;
 
-  /** By index; 0 where there is no entry. */
-  private final List<Long> terms = new ArrayList<>();
+  /** By index; null where there is no entry. */
+  private final List<EntryId> ids = new ArrayList<>();
 
   Synced(Stored stored) {
     ballot = stored.ballot();
@@ -26,16 +26,16 @@ final class Synced {
   }
 
   private void replace(EntryId previous, List<LogEntry> entries) {
-    while (terms.size() <= previous.index()) {
-      terms.add(0L);
+    while (ids.size() <= previous.index()) {
+      ids.add(null);
     }
-    terms.subList((int) previous.index() + 1, terms.size()).clear();
-    entries.forEach(entry -> terms.add(entry.term()));
+    ids.subList((int) previous.index() + 1, ids.size()).clear();
+    entries.forEach(entry -> ids.add(entry.idAt(ids.size())));
   }
 
   /** A snapshot holds all that was committed up to it. */
   boolean holds(EntryId id) {
     return id.index() <= snapshot
-        || (id.index() < terms.size() && terms.get((int) id.index()) == id.term());
+        || (id.index() < ids.size() && id.equals(ids.get((int) id.index())));
   }
 }

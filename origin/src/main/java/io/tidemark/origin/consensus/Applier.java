@@ -7,6 +7,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
+import io.tidemark.core.Point;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
@@ -103,14 +104,14 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   }
 
   /** Returns an outcome for each of the entry's proposals. */
-  synchronized List<Outcome> apply(long index, byte[] entry) {
+  synchronized List<Outcome> apply(Point point, byte[] entry) {
     List<Outcome> outcomes =
         change(() -> {
           Entry decoded = Decoder.whole(entry, Entry::decode);
           if (!decoded.proposals().stream().allMatch(Applier::onlyTellsTime)) {
-            lastChange = index;
+            lastChange = point.index();
           }
-          return ledger.apply(index, decoded);
+          return ledger.apply(point, decoded);
         });
     level |= ticked;
     if (level) {
@@ -134,6 +135,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   /** How far the log has come; null until this member has seen the head, as a replay is behind. */
   HighWater.@Nullable Mark reached() {
     return reached;
+  }
+
+  /** Deletes the log on disk, before anything has been applied. */
+  CompletableFuture<Void> discardLog() {
+    return feed.discard();
   }
 
   /** Returns the new head. */

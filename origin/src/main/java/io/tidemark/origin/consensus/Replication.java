@@ -24,7 +24,7 @@ final class Replication implements Machine, EntryBatcher.Log {
 
   private final ApplyLane lane;
   private final Applier applier;
-  private final long savedThrough;
+  private long savedThrough;
   private final HighWater highWater;
   private final boolean alone;
 
@@ -82,7 +82,7 @@ final class Replication implements Machine, EntryBatcher.Log {
     requireOwnLog();
     lane.run(
         ENTRY_BYTES + entry.length,
-        () -> applier.apply(id.index(), entry),
+        () -> applier.apply(id.point(), entry),
         outcomes -> answer(() -> proposer.onApplied(id, outcomes)));
   }
 
@@ -119,6 +119,17 @@ final class Replication implements Machine, EntryBatcher.Log {
     var taken = new CompletableFuture<CompletableFuture<Rope>>();
     lane.run(ApplyLane.HEAVY, applier::snapshot, taken::complete);
     return taken.thenCompose(durable -> durable);
+  }
+
+  @Override
+  public CompletableFuture<?> discard() {
+    String objection = highWater.objection(status.logId());
+    if (objection != null) {
+      raft.failed().completeExceptionally(new IllegalStateException(objection));
+      return raft.failed();
+    }
+    savedThrough = 0;
+    return CompletableFuture.allOf(applier.discardLog(), highWater.discard());
   }
 
   @Override

@@ -158,7 +158,8 @@ class RatisImportTest {
     Journal.Opened opened = Journal.open(disk.folder("journal"), settings, 0);
     try (Journal journal = opened.journal()) {
       EntryId last = opened.stored().last();
-      journal.write(new Write.OfEntries(last, List.of(new LogEntry(last.term(), new byte[] {1}))));
+      journal.write(
+          new Write.OfEntries(last, List.of(new LogEntry(last.term(), new byte[] {1})), -1));
     }
     Files.delete(origin.resolve("journal/ballot"));
     importInto(disk);

@@ -1,0 +1,131 @@
+package io.tidemark.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** All members have gone back to old disks, and a disk of the history that they gave up returns. */
+class AbandonedHistoryScriptsTest {
+  private static void give(List<Map<String, byte[]>> disks, Site... sites) {
+    for (Site site : sites) {
+      site.swapDisk(disks.get(site.rank));
+      site.abandoned = true;
+      site.start();
+    }
+  }
+
+  /** With no restart both histories use the same term, and 40 writes reach a snapshot. */
+  @CartesianTest
+  void itIsSetAsideAndNoWriteIsLost(
+      @Values(ints = {3, 5}) int size,
+      @Values(ints = {0, 3}) int itsRestarts,
+      @Values(ints = {3, 40}) int itsWrites,
+      @Values(ints = {1, 60}) int laterWrites,
+      @Values(booleans = {false, true}) boolean allRestart) {
+    var s = new Script(size, 16 << 10);
+    var disks = s.abandon(itsRestarts, itsWrites);
+    s.favour(null);
+    s.sites.forEach(Site::start);
+    EntryId saved = null;
+    for (int i = 0; i < laterWrites; i++) {
+      saved = s.saveEverywhere();
+    }
+    if (allRestart) {
+      s.restart(s.sites.toArray(Site[]::new));
+    }
+    give(disks, s.c);
+    s.saveEverywhere();
+    assertThat(s.c.events).contains(Event.DISOWNED_ITS_JOURNAL);
+    assertThat(Script.log(s.c).holds(saved)).isTrue();
+  }
+
+  @Test
+  void ofFiveItIsSetAsideWhileAnotherIsDead() {
+    var s = new Script(5);
+    var disks = s.abandon(3, 3);
+    s.sites.forEach(Site::start);
+    s.saveEverywhere();
+    s.e.kill();
+    give(disks, s.c);
+    s.saveEverywhere();
+    assertThat(s.c.events).contains(Event.DISOWNED_ITS_JOURNAL);
+  }
+
+  @Test
+  void oneAgainstOneWaitForTheOperator() {
+    var s = new Script(3);
+    var disks = s.abandon(3, 3);
+    s.starve(s.b);
+    s.sites.forEach(Site::start);
+    s.elect(s.a);
+    EntryId saved = s.save();
+    s.restart(s.a, s.b);
+    give(disks, s.c);
+    s.wires.heal();
+    s.pass(5000);
+    assertThat(s.leader()).isNull();
+    assertThat(s.a.raft.status().waitingFor()).startsWith("c (its log is of another history");
+    assertThat(s.c.raft.status().waitingFor()).startsWith("a (its log is of another history");
+
+    s.c.swapDisk(Map.of());
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.c.synced.holds(saved)).isTrue();
+  }
+
+  @Test
+  void twoSuchDisksDoNotOutvoteAMemberThatHasRunAllAlong() {
+    var s = new Script(3);
+    var disks = s.abandon(3, 3);
+    s.sites.forEach(Site::start);
+    EntryId saved = s.saveEverywhere();
+    s.favour(null);
+    give(disks, s.b, s.c);
+    s.pass(5000);
+    assertThat(s.leader()).isNull();
+    assertThat(s.a.synced.holds(saved)).isTrue();
+    assertThat(s.b.raft.status().waitingFor()).startsWith("a (its log is of another history");
+  }
+
+  @Test
+  void havingStartedBeforeTheFirstWriteItStillGetsNoVote() {
+    var s = new Script(3);
+    var disks = s.abandon(3, 3);
+    Wires.Cut noEntries = s.starve(s.b, s.c);
+    s.sites.forEach(Site::start);
+    s.elect(s.a);
+    s.c.foreign = true;
+    Wires.Cut unheard =
+        s.wires.drop((from, _, message) -> from == s.c && !(message instanceof Message.Ask));
+    give(disks, s.c);
+    s.await("c starts", () -> s.c.raft.isStarted());
+    Wires.Cut unanswered =
+        s.wires.drop((_, to, message) ->
+            to == s.c && (message instanceof Message.Answer || message instanceof Message.InLine));
+    noEntries.lift();
+    EntryId saved = s.save();
+
+    s.favour(s.c);
+    unheard.lift();
+    s.pass(3000);
+    assertThat(s.c.events).doesNotContain(Event.WON);
+
+    s.favour(null);
+    unanswered.lift();
+    s.saveEverywhere();
+    assertThat(s.c.synced.holds(saved)).isTrue();
+  }
+
+  @Test
+  void aJournalWithoutEpochsIsTrustedOnlyWhileNoMajorityHasGoneOn() {
+    var earlier = new Outline(Solo.id(1, 5), EntryId.NONE, EntryId.NONE);
+    var first = new EntryId(2, 77, 6);
+    var later = new Outline(new EntryId(2, 77, 7), first, first);
+    assertThat(new Solo(later, earlier, 1, 1).raft.isStarted()).isTrue();
+    assertThat(new Solo(later, later, 1, 1).raft.disowned()).isEqualTo(Disowned.WITHOUT_EPOCHS);
+  }
+}

@@ -1,0 +1,9 @@
+# Tests of Raft that changed with epochs
+
+| Test | Was | Is | Why it is as strict |
+|---|---|---|---|
+| `JournalTest.aBadByteIsDamage…` | Four frames of 44 bytes | One of 57 and three of 61 | Frames have numbered fields. Every byte is still damaged in turn, with the same verdicts |
+| `JournalTest.aFullDiskOpens…` | 8 entries fill the spare of 100 bytes, and 8 more are refused | 6 and 6 | Six are what fits now |
+| `JournalTest.aLaterFormat…` | Format 2 is unknown | Format 3 is | Format 2 is this release's |
+| `ElectionScriptsTest.aFailedCandidate…` | The first entry saved everywhere is of a term above 2 | The second is | The first is proposed in term 1, and a later leader commits it. Whether the test saw that entry or the new leader's own depended on the random delays, which drawing an epoch shifted. Both entries must now reach all three |
+| `StormTest`, `PlantedFaultsNightsTest` | 23 kinds of fault | One more | Each seed now draws another run. No invariant was weakened. A member with a disk of an abandoned history is spared them only until it has started |

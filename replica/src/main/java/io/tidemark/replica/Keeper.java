@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Hears what a replica loads, so as to keep what a restart or a peer will need. */
 interface Keeper {
   /** An origin's: the origin itself retains each version's snapshot and the log since. */
-  Keeper NONE = new Keeper() {};
+  Keeper NONE =
+      new Keeper() {
+        @Override
+        public boolean keepsDownloads() {
+          return false;
+        }
+      };
 
   /** The step that loads the checkpoint on disk, if there is one that can be read. */
   default CompletableFuture<Optional<Step>> find() {
@@ -38,6 +44,11 @@ interface Keeper {
   }
 
   default void fetching(Download download) {}
+
+  /** Whether a step's chunks must still be on the disk at its switch. */
+  default boolean keepsDownloads() {
+    return true;
+  }
 
   default void switched(Step step, Staging.Switched end) {}
 

@@ -84,6 +84,18 @@ public final class OriginReplica {
     return replica.health();
   }
 
+  /** Whether this version has been loaded, as the table or as its stage. Safe on any thread. */
+  public boolean hasLoaded(long version) {
+    Staging staging = replica.planner().staging();
+    return endsAt(replica.parts().served().trail(), version)
+        || (staging != null && endsAt(staging.trail(), version));
+  }
+
+  private static boolean endsAt(Trail trail, long version) {
+    var last = trail.last();
+    return last != null && last.version() == version;
+  }
+
   /** The digest of each version that has stood at this recent mark. Safe on any thread. */
   public List<StateDigest> digestsAt(long position) {
     var digests = new ArrayList<StateDigest>();

@@ -147,7 +147,15 @@ final class Planner {
     if (level && !levelLogged) {
       levelLogged = true;
       log.info("staged {} at position {}", current.step().describe(), table.position());
+      if (!needsChunks(current)) {
+        current.download().close();
+      }
     }
+  }
+
+  /** An open download keeps its chunks on the disk, with any rows that were erased since. */
+  private boolean needsChunks(Staging current) {
+    return current.level() == null || keeper.keepsDownloads();
   }
 
   private void choose(Catalog catalog, Target target) {
@@ -189,6 +197,12 @@ final class Planner {
     }
     if (step.kind() == next.kind() && step.transfer().equals(next.transfer())) {
       return true;
+    }
+    // Its turn may never come, and no disk may keep a table that is older than the origins' log.
+    if (!current.released()
+        && needsChunks(current)
+        && step.transfer().position() < catalog.logAfter()) {
+      return false;
     }
     boolean leadsThere =
         step.version() == next.version()

@@ -7,6 +7,7 @@ import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.replica.ExactState;
@@ -16,6 +17,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.stream.Feed;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -95,19 +97,43 @@ public final class OriginTables implements TableChecks {
 
   /**
    * Each comes from its snapshot and never from a delta, so that the digests which subscribers
-   * compare with owe nothing to the way that they took. Of a long queue only the ends are needed:
-   * one goes out next, the other is a delta's base.
+   * compare with owe nothing to the way that they took. Of a long queue only two are kept: the
+   * first goes out next, and the last is a delta's base, unless another needs a fresh snapshot.
    */
   private static NavigableMap<Long, Version> wanted(Control control) {
     List<Published> queued = control.releases().queued();
+    int second = awaitingSnapshot(control).map(queued::indexOf).orElse(queued.size() - 1);
     var wanted = new TreeMap<Long, Version>();
     for (Published version : control.history().inService()) {
       int place = queued.indexOf(version);
-      if (place <= 0 || place == queued.size() - 1) {
+      if (place <= 0 || place == second) {
         wanted.put(version.number(), new Version(version.number(), version.snapshot(), List.of()));
       }
     }
     return wanted;
+  }
+
+  /**
+   * Once the first in the queue has had a fresh snapshot, those in the middle are loaded for
+   * theirs, one at a time. That waits while a publish needs the last.
+   */
+  static Optional<Published> awaitingSnapshot(Control control) {
+    List<Published> queued = control.releases().queued();
+    if (queued.size() < 3
+        || control.holds().all().stream().anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH)) {
+      return Optional.empty();
+    }
+    return queued.subList(1, queued.size() - 1).stream()
+        .filter(version -> snapshotAt(version) < snapshotAt(queued.getFirst()))
+        .min(Comparator.comparingLong(OriginTables::snapshotAt));
+  }
+
+  static long snapshotAt(Published inService) {
+    return Objects.requireNonNull(inService.snapshot()).position();
+  }
+
+  boolean hasLoaded(long version) {
+    return placement.replicas().stream().anyMatch(replica -> replica.hasLoaded(version));
   }
 
   /** Whether what is held under this number is what was published under it. */

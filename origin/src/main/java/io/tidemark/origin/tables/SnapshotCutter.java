@@ -14,7 +14,9 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,20 +72,31 @@ public final class SnapshotCutter {
         Math.max(
             lost == null ? 0 : lost.through(),
             feed.positionAt(wallMillis - settings.logRetention().toMillis()));
-    for (Published version : versions.history().inService()) {
-      boolean served =
-          version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING;
-      Transfer snapshot = version.snapshot();
-      if (served
-          && snapshot != null
-          && (snapshot.position() < Math.max(oldThrough, shrunkAt(version))
-              || versions.isLost(snapshot.manifest())
-              || outgrown(snapshot)
-              || holdsErased(snapshot, wallMillis))) {
-        return cut(version.number());
-      }
+    // The oldest goes first, as it holds back the log, and so that no version starves another.
+    return versions.history().inService().stream()
+        .filter(version -> isDue(version, oldThrough, wallMillis))
+        .min(Comparator.comparingLong(OriginTables::snapshotAt))
+        .<CompletableFuture<?>>map(version -> cut(version.number()))
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
+  }
+
+  private boolean isDue(Published version, long oldThrough, long wallMillis) {
+    Transfer snapshot = version.snapshot();
+    if (snapshot == null) {
+      return false;
     }
-    return CompletableFuture.completedFuture(null);
+    boolean old = snapshot.position() < oldThrough || holdsErased(snapshot, wallMillis);
+    if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
+      return old
+          || snapshot.position() < shrunkAt(version)
+          || versions.isLost(snapshot.manifest())
+          || outgrown(snapshot);
+    }
+    // No newcomer loads a queued or halted version, so only its age counts.
+    return versions.tables().hasLoaded(version.number())
+        && (old
+            || OriginTables.awaitingSnapshot(versions.state().control())
+                .equals(Optional.of(version)));
   }
 
   /** The version may yet be retired, and is then kept for a whole retention with this snapshot. */

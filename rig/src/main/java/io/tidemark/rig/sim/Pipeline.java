@@ -47,6 +47,9 @@ final class Pipeline {
   /** A fault: deltas lead to these rows, and yet state the digest of the right ones. */
   @Nullable Map<String, Map<String, String>> deltasLeadTo;
 
+  /** Whether builds stop after the canaries. */
+  boolean holding;
+
   Pipeline(Truth truth) {
     this.truth = truth;
   }
@@ -58,7 +61,7 @@ final class Pipeline {
 
   void publish(OriginHost host, boolean oneWave, Rows rows) {
     Incarnation life = Objects.requireNonNull(host.life());
-    var terms = new Terms("build-" + ++publishes, 0, false, oneWave);
+    var terms = new Terms("build-" + ++publishes, 0, holding, oneWave);
     Versions versions = life.origin().versions();
     var done = versions.sync().thenCompose(_ -> run(life, versions.history().next(), terms, rows));
     job = new Job(host, life, done);

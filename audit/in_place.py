@@ -1,4 +1,4 @@
-"""The upgrade in place with a larger table, a connector and a Writer, by the steps in CHANGELOG.md. It times the pauses."""
+"""The upgrade in place with a larger table, a connector and a Writer, by the steps in docs/upgrading.md. It times the pauses."""
 
 import itertools
 import json
@@ -75,24 +75,22 @@ class InPlace(Move):
         time.sleep(20)
 
         self.step("upgrade the origins")
+        finish_writer()
+        stop(connector)
         origins, side.checkout = [side.nodes[host] for host in side.origins], self.new.checkout
         for origin in origins:
             origin.terminate()
         for origin in origins:
             origin.wait(60)
         side.ready(*(side.start("origin", number) for number in (1, 2, 3)))
-        sh(f"rm -rf /run/{side.name}/origin-*/raft")  # Only 0.1 has one.
+        self.step("upgrade the connector and the Writer")
+        side.connector()
+        finish_writer = self.writer(side)
+        wait(lambda: side.listed("feeds", "lag_ms").get("tags") in range(1000), "the new connector's proof")
         self.step("upgrade the relay and the bidders")
         stop(side.nodes[f"127.0.{side.net}.4"])
         side.ready(side.start("relay", 4))
         for bidder in (0, 1):
             self.restart_bidder(bidder)
-        self.step("upgrade the connector and the Writer")
-        stop(connector)
-        side.connector()
-        wait(lambda: side.listed("feeds", "lag_ms").get("tags") in range(1000), "the new connector's proof")
-        self.record.add("fed_directly")
-        finish_writer()
-        finish_writer = self.writer(side)
         self.step("finish")
         self.end(side, finish_kafka, finish_writer)

@@ -1,4 +1,4 @@
-"""The side-by-side upgrade and the way back, by the steps in docs/following.md, under load from Kafka and a Writer.
+"""The side-by-side upgrade and the way back, by the steps in docs/upgrading.md, under load from Kafka and a Writer.
 
 Every process has a loopback address of its own, inside the run's network namespace.
 """
@@ -101,8 +101,7 @@ class Move:
     def __init__(self, name: str, folder: Path, tested: Path, first: Path) -> None:
         sh("mount -t tmpfs tmpfs /run; ip link set lo up")
         self.record = Record(folder / "record.jsonl")
-        self.from_0_1 = sh(f"'{first}/bin/tidemark' --version").startswith("tidemark 0.1")
-        self.record.add("run", scenario=name, from_0_1=self.from_0_1)
+        self.record.add("run", scenario=name)
         self.goes_back = name == "way-back"
         self.old, self.new = Side("old", 1, first, folder), Side("new", 2, tested, folder)
         self.jdk = sh(f"source '{tested}/bin/common.sh'; find_jdk; echo $JAVA_HOME").strip()
@@ -237,27 +236,31 @@ class Move:
         old, new = self.old, self.new
         self.step("follow again")
         follow = f"follow --from {old.urls}"
-        follower = new.command(f"{follow} --reload")
+        new.command(f"{follow} --reload")
         new.run(f"{follow} --until-end")
         self.step("move the connector back")
         old.connector("--group back")
         wait(lambda: old.has_caught_up_with(new), "the old connector to catch up")
         stop(new_connector)
-        self.record.add("fed_through_old")
         new.run("sources retire tags")
         self.step("move the Writer back")
         finish_writer()
+        new.run(f"{follow} --send-erasures-back")
         finish_writer = self.writer(old)
         self.step("publish a backup on the old cluster")
-        new.run(f"{follow} {'--until-end' if self.from_0_1 else '--send-erasures-back'}")
         new.run("backup --to /run/backup")
-        stop(follower)
-        new.command(f"{follow} --reload --drop-direct-writes")
         sources = json.loads(Path("/run/backup/backup.json").read_text())["cursors"]["sources"]
         offsets = {source["name"]: source["offset"] for source in sources}
         at = offsets.pop("tidemark.followed")
         Path("/run/offsets.json").write_text(json.dumps(offsets))
         old.run(f"publish /run/backup/rows.jsonl.zst --at {at} --at-offsets /run/offsets.json")
+        self.step("try a build that lacks the Writer's writes")
+        Path("/run/offsets.json").write_text(json.dumps({name: -1 for name in offsets if name.startswith("tags-")}))
+        if (
+            old.command("publish /run/first.jsonl --at-offsets /run/offsets.json --force=older,offsets,size").wait(120)
+            == 0
+        ):
+            raise RuntimeError("the old cluster took that build")
         self.step("move the bidders back")
         for bidder in range(BIDDERS):
             self.move_bidder(bidder, old)
@@ -303,7 +306,6 @@ class Move:
         new_connector = new.connector()
         wait(lambda: new.listed("feeds", "lag_ms").get("tags") is not None, "the new connector's first proof")
         time.sleep(5)
-        self.record.add("fed_directly")
         stop(old_connector)
         self.step("move the Writer")
         finish_writer()

@@ -67,7 +67,6 @@ def check(events: Events) -> tuple[list[str], Counter[str]]:
     due = owed | {(e["stream"], e["n"]): e["t1"] for e in events["sent"] if e["stream"] != WRITER}
     owed |= {(e["stream"], e["n"]): e["t1"] for e in events["stored"]}
     sent = dict(Counter(e["stream"] for e in events["sent"]))
-    start, end = (min((e["t1"] for e in events[k]), default=math.inf) for k in ("fed_directly", "fed_through_old"))
     model, shown = Model(sent), dict[str, dict[str, int]]()
 
     def ages(since: dict[tuple[str, int], float], read: Event) -> dict[str, float]:
@@ -87,14 +86,10 @@ def check(events: Events) -> tuple[list[str], Counter[str]]:
         if any(counts[stream] < count for stream, count in shown.get(read["node"], {}).items()):
             yield "a process went back", (shown[read["node"]], counts)
         shown[read["node"]] = counts
-        # Every read owes Kafka's age, unless only a connector of release 0.1 feeds it, which cannot say its lag.
-        upgraded = read["side"] == "new" or events["run"][0]["scenario"] == IN_PLACE
-        fed_by_0_1 = events["run"][0]["from_0_1"] and not (upgraded and start < read["t0"] < end)
-        streams = [WRITER] if fed_by_0_1 else STREAMS
         if read["staleness_ms"] is None:
             if read["t0"] > events["step"][-1]["t1"]:
                 yield "staleness is unknown to the end", None
-        elif read["staleness_ms"] + 1 < 1000 * max(ages(owed, read)[stream] for stream in streams):
+        elif read["staleness_ms"] + 1 < 1000 * max(ages(owed, read)[stream] for stream in STREAMS):
             yield "staleness below the truth", (read["staleness_ms"], ages(owed, read))
 
     found = defaultdict(list)

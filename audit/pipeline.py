@@ -90,9 +90,7 @@ class Pipeline:
                 del table[f"u{number}"]
         table |= {key: table.get(key, {}) | self.row() for key in self.cluster.erased[:]}
         copied = {key: exported.get(key) for key in touched - altered - {BUILD}}
-        # Earlier releases apply the lacking changes last, and what they stored must stay as it is.
-        if self.cluster.origins[0].checkout == self.cluster.tested:
-            stamp["read"] = {"after": start, "through": end, "copied": copied}
+        stamp["read"] = {"after": start, "through": end, "copied": copied}
         self.publish(quality, table, stamp, flags)
         for cut in self.ask("GET /v1/cuts")["cuts"]:  # Those whose answers were lost would hold the log too.
             self.ask(f"DELETE /v1/cuts/{cut['name']}", final=(200, 404, 409))

@@ -9,7 +9,7 @@ from .model import FIXED_KEYS, MARK, Change, Table, log_hash, row_hash
 from .record import Event, now
 from .wire import request, request_lines, transaction
 
-STANDING = ("version", "position", "staleness_ms", "log_staleness_ms")  # Release 0.1 lacks the last.
+STANDING = ("version", "position", "staleness_ms", "log_staleness_ms")
 
 
 def summary(table: Table) -> Event:
@@ -73,9 +73,7 @@ class Reader:
             state = {k: None if info[k] == "unknown" else int(info[k]) for k in STANDING if k in info}
             found = zip(keys, replies[1::2], replies[2::2], strict=True)
             rows = {key: dict(zip(flat[::2], flat[1::2])) if exists == "1" else None for key, exists, flat in found}
-            # Both releases can give rows with no version. CHANGELOG.md lists that as fixed since.
-            if state["version"] or self.node.checkout == self.cluster.tested:
-                self.end("read", began, rows=rows, **state)
+            self.end("read", began, rows=rows, **state)
 
     def status(self) -> None:
         began = self.begin("status")

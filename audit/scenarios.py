@@ -10,7 +10,7 @@ from typing import Callable
 
 from . import backups, feed
 from .check_time import FRESH_S
-from .cluster import Cluster, Node, Traits, sh
+from .cluster import Cluster, Node, Traits
 from .faults import CUTS, DISK, LOSE_A_DISK, NETWORK, OF_MANY, POWER, PROCESS, SICKNESS, Fault, Faults
 from .model import TOTAL
 from .pipeline import Pipeline
@@ -159,7 +159,7 @@ class Run:
         return {"versions": versions, "cuts": sorted(cuts)}
 
     def upgrade(self, number: signal.Signals) -> None:
-        """In place, as docs/operating.md has it: all origins at once, then relays, then subscribers."""
+        """In place, as docs/upgrading.md has it: all origins at once, then relays, then subscribers."""
         cluster = self.cluster
         time.sleep(20)
         with self.pipeline.turn:
@@ -168,11 +168,14 @@ class Run:
             time.sleep(12)
             self.pipeline.gentle_step()
             self.wait(self.rolling)
+            (writer,) = cluster.of("writer")
+            writer.checkout = cluster.tested
+            assert writer.process
+            writer.process.wait(60)
             cut, before, t0 = self.pipeline.cut(), self.stored(), now()
             self.replace(cluster.origins, number)
             stopped = now()
             self.wait(lambda: self.unready("origin"))
-            sh(";".join(f"rm -rf {origin.dir}/raft" for origin in cluster.origins))  # Only 0.1 has one.
             self.record.add("upgraded", before=before, after=self.stored())
             self.pipeline.insist(lambda origin: Reader(cluster, origin).export(cut["position"]))
             time.sleep(max(0, stopped + 2 * FRESH_S - now()))

@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from . import odd
-from .cluster import Cluster
+from .cluster import Cluster, Node
 from .model import MARK, TEXT, TOTAL, Change
 from .record import Event
 from .wire import request
@@ -111,8 +111,17 @@ class Writer:
     def java(self) -> None:
         """Hands the application bursts of up to 200 calls, whatever is still unanswered."""
         (node,) = self.cluster.of("writer")
+        while not self.done.is_set():
+            self.feed_java(node)
+            if not self.done.is_set():  # It was closed for an upgrade, and opens once the old origins have gone.
+                while self.cluster.origins[-1].checkout != node.checkout:
+                    self.rest()
+                self.cluster.start(node)
+
+    def feed_java(self, node: Node) -> None:
         assert node.process and node.process.stdin
-        while not self.rest():
+        checkout = node.checkout
+        while node.checkout == checkout and not self.rest():
             for _ in range(200 if self.rng.random() < 0.01 else self.rng.randint(1, 8)):
                 write = self.draw(invalid_share=0.01)
                 self.record.add("write", **write)

@@ -93,7 +93,7 @@ class RegionsTest {
   @Test
   @ExpectedToFail("the last block waits for a lane that lost packets")
   void anUnluckyLaneDoesNotHoldUpAnOrigin() {
-    anOriginInTheRegionSoonHasTheTable(1161);
+    anOriginInTheRegionSoonHasTheTable(600);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -49,6 +50,11 @@ public final class History {
   private static final Duration DISK_DEADLINE = Duration.ofSeconds(3);
   private static final Duration SHUN_SEALED = Duration.ofSeconds(30);
 
+/** A flow keeps its source while a slice comes this often, and part of one this often. */
+private static final long SLICE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+private static final long FLOW_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
+
   /** A fetch from upstream that others may wait for. */
   private record Fetch(long through, CompletableFuture<List<Batch>> result) {}
 
@@ -75,6 +81,11 @@ public final class History {
   private long dropped;
 
   private @Nullable Node lastToAnswer;
+
+/** The source of the large batch that is being fetched, and when it was asked for a slice. */
+private @Nullable Node flowSource;
+
+private long sliceNanos;
 
   /** The large batch that is being fetched. Others wait for it, which bounds their memory. */
   private CompletableFuture<?> assembling = completedFuture(null);
@@ -305,7 +316,7 @@ public final class History {
   /** Only the best source lets slices flow, so that asking a second one costs one slice. */
   private CompletableFuture<HistoryFetch.Reply> askLog(
       long after, long through, boolean takesSealed, boolean mayFlow) {
-    int offset = unfinished.filled(after);
+    int offset = unfinished.filled(after); if (offset > 0 && mayFlow && steadyFlowSource() == null) { flowsFrom(bestFirst().stream().findFirst().orElse(null)); }
     return ask(node ->
         new HistoryRequest.Log(
             after,
@@ -331,7 +342,8 @@ public final class History {
       }
       return failedFuture(new IOException(reply.from().name() + ": " + e.getMessage(), e));
     }
-    if (whole == null) {
+    flowsFrom(whole == null ? reply.from() : null);
+if (whole == null) {
       return askLog(after, after + 1, false, true)
           .thenCompose(next -> assemble(next, after, askedIn));
     }
@@ -409,11 +421,19 @@ public final class History {
   }
 
   /** Nothing else ranks an origin's peers, so a silent one would cost every question a wait. */
-  private List<Node> bestFirst() {
-    return sources.get().stream()
+  private List<Node> bestFirst() { Node flowing = steadyFlowSource(); return Stream.concat(Stream.ofNullable(flowing), sources.get().stream()).distinct()
         .sorted(
             Comparator.<Node, Boolean>comparing(suspects::contains)
                 .thenComparing(node -> role == Role.ORIGIN && !node.equals(lastToAnswer)))
         .toList();
   }
+
+/**
+ * Slices that fill a slow link make every parent look late. If the flow followed each change of primary, the slices on their way would come twice.
+ */
+private @Nullable Node steadyFlowSource() { long now = env.clock().nanos();
+if (flowSource == null || now - sliceNanos > SLICE_GAP_NANOS) { return null; }
+long heardNanos = Math.max(sliceNanos, connections.heardNanos(flowSource)); return now - heardNanos < FLOW_SILENCE_NANOS ? flowSource : null; }
+
+private void flowsFrom(@Nullable Node source) { flowSource = source; sliceNanos = env.clock().nanos(); }
 }

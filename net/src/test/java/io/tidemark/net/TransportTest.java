@@ -1,5 +1,9 @@
 package io.tidemark.net;
 
+import java.util.ArrayList;
+import io.tidemark.core.FieldWriter;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -190,14 +194,26 @@ class TransportTest {
   void anUnknownFormatAndAForeignProtocolAreTurnedAway() throws Exception {
     server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
     assertThat(exchange(new byte[] {'T', 'D', 'M', 'K', 9, 0, 0, 1}))
-        .hasSize(25)
-        .startsWith('T', 'D', 'M', 'K', 3);
+        .startsWith('T', 'D', 'M', 'K', Hello.FORMAT);
     assertThat(exchange("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEmpty();
     assertThat(
             new Hello(2, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)
                 .mismatch(new Hello(9, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)))
         .contains("version 9 is unknown");
   }
+
+@Test
+void aNodeOfRelease3IsToldTheFormatAndTurnedAway() throws Exception { server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
+byte[] hello = Arrays.copyOf(new byte[] {'T', 'D', 'M', 'K', 3, 0, 0, 1}, 25);
+assertThat(exchange(hello)).startsWith('T', 'D', 'M', 'K', 4); }
+
+@Test
+void aLaterReleasesHelloIsReadByteByByteWithoutWhatItAdded() { var cluster = new UUID(1, 2);
+byte[] fields = FieldWriter.toBytes(out -> out.uuid(1, cluster).uint(2, 77).string(40, "new"));
+var hello = new Encoder().raw(new byte[] {'T', 'D', 'M', 'K', 4, 2, 0, 1, 0}).bytes(fields);
+var read = new ArrayList<Hello>(); var channel = new EmbeddedChannel(new Hello.Reader(read::add));
+for (byte each : hello.toBytes()) { channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {each})); }
+assertThat(read).containsExactly(new Hello(4, Plane.BULK, false, true, cluster, Priority.USUAL)); }
 
   @Test
   void nodesOfTwoClustersMeetOnlyAsGuestsAndALinkEndsWhenItsNodeJoinsAnother() throws Exception {

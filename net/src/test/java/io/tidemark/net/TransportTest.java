@@ -1,15 +1,14 @@
 package io.tidemark.net;
 
-import java.util.ArrayList;
-import io.tidemark.core.FieldWriter;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -18,6 +17,7 @@ import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -202,18 +202,26 @@ class TransportTest {
         .contains("version 9 is unknown");
   }
 
-@Test
-void aNodeOfRelease3IsToldTheFormatAndTurnedAway() throws Exception { server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
-byte[] hello = Arrays.copyOf(new byte[] {'T', 'D', 'M', 'K', 3, 0, 0, 1}, 25);
-assertThat(exchange(hello)).startsWith('T', 'D', 'M', 'K', 4); }
+  @Test
+  void aNodeOfRelease3IsToldTheFormatAndTurnedAway() throws Exception {
+    server.streamEnv().network().listen(Plane.STREAM, _ -> new Inbox());
+    byte[] hello = Arrays.copyOf(new byte[] {'T', 'D', 'M', 'K', 3, 0, 0, 1}, 25);
+    assertThat(exchange(hello)).startsWith('T', 'D', 'M', 'K', 4);
+  }
 
-@Test
-void aLaterReleasesHelloIsReadByteByByteWithoutWhatItAdded() { var cluster = new UUID(1, 2);
-byte[] fields = FieldWriter.toBytes(out -> out.uuid(1, cluster).uint(2, 77).string(40, "new"));
-var hello = new Encoder().raw(new byte[] {'T', 'D', 'M', 'K', 4, 2, 0, 1, 0}).bytes(fields);
-var read = new ArrayList<Hello>(); var channel = new EmbeddedChannel(new Hello.Reader(read::add));
-for (byte each : hello.toBytes()) { channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {each})); }
-assertThat(read).containsExactly(new Hello(4, Plane.BULK, false, true, cluster, Priority.USUAL)); }
+  @Test
+  void aLaterReleasesHelloIsReadByteByByteWithoutWhatItAdded() {
+    var cluster = new UUID(1, 2);
+    byte[] fields = FieldWriter.toBytes(out -> out.uuid(1, cluster).uint(2, 77).string(40, "new"));
+    var hello = new Encoder().raw(new byte[] {'T', 'D', 'M', 'K', 4, 2, 0, 1, 0}).bytes(fields);
+    var read = new ArrayList<Hello>();
+    var channel = new EmbeddedChannel(new Hello.Reader(read::add));
+    for (byte each : hello.toBytes()) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {each}));
+    }
+    assertThat(read)
+        .containsExactly(new Hello(4, Plane.BULK, false, true, cluster, Priority.USUAL));
+  }
 
   @Test
   void nodesOfTwoClustersMeetOnlyAsGuestsAndALinkEndsWhenItsNodeJoinsAnother() throws Exception {

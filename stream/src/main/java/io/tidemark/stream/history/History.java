@@ -1,6 +1,5 @@
 package io.tidemark.stream.history;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -40,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,10 +50,10 @@ public final class History {
   private static final Duration DISK_DEADLINE = Duration.ofSeconds(3);
   private static final Duration SHUN_SEALED = Duration.ofSeconds(30);
 
-/** A flow keeps its source while a slice comes this often, and part of one this often. */
-private static final long SLICE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A flow keeps its source while a slice comes this often, and part of one this often. */
+  private static final long SLICE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-private static final long FLOW_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long FLOW_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
 
   /** A fetch from upstream that others may wait for. */
   private record Fetch(long through, CompletableFuture<List<Batch>> result) {}
@@ -82,10 +82,10 @@ private static final long FLOW_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
 
   private @Nullable Node lastToAnswer;
 
-/** The source of the large batch that is being fetched, and when it was asked for a slice. */
-private @Nullable Node flowSource;
+  /** The source of the large batch that is being fetched, and when it was asked for a slice. */
+  private @Nullable Node flowSource;
 
-private long sliceNanos;
+  private long sliceNanos;
 
   /** The large batch that is being fetched. Others wait for it, which bounds their memory. */
   private CompletableFuture<?> assembling = completedFuture(null);
@@ -316,7 +316,10 @@ private long sliceNanos;
   /** Only the best source lets slices flow, so that asking a second one costs one slice. */
   private CompletableFuture<HistoryFetch.Reply> askLog(
       long after, long through, boolean takesSealed, boolean mayFlow) {
-    int offset = unfinished.filled(after); if (offset > 0 && mayFlow && steadyFlowSource() == null) { flowsFrom(bestFirst().stream().findFirst().orElse(null)); }
+    int offset = unfinished.filled(after);
+    if (offset > 0 && mayFlow && steadyFlowSource() == null) {
+      flowsFrom(bestFirst().stream().findFirst().orElse(null));
+    }
     return ask(node ->
         new HistoryRequest.Log(
             after,
@@ -343,7 +346,7 @@ private long sliceNanos;
       return failedFuture(new IOException(reply.from().name() + ": " + e.getMessage(), e));
     }
     flowsFrom(whole == null ? reply.from() : null);
-if (whole == null) {
+    if (whole == null) {
       return askLog(after, after + 1, false, true)
           .thenCompose(next -> assemble(next, after, askedIn));
     }
@@ -421,19 +424,31 @@ if (whole == null) {
   }
 
   /** Nothing else ranks an origin's peers, so a silent one would cost every question a wait. */
-  private List<Node> bestFirst() { Node flowing = steadyFlowSource(); return Stream.concat(Stream.ofNullable(flowing), sources.get().stream()).distinct()
+  private List<Node> bestFirst() {
+    Node flowing = steadyFlowSource();
+    return Stream.concat(Stream.ofNullable(flowing), sources.get().stream())
+        .distinct()
         .sorted(
             Comparator.<Node, Boolean>comparing(suspects::contains)
                 .thenComparing(node -> role == Role.ORIGIN && !node.equals(lastToAnswer)))
         .toList();
   }
 
-/**
- * Slices that fill a slow link make every parent look late. If the flow followed each change of primary, the slices on their way would come twice.
- */
-private @Nullable Node steadyFlowSource() { long now = env.clock().nanos();
-if (flowSource == null || now - sliceNanos > SLICE_GAP_NANOS) { return null; }
-long heardNanos = Math.max(sliceNanos, connections.heardNanos(flowSource)); return now - heardNanos < FLOW_SILENCE_NANOS ? flowSource : null; }
+  /**
+   * Slices that fill a slow link make every parent look late. If the flow followed each change of
+   * primary, the slices on their way would come twice.
+   */
+  private @Nullable Node steadyFlowSource() {
+    long now = env.clock().nanos();
+    if (flowSource == null || now - sliceNanos > SLICE_GAP_NANOS) {
+      return null;
+    }
+    long heardNanos = Math.max(sliceNanos, connections.heardNanos(flowSource));
+    return now - heardNanos < FLOW_SILENCE_NANOS ? flowSource : null;
+  }
 
-private void flowsFrom(@Nullable Node source) { flowSource = source; sliceNanos = env.clock().nanos(); }
+  private void flowsFrom(@Nullable Node source) {
+    flowSource = source;
+    sliceNanos = env.clock().nanos();
+  }
 }

@@ -160,7 +160,10 @@ class PublishCommandTest {
         new PublishRequest(
             "gone", 0, null, null, List.of("t line"), null, Set.of(), false, false, false);
     String upload;
-    try (Reply reply = origin.http().open(Call.post("/v1/publish").json(Json.bytes(request)))) {
+    try (Reply reply =
+        origin
+            .http()
+            .open(Call.post("/v1/publish").query("confirms", true).json(Json.bytes(request)))) {
       String first = new BufferedReader(new InputStreamReader(reply.body(), UTF_8)).readLine();
       var block = new UploadBlock();
       block.add(0, 1, new byte[] {1, 'k'}, 2);

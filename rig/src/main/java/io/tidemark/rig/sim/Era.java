@@ -1,5 +1,9 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Tick;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.core.Catalog;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Control;
@@ -10,14 +14,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One log's life: its clients, its model, and the invariants that its origins must keep. */
+/** One history, until the origins are re-created or go back: its clients, its model, and the invariants that its origins must keep. */
 final class Era {
-  final Truth truth = new Truth();
+  final Truth truth;
   final SimWriter writer;
-  final Pipeline pipeline = new Pipeline(truth);
+  final Pipeline pipeline;
 
-  /** Whether an operator has told the subscribers of former logs to take this one. */
+  /** Whether an operator has told the subscribers of former histories to take this one. */
   boolean adopted;
+
+  /** The histories that an operator has agreed to give up, here or before this one was copied. */
+  final Set<Era> replaces = new HashSet<>();
+
+  private final Map<Long, Long> chains = new HashMap<>();
 
   private final Map<Long, OriginHost> leaders = new HashMap<>();
   private final TreeMap<Long, ControlState.Applied> states = new TreeMap<>();
@@ -25,7 +34,20 @@ final class Era {
   private ControlState.Applied newest = new ControlState().applied();
 
   Era(Fleet fleet) {
+    truth = new Truth();
     writer = new SimWriter(fleet, truth);
+    pipeline = new Pipeline(truth);
+  }
+
+  /** A history that begins as a copy of another. */
+  Era(Era original) {
+    truth = original.truth.fork();
+    writer = original.writer.fork(truth);
+    pipeline = original.pipeline.fork(truth);
+    replaces.addAll(original.replaces);
+    chains.putAll(original.chains);
+    states.putAll(original.states);
+    newest = original.newest;
   }
 
   /** Called after every event, and before any subscriber can have seen what it did. */
@@ -35,6 +57,10 @@ final class Era {
     if (consensus.isLeader()
         && !leaders.computeIfAbsent(consensus.term(), _ -> host).equals(host)) {
       throw new AssertionError("ONE_LEADER: %s is the second of its term".formatted(host.host));
+    }
+    Tick tick = origin.feed().tickAt(origin.feed().head());
+    if (tick != null && chains.computeIfAbsent(tick.position(), _ -> tick.chain()) != tick.chain()) {
+      throw new AssertionError("SAME_LOG: %s differs at %d".formatted(host.host, tick.position()));
     }
     ControlState.Applied state = origin.state().applied();
     ControlState.Applied before = checked.put(host, state);
@@ -72,6 +98,12 @@ final class Era {
                     : each.number() > version
                         && each.terms().rollbackOf() != 0
                         && each.terms().rollbackOf() < version);
+  }
+
+  /** Whether the catalog is one of this history's. */
+  boolean made(@Nullable Catalog catalog) {
+    ControlState.Applied state = catalog == null ? null : states.get(catalog.revision());
+    return state != null && Objects.equals(catalog, state.catalog());
   }
 
   /** The newest that any origin has applied. */

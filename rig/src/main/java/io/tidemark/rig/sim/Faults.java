@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import java.util.ArrayList;
 import io.tidemark.origin.control.Command;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
@@ -31,18 +32,26 @@ final class Faults {
     SNAPSHOT,
     DROP_LOG,
     IDLE,
-    RECREATE_LOG
-  }
+    RECREATE_LOG, ROLL_BACK, COPY_ORIGINS, GO_BACK, OLD_COPY }
 
   /** Those that hit one node. Done to relays alone, they must cause no snapshot load. */
   static final List<Kind> TO_ONE_NODE =
       List.of(Kind.values()).subList(0, Kind.CUT_OFF_ZONE.ordinal());
 
+  /** All but those of old copies. */
+  static final List<Kind> USUAL = List.of(Kind.values()).subList(0, Kind.ROLL_BACK.ordinal());
+
+  /** What it takes for histories to differ, and for hosts to meet that at any moment. */
+  static final List<Kind> OF_OLD_COPIES =
+      List.of(Kind.COPY_ORIGINS, Kind.COPY_ORIGINS, Kind.GO_BACK, Kind.OLD_COPY, Kind.REFRESH, Kind.REFRESH, Kind.ROLL_BACK, Kind.KILL);
+
+  private static final List<Kind> ABSENCES = List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
+
   private final Fleet fleet;
   private final Simulation sim;
   private final RandomGenerator random;
   private final Consumer<String> story;
-  private @Nullable Member harmedOrigin;
+  private final List<DiskCopies> copies = new ArrayList<>(); private @Nullable Member harmedOrigin; private long healedAtNanos;
 
   Faults(Fleet fleet, Consumer<String> story) {
     this.fleet = fleet;
@@ -51,21 +60,25 @@ final class Faults {
     this.story = story;
   }
 
-  /** Does the fault, and returns how long it lasts. */
-  Duration inject(Kind kind, Member member) {
+  /** When the last of the faults so far is undone. */
+  long healedAtNanos() { return healedAtNanos; }
+
+  private void after(Duration time, Runnable task) {
+    healedAtNanos = Math.max(healedAtNanos, sim.nanos() + time.toNanos());
+    sim.schedule(time, task);
+  }
+
+  void inject(Kind kind, Member member) {
     var time = Duration.ofMillis((long) (50 * Math.pow(400, random.nextDouble())));
     story.accept("%s on %s for %d ms".formatted(kind, member.host, time.toMillis()));
-    sim.schedule(
-        time, kind.ordinal() < TO_ONE_NODE.size() ? hit(kind, member) : disturb(kind, member));
-    return time;
+    after(time, kind.ordinal() < TO_ONE_NODE.size() ? hit(kind, member) : disturb(kind, member));
+    
   }
 
   /** Returns what undoes the fault. */
   private Runnable hit(Kind kind, Member member) {
     var host = member.host;
-    // The origins are promised to survive the loss of one disk, or damage to it.
-    boolean mayLose =
-        !(member instanceof OriginHost) || harmedOrigin == null || harmedOrigin.equals(member);
+    boolean mayLose = mayLose(member);
     switch (kind) {
       case KILL -> host.kill();
       case POWER_LOSS -> host.powerLoss();
@@ -128,6 +141,11 @@ final class Faults {
     };
   }
 
+  /** The origins are promised to survive the loss of one disk, or damage to it. */
+  private boolean mayLose(Member member) {
+    return !(member instanceof OriginHost) || (fleet.origins().size() > 1 && (harmedOrigin == null || harmedOrigin.equals(member)));
+  }
+
   private Member harm(Member member) {
     harmedOrigin = member instanceof OriginHost ? member : harmedOrigin;
     return member;
@@ -163,8 +181,74 @@ final class Faults {
           return fleet::adopt;
         }
       }
+      case ROLL_BACK -> fleet.rollBack(random.nextBoolean());
+      case COPY_ORIGINS -> {
+        if (!fleet.control().history().all().isEmpty()) {
+          story.accept("copy %d is of position %d".formatted(copies.size(), fleet.truth().head()));
+          copies.add(fleet.copyOrigins());
+        }
+      }
+      case GO_BACK -> {
+        if (!copies.isEmpty()) {
+          goBackAmidAbsences();
+        }
+      }
+      case OLD_COPY -> giveOneOriginACopy();
       default -> throw new IllegalArgumentException(kind + " hits one node");
     }
     return () -> {};
+  }
+
+  private <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private DiskCopies anyCopies(String who) {
+    int number = random.nextInt(copies.size());
+    story.accept("%s from position %d to copy %d".formatted(who, fleet.truth().head(), number));
+    return copies.get(number);
+  }
+
+  /** Hosts leave and return at any moment, from before the origins go back until after the adopt. */
+  private void goBackAmidAbsences() {
+    Duration back = Duration.ofMillis(random.nextLong(1000));
+    Duration adopt = back.plusMillis(1 + random.nextLong(random.nextBoolean() ? 2000 : 15_000));
+    after(back, () -> fleet.goBackTo(anyCopies("all origins go")));
+    after(adopt, () -> {
+      story.accept("adopt");
+      fleet.adopt();
+    });
+    for (Member host : fleet.members()) {
+      while (!(host instanceof OriginHost) && random.nextBoolean()) {
+        after(Duration.ofMillis(random.nextLong(adopt.toMillis() + 3000)), () -> inject(anyOf(ABSENCES), host));
+      }
+    }
+  }
+
+  /** Until a write is confirmed, one disk of an abandoned history may bring that back. */
+  private void giveOneOriginACopy() {
+    OriginHost origin = harmedOrigin instanceof OriginHost same ? same : fleet.anyOrigin();
+    if (copies.isEmpty() || !mayLose(origin) || !fleet.hasConfirmed()) {
+      return;
+    }
+    DiskCopies copy = anyCopies(origin.host + " goes");
+    if (fleet.truth().isNamed(copy.era().truth.logId())) {
+      harm(origin).host.kill();
+      fleet.giveCopy(origin, copy);
+      origin.start();
+    }
+  }
+
+  /** Does as the origins ask when no majority of them has seen either history. */
+  void settleUndecidedFork() {
+    if (harmedOrigin instanceof OriginHost origin
+        && origin.life() instanceof OriginHost.Incarnation life
+        && life.origin().member().problem().contains("of another history")
+        && fleet.origins().stream().map(OriginHost::life).noneMatch(any -> any != null && any.origin().consensus().isLeader())) {
+      story.accept("the operator empties " + origin.host);
+      origin.host.kill();
+      origin.wipe();
+      origin.start();
+    }
   }
 }

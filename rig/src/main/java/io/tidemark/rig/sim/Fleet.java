@@ -175,7 +175,7 @@ final class Fleet {
   }
 
   void adopt() {
-    era().adopted = true;
+    era().adopted = true; era().replaces.addAll(eras.subList(0, eras.size() - 1));
   }
 
   /** It may be lost. */
@@ -185,19 +185,38 @@ final class Fleet {
 
   /** Loses all the origins with their disks, and forms a new cluster in their place. */
   void recreateLog() {
-    replaceOrigins(_ -> {});
+    replaceOrigins(new Era(this), _ -> {});
   }
 
   /** The same, but their disks return from before the first write, with the same log id. */
   void restoreFirstDay() {
     UUID logId = truth().logId();
-    replaceOrigins(origin -> origin.restoreFirstDay(logId));
+    replaceOrigins(new Era(this), origin -> origin.restoreFirstDay(logId));
   }
 
-  private void replaceOrigins(Consumer<OriginHost> fill) {
+  /** Copies every origin's disk as it runs. */
+  DiskCopies copyOrigins() {
+    return new DiskCopies(origins.stream().map(origin -> origin.host.disk().copy()).toList(), new Era(era()));
+  }
+
+  /** Starts all the origins from these copies. */
+  void goBackTo(DiskCopies copies) {
+    replaceOrigins(new Era(copies.era()), origin -> giveCopy(origin, copies));
+  }
+
+  /** For an origin that is down. */
+  void giveCopy(OriginHost origin, DiskCopies copies) {
+    origin.host.disk().restore(copies.disks().get(origins.indexOf(origin)));
+  }
+
+  /** Whether a write has been confirmed since the origins were last replaced. */
+  boolean hasConfirmed() {
+    return era().writer.hasConfirmed();
+  }
+
+  private void replaceOrigins(Era next, Consumer<OriginHost> fill) {
     truth().supersede(sim.nanos());
-    eras.add(new Era(this));
-    for (OriginHost origin : origins) {
+    eras.add(next); for (OriginHost origin : origins) {
       origin.host.kill();
       origin.wipe();
       fill.accept(origin);
@@ -288,16 +307,9 @@ final class Fleet {
         .collect(Collectors.toMap(origin -> origin.host.name(), origin -> origin.host.address()));
   }
 
-  /** How many logs were made before this one. */
-  int generationOf(UUID logId) {
-    return eras.indexOf(eraOf(logId));
-  }
-
-  Era eraOf(UUID logId) {
-    return eras.reversed().stream()
-        .filter(era -> era.truth.isNamed(logId))
-        .findFirst()
-        .orElseThrow();
+  /** The histories of a log, oldest first. */
+  List<Era> erasOf(UUID logId) {
+    return eras.stream().filter(era -> era.truth.isNamed(logId)).toList();
   }
 
   private Era era() {

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import java.util.Map;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Ballot;
@@ -91,7 +92,7 @@ final class OriginHost extends Member {
   private ConsensusOptions options() {
     return new ConsensusOptions(
         node,
-        fleet.originAddresses(),
+        fleet.origins().size() > 1 ? fleet.originAddresses() : Map.of(),
         Set.of(),
         ConsensusOptions.DEFAULT_MAX_WRITERS,
         RESERVE_BYTES,

@@ -54,6 +54,14 @@ final class Pipeline {
     this.truth = truth;
   }
 
+  /** A copy of the origins may hold the commit of a build that none had applied yet. */
+  Pipeline fork(Truth forked) {
+    var fork = new Pipeline(forked);
+    fork.drafts.putAll(drafts);
+    fork.publishes = publishes;
+    return fork;
+  }
+
   /** A publish whose origin has died may still turn out to be committed. */
   boolean isBusy() {
     return job != null && !job.done.isDone() && job.life.equals(job.host.life());

@@ -1,5 +1,10 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Catalog;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Health;
@@ -41,19 +46,23 @@ final class Reader {
   private final Verdicts verdicts;
 
   /** The versions that this host has held, also in earlier processes. */
-  private final Set<String> shown;
+  private final Set<Object> shown;
 
   /** For each row that was spoiled, how much longer the running process may take to notice. */
   private final Map<String, Long> spoiled = new TreeMap<>();
 
   private boolean everSpoiled;
   private @Nullable UUID logId;
-  private long version;
+  
+/** What it last showed. There are several only if two histories happened to have equal rows. */
+ private Set<Truth.State> states = Set.of();
+
+ private long version;
   private long position = Health.NONE;
   private long freshAsOfNanos;
   private long checkedAtNanos;
 
-  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts, Set<String> shown) {
+  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts, Set<Object> shown) {
     this.verdicts = verdicts;
     this.shown = shown;
     this.fleet = fleet;
@@ -72,8 +81,7 @@ final class Reader {
     }
     try (TableView open = view.open()) {
       boolean moved = open.version() != version || open.position() != position;
-      if (moved
-          || open.freshAsOfNanos() != freshAsOfNanos
+      if (moved || open.freshAsOfNanos() != freshAsOfNanos
           || now - checkedAtNanos > STALENESS_CHECK_NANOS) {
         long ranNanos =
             host.isPaused() ? 0 : Math.min(now - checkedAtNanos, 2 * STALENESS_CHECK_NANOS);
@@ -84,62 +92,99 @@ final class Reader {
     }
   }
 
+  /** Which history a state is of is told by its rows, and never by what the subscriber says. */
   private void inspect(boolean moved, long now) {
     UUID served = Objects.requireNonNull(replica.health().logId());
-    Truth truth = fleet.eraOf(served).truth;
-    boolean sameLog = served.equals(logId);
-    require(
-        sameLog || logId == null || fleet.eraOf(served).adopted,
-        "ONE_LOG: it changed logs without an adopt");
-    require(
-        sameLog || logId == null || fleet.generationOf(served) > fleet.generationOf(logId),
-        "ONE_LOG: it went back to a former log");
-    require(
-        !sameLog || (view.version() >= version && view.position() >= position),
-        "NEVER_BACK: it was at " + version + "/" + position);
-    require(truth.isBatchEnd(view.position()), "WHOLE_WRITES: it shows part of a batch");
+    List<Era> before = logId == null ? List.of() : fleet.erasOf(logId).stream().filter(this::heldLastState).toList();
+    List<Era> showing = erasWithTheseRows(served);
+    boolean forward = view.version() >= version && view.position() >= position;
+    List<Era> continued = showing.stream().filter(era -> forward && before.contains(era)).toList();
+    boolean sameHistory = !continued.isEmpty();
+    List<Era> eras = sameHistory ? continued : before.isEmpty() ? showing : adopted(before, showing);
+    Truth truth = eras.getLast().truth;
     long reported = Staleness.of(view.freshAsOfNanos(), host.clock()).nanos();
-    long real = truth.stalenessNanos(view.position(), now);
+    long real = eras.stream().mapToLong(era -> era.truth.stalenessNanos(view.position(), now)).min().orElseThrow();
     require(reported >= real, "HONEST_STALENESS: it reports " + reported + " ns of " + real);
-    if (!sameLog || view.version() != version) {
+    if (!sameHistory || view.version() != version) {
       requireAllRows(truth, false);
       require(
           verdicts.accepted(served, view.version()),
           "ACCEPTED: its host vetoed this version, or was not asked");
       require(
-          !shown.add(served + "/" + view.version())
-              || !fleet.eraOf(served).isUndone(view.version(), replica.catalog())
-              || !replica.ready(),
+          !shown.add(stateIn(eras.getLast()).build()) || !isKnownAsUndone(served, eras) || !replica.ready(),
           "NOT_UNDONE: it knew that this version had been stopped or rolled back");
       require(
-          sameLog || !replica.ready() || logId == null || real < ROLLED_FORWARD_NANOS,
+          sameHistory || !replica.ready() || logId == null || real < ROLLED_FORWARD_NANOS,
           "ROLLED_FORWARD: it adopted a state that is " + real + " ns old");
     }
     for (int i = 0; moved && i < SAMPLED_KEYS; i++) {
       requireRow(truth, traffic.hotKey(), false);
     }
     logId = served;
+    states = eras.stream().map(this::stateIn).collect(Collectors.toSet());
     version = view.version();
     position = view.position();
     freshAsOfNanos = view.freshAsOfNanos();
   }
 
-  private void requireAllRows(Truth truth, boolean strict) {
-    for (int number = 0; number < Traffic.KEYS; number++) {
-      requireRow(truth, Traffic.key(number), strict);
+  private boolean heldLastState(Era era) {
+    Truth.State state = era.truth.state(version, position);
+    return state != null && states.contains(state);
+  }
+
+  private Truth.State stateIn(Era era) {
+    return Objects.requireNonNull(era.truth.state(view.version(), view.position()));
+  }
+
+  private List<Era> erasWithTheseRows(UUID served) {
+    List<Era> eras = fleet.erasOf(served).stream().filter(era -> era.truth.state(view.version(), view.position()) != null).toList();
+    require(!eras.isEmpty(), "WHOLE_WRITES: no history has this version with a write that ends here");
+    if (eras.stream().map(this::stateIn).distinct().count() == 1) {
+      return eras;
     }
+    List<Era> matching = eras.stream().filter(era -> keys().allMatch(key -> flaw(era.truth, key, false) == null)).toList();
+    require(!matching.isEmpty(), "RIGHT_ROWS: they are those of no one history");
+    return matching;
+  }
+
+  private List<Era> adopted(List<Era> before, List<Era> showing) {
+    List<Era> others = showing.stream().filter(era -> !before.contains(era)).toList();
+    require(!others.isEmpty(), "NEVER_BACK: it was at " + version + "/" + position);
+    List<Era> agreed = others.stream().filter(era -> before.stream().anyMatch(era.replaces::contains)).toList();
+    require(!agreed.isEmpty(), "ONE_LOG: it gave up " + version + "/" + position + " for another history without an adopt");
+    return agreed;
+  }
+
+  /** Another history's catalog speaks of other versions under the same numbers. */
+  private boolean isKnownAsUndone(UUID served, List<Era> eras) {
+    Catalog known = replica.catalog();
+    boolean forked = fleet.erasOf(served).size() > 1;
+    return eras.stream().anyMatch(era -> (!forked || era.made(known)) && era.isUndone(view.version(), known));
+  }
+
+  private static Stream<String> keys() {
+    return IntStream.range(0, Traffic.KEYS).mapToObj(Traffic::key);
+  }
+
+  private void requireAllRows(Truth truth, boolean strict) {
+    keys().forEach(key -> requireRow(truth, key, strict));
   }
 
   private void requireRow(Truth truth, String key, boolean strict) {
-    try {
+    String flaw = flaw(truth, key, strict);
+    if (flaw != null) {
+      require(false, flaw);
+    }
+  }
+
+  private @Nullable String flaw(Truth truth, String key, boolean strict) { try {
       Row row = view.get(key.getBytes(UTF_8));
       var seen = Optional.ofNullable(row).map(it -> it.tags().toMap());
       var right = truth.row(view.version(), key, view.position());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;
-      require(
-          seen.equals(right) || excused, "RIGHT_ROWS: " + key + " is " + seen + ", not " + right);
+      return seen.equals(right) || excused ? null : "RIGHT_ROWS: " + key + " is " + seen + ", not " + right;
     } catch (DivergedException e) {
-      require(everSpoiled && !strict, "NO_FALSE_ALARM: it refuses to read " + key);
+      return everSpoiled && !strict ? null : "NO_FALSE_ALARM: it refuses to read " + key;
     }
   }
 

@@ -21,20 +21,26 @@ final class Run {
   private final RandomGenerator random;
   private final Fleet fleet;
   private final Consumer<String> story;
-  private final boolean relayFaultsOnly;
+  private final boolean relayFaultsOnly; private final boolean oldCopies;
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
+    this(seed, false, listener);
+  }
+
+  /** With {@code oldCopies}, the origins' disks are also copied, and brought back singly or all at once. */
+  Run(long seed, boolean oldCopies, Consumer<String> listener) {
+    this.oldCopies = oldCopies;
     sim = new Simulation(seed);
     random = sim.random();
     story = line -> listener.accept("%8.3f s  %s".formatted(sim.nanos() / 1e9, line));
-    relayFaultsOnly = random.nextInt(6) == 0;
+    relayFaultsOnly = !oldCopies && random.nextInt(6) == 0;
     int relays = random.nextInt(12) == 0 ? 12 : random.nextInt(relayFaultsOnly ? 1 : 0, 5);
     fleet =
         new Fleet(
             sim,
             random.nextInt(1, 4),
-            random.nextInt(8) == 0 ? 5 : 3,
+            random.nextInt(8) == 0 ? 5 : oldCopies && random.nextInt(6) == 0 ? 1 : 3,
             relays,
             random.nextInt(2, 7));
     if (!relayFaultsOnly && random.nextBoolean()) {
@@ -69,22 +75,34 @@ final class Run {
   private void suffer() {
     var faults = new Faults(fleet, story);
     List<Faults.Kind> kinds =
-        new ArrayList<>(relayFaultsOnly ? Faults.TO_ONE_NODE : List.of(Faults.Kind.values()));
+        new ArrayList<>(relayFaultsOnly ? Faults.TO_ONE_NODE : Faults.USUAL);
     // Leaving kinds out makes the rest pile up in ways that an even mix seldom would.
     kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) == 0);
+    if (oldCopies) {
+      kinds.removeIf(_ -> random.nextInt(3) > 0);
+      kinds.addAll(Faults.OF_OLD_COPIES);
+      if (random.nextInt(3) == 0) {
+        // Histories that differ only in their versions are the hardest to tell apart.
+        kinds.addAll(List.of(Faults.Kind.IDLE, Faults.Kind.IDLE));
+      }
+    }
     List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
     long meanGapMillis = random.nextLong(200, 2000);
     long end = sim.nanos() + FAULT_TIME.toNanos();
-    long healedAt = end;
+    
     while (sim.nanos() < end) {
       sim.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
-      Duration lasts =
-          faults.inject(
+      faults.inject(
               kinds.get(random.nextInt(kinds.size())), victims.get(random.nextInt(victims.size())));
-      healedAt = Math.max(healedAt, sim.nanos() + lasts.toNanos());
+      
     }
-    sim.runFor(Duration.ofNanos(healedAt - sim.nanos() + 1));
+    while (sim.nanos() <= faults.healedAtNanos()) {
+      sim.runFor(Duration.ofNanos(faults.healedAtNanos() - sim.nanos() + 1));
+    }
     story.accept("every fault is healed");
+    if (oldCopies) {
+      sim.schedule(Duration.ofSeconds(10), faults::settleUndecidedFork);
+    }
   }
 
   private void converge() {

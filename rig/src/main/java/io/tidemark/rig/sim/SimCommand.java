@@ -19,6 +19,9 @@ public final class SimCommand implements Callable<Integer> {
       description = "How many seeds to run, on all cores. A single one tells its story.")
   private long seeds = 1;
 
+  @Option(names = "--old-copies", description = "Also copy the origins' disks, and bring them back singly or all at once.")
+  private boolean oldCopies;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -28,10 +31,10 @@ public final class SimCommand implements Callable<Integer> {
 
   private boolean fails(long seed) {
     try {
-      new Run(seed, seeds == 1 ? System.out::println : _ -> {}).execute();
+      new Run(seed, oldCopies, seeds == 1 ? System.out::println : _ -> {}).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
-      System.out.printf("FAILED %s%n  replay: bin/rig sim --seed %d%n", Failures.describe(e), seed);
+      System.out.printf("FAILED %s%n  replay: bin/rig sim --seed %d%s%n", Failures.describe(e), seed, oldCopies ? " --old-copies" : "");
       if (seeds == 1) {
         e.printStackTrace(System.out);
       }

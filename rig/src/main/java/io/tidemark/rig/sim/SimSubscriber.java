@@ -36,7 +36,7 @@ final class SimSubscriber extends Member {
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
   private final Verdicts verdicts = new Verdicts();
-  private final Set<String> shown = new HashSet<>();
+  private final Set<Object> shown = new HashSet<>();
 
   SimSubscriber(Fleet fleet, int number, String zone) {
     super(fleet, Role.SUBSCRIBER, number, zone);

@@ -22,11 +22,25 @@ final class SimWriter {
   private @Nullable List<Change> unanswered;
   private long seq;
   private long after;
-  private long resendAt;
+  private long resendAt; private boolean confirmed;
 
   SimWriter(Fleet fleet, Truth truth) {
     this.fleet = fleet;
     this.truth = truth;
+  }
+
+  /** The same writer, gone back with the log. */
+  SimWriter fork(Truth forked) {
+    var fork = new SimWriter(fleet, forked);
+    fork.unanswered = unanswered;
+    fork.seq = seq;
+    fork.after = after;
+    return fork;
+  }
+
+  /** Whether it has been told that a write is saved, since it was made or forked. */
+  boolean hasConfirmed() {
+    return confirmed;
   }
 
   boolean isIdle() {
@@ -81,8 +95,7 @@ final class SimWriter {
           "SAVED_ONCE: write %d belongs after %d, but got %s".formatted(number, expected, outcome));
     }
     if (outcome instanceof Outcome.Saved && number == seq) {
-      unanswered = null;
-    }
+      unanswered = null; confirmed = true; }
   }
 
   /** An origin has applied through here. Beyond the model's head, only this write can be. */

@@ -15,12 +15,34 @@ import org.jspecify.annotations.Nullable;
 
 /** One log, and every row of every version at every position, kept with plain maps. */
 final class Truth {
+  /** A version at a position. Two histories have equal ones only up to where they part. */
+  record State(Object build, Object lastWrite) {}
+
+  private final Map<Long, Object> builds = new TreeMap<>();
+  private final Map<Long, Object> writeEnds = new TreeMap<>(Map.of(0L, new Object()));
   private final NavigableMap<Long, List<Change>> writes = new TreeMap<>();
   private final NavigableMap<Long, Long> savedAtNanos = new TreeMap<>();
   private final Map<Long, Map<String, NavigableMap<Long, Optional<Map<String, String>>>>> versions =
       new TreeMap<>();
   private @Nullable UUID logId;
   private long head;
+
+  /** A history that is the same so far. */
+  Truth fork() {
+    var fork = new Truth();
+    fork.builds.putAll(builds);
+    fork.writeEnds.putAll(writeEnds);
+    fork.writes.putAll(writes);
+    fork.savedAtNanos.putAll(savedAtNanos);
+    versions.forEach((version, rows) -> {
+      var copy = new TreeMap<>(rows);
+      copy.replaceAll((_, row) -> new TreeMap<>(row));
+      fork.versions.put(version, copy);
+    });
+    fork.logId = logId;
+    fork.head = head;
+    return fork;
+  }
 
   /** The origins have drawn the log's id. */
   void name(UUID id) {
@@ -33,7 +55,7 @@ final class Truth {
     for (long version : versions.keySet()) {
       apply(version, head, changes);
     }
-    head += changes.size();
+    head += changes.size(); writeEnds.put(head, new Object());
   }
 
   private void apply(long version, long after, List<Change> changes) {
@@ -69,7 +91,7 @@ final class Truth {
 
   /** Adds a version that had these rows at this position. */
   void addVersion(long version, long position, Map<String, Map<String, String>> rows) {
-    versions.put(version, new TreeMap<>());
+    versions.put(version, new TreeMap<>()); builds.put(version, new Object());
     rows.forEach((key, row) -> set(version, key, position, row));
     writes.tailMap(position).forEach((after, changes) -> apply(version, after, changes));
   }
@@ -114,8 +136,11 @@ final class Truth {
     return nanos - savedAtNanos.getOrDefault(position, nanos);
   }
 
-  boolean isBatchEnd(long position) {
-    return position == head || writes.containsKey(position);
+  /** Null if there is no such version, or no write ends there. */
+  @Nullable State state(long version, long position) {
+    Object build = builds.get(version);
+    Object lastWrite = writeEnds.get(position);
+    return build == null || lastWrite == null ? null : new State(build, lastWrite);
   }
 
   boolean isNamed(UUID id) {

@@ -1,20 +1,23 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Tick;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Tick;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.member.Origin;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One history, until the origins are re-created or go back: its clients, its model, and the invariants that its origins must keep. */
+/**
+ * One history, until the origins are re-created or go back: its clients, its model, and the
+ * invariants that its origins must keep.
+ */
 final class Era {
   final Truth truth;
   final SimWriter writer;
@@ -59,7 +62,8 @@ final class Era {
       throw new AssertionError("ONE_LEADER: %s is the second of its term".formatted(host.host));
     }
     Tick tick = origin.feed().tickAt(origin.feed().head());
-    if (tick != null && chains.computeIfAbsent(tick.position(), _ -> tick.chain()) != tick.chain()) {
+    if (tick != null
+        && chains.computeIfAbsent(tick.position(), _ -> tick.chain()) != tick.chain()) {
       throw new AssertionError("SAME_LOG: %s differs at %d".formatted(host.host, tick.position()));
     }
     ControlState.Applied state = origin.state().applied();

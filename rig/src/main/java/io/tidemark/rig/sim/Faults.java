@@ -1,10 +1,12 @@
 package io.tidemark.rig.sim;
 
-import java.util.ArrayList;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.member.Origin;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,12 @@ final class Faults {
     SNAPSHOT,
     DROP_LOG,
     IDLE,
-    RECREATE_LOG, ROLL_BACK, COPY_ORIGINS, GO_BACK, OLD_COPY }
+    RECREATE_LOG,
+    ROLL_BACK,
+    COPY_ORIGINS,
+    GO_BACK,
+    OLD_COPY
+  }
 
   /** Those that hit one node. Done to relays alone, they must cause no snapshot load. */
   static final List<Kind> TO_ONE_NODE =
@@ -43,15 +50,26 @@ final class Faults {
 
   /** What it takes for histories to differ, and for hosts to meet that at any moment. */
   static final List<Kind> OF_OLD_COPIES =
-      List.of(Kind.COPY_ORIGINS, Kind.COPY_ORIGINS, Kind.GO_BACK, Kind.OLD_COPY, Kind.REFRESH, Kind.REFRESH, Kind.ROLL_BACK, Kind.KILL);
+      List.of(
+          Kind.COPY_ORIGINS,
+          Kind.COPY_ORIGINS,
+          Kind.GO_BACK,
+          Kind.OLD_COPY,
+          Kind.REFRESH,
+          Kind.REFRESH,
+          Kind.ROLL_BACK,
+          Kind.KILL);
 
-  private static final List<Kind> ABSENCES = List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
+  private static final List<Kind> ABSENCES =
+      List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
 
   private final Fleet fleet;
   private final Simulation sim;
   private final RandomGenerator random;
   private final Consumer<String> story;
-  private final List<DiskCopies> copies = new ArrayList<>(); private @Nullable Member harmedOrigin; private long healedAtNanos;
+  private final List<DiskCopies> copies = new ArrayList<>();
+  private @Nullable Member harmedOrigin;
+  private long healedAtNanos;
 
   Faults(Fleet fleet, Consumer<String> story) {
     this.fleet = fleet;
@@ -61,7 +79,9 @@ final class Faults {
   }
 
   /** When the last of the faults so far is undone. */
-  long healedAtNanos() { return healedAtNanos; }
+  long healedAtNanos() {
+    return healedAtNanos;
+  }
 
   private void after(Duration time, Runnable task) {
     healedAtNanos = Math.max(healedAtNanos, sim.nanos() + time.toNanos());
@@ -72,7 +92,6 @@ final class Faults {
     var time = Duration.ofMillis((long) (50 * Math.pow(400, random.nextDouble())));
     story.accept("%s on %s for %d ms".formatted(kind, member.host, time.toMillis()));
     after(time, kind.ordinal() < TO_ONE_NODE.size() ? hit(kind, member) : disturb(kind, member));
-    
   }
 
   /** Returns what undoes the fault. */
@@ -143,7 +162,8 @@ final class Faults {
 
   /** The origins are promised to survive the loss of one disk, or damage to it. */
   private boolean mayLose(Member member) {
-    return !(member instanceof OriginHost) || (fleet.origins().size() > 1 && (harmedOrigin == null || harmedOrigin.equals(member)));
+    return !(member instanceof OriginHost)
+        || (fleet.origins().size() > 1 && (harmedOrigin == null || harmedOrigin.equals(member)));
   }
 
   private Member harm(Member member) {
@@ -209,18 +229,24 @@ final class Faults {
     return copies.get(number);
   }
 
-  /** Hosts leave and return at any moment, from before the origins go back until after the adopt. */
+  /**
+   * Hosts leave and return at any moment, from before the origins go back until after the adopt.
+   */
   private void goBackAmidAbsences() {
     Duration back = Duration.ofMillis(random.nextLong(1000));
     Duration adopt = back.plusMillis(1 + random.nextLong(random.nextBoolean() ? 2000 : 15_000));
     after(back, () -> fleet.goBackTo(anyCopies("all origins go")));
-    after(adopt, () -> {
-      story.accept("adopt");
-      fleet.adopt();
-    });
+    after(
+        adopt,
+        () -> {
+          story.accept("adopt");
+          fleet.adopt();
+        });
     for (Member host : fleet.members()) {
       while (!(host instanceof OriginHost) && random.nextBoolean()) {
-        after(Duration.ofMillis(random.nextLong(adopt.toMillis() + 3000)), () -> inject(anyOf(ABSENCES), host));
+        after(
+            Duration.ofMillis(random.nextLong(adopt.toMillis() + 3000)),
+            () -> inject(anyOf(ABSENCES), host));
       }
     }
   }
@@ -241,10 +267,15 @@ final class Faults {
 
   /** Does as the origins ask when no majority of them has seen either history. */
   void settleUndecidedFork() {
+    List<Origin> running =
+        fleet.origins().stream()
+            .map(OriginHost::life)
+            .filter(Objects::nonNull)
+            .map(OriginHost.Incarnation::origin)
+            .toList();
     if (harmedOrigin instanceof OriginHost origin
-        && origin.life() instanceof OriginHost.Incarnation life
-        && life.origin().member().problem().contains("of another history")
-        && fleet.origins().stream().map(OriginHost::life).noneMatch(any -> any != null && any.origin().consensus().isLeader())) {
+        && running.stream().anyMatch(any -> any.member().problem().contains("of another history"))
+        && running.stream().noneMatch(any -> any.consensus().isLeader())) {
       story.accept("the operator empties " + origin.host);
       origin.host.kill();
       origin.wipe();

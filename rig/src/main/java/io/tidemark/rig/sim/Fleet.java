@@ -175,7 +175,8 @@ final class Fleet {
   }
 
   void adopt() {
-    era().adopted = true; era().replaces.addAll(eras.subList(0, eras.size() - 1));
+    era().adopted = true;
+    era().replaces.addAll(eras.subList(0, eras.size() - 1));
   }
 
   /** It may be lost. */
@@ -196,7 +197,8 @@ final class Fleet {
 
   /** Copies every origin's disk as it runs. */
   DiskCopies copyOrigins() {
-    return new DiskCopies(origins.stream().map(origin -> origin.host.disk().copy()).toList(), new Era(era()));
+    return new DiskCopies(
+        origins.stream().map(origin -> origin.host.disk().copy()).toList(), new Era(era()));
   }
 
   /** Starts all the origins from these copies. */
@@ -216,7 +218,8 @@ final class Fleet {
 
   private void replaceOrigins(Era next, Consumer<OriginHost> fill) {
     truth().supersede(sim.nanos());
-    eras.add(next); for (OriginHost origin : origins) {
+    eras.add(next);
+    for (OriginHost origin : origins) {
       origin.host.kill();
       origin.wipe();
       fill.accept(origin);

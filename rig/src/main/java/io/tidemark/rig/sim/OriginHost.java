@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import java.util.Map;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Ballot;
@@ -20,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;

@@ -1,12 +1,8 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Catalog;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Staleness;
@@ -16,6 +12,7 @@ import io.tidemark.store.Row;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +20,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one subscriber process's table as its host would, and holds it to the invariants. */
@@ -53,11 +53,11 @@ final class Reader {
 
   private boolean everSpoiled;
   private @Nullable UUID logId;
-  
-/** What it last showed. There are several only if two histories happened to have equal rows. */
- private Set<Truth.State> states = Set.of();
 
- private long version;
+  /** What it last showed. There are several only if two histories happened to have equal rows. */
+  private Set<Truth.State> states = Set.of();
+
+  private long version;
   private long position = Health.NONE;
   private long freshAsOfNanos;
   private long checkedAtNanos;
@@ -81,7 +81,8 @@ final class Reader {
     }
     try (TableView open = view.open()) {
       boolean moved = open.version() != version || open.position() != position;
-      if (moved || open.freshAsOfNanos() != freshAsOfNanos
+      if (moved
+          || open.freshAsOfNanos() != freshAsOfNanos
           || now - checkedAtNanos > STALENESS_CHECK_NANOS) {
         long ranNanos =
             host.isPaused() ? 0 : Math.min(now - checkedAtNanos, 2 * STALENESS_CHECK_NANOS);
@@ -95,15 +96,23 @@ final class Reader {
   /** Which history a state is of is told by its rows, and never by what the subscriber says. */
   private void inspect(boolean moved, long now) {
     UUID served = Objects.requireNonNull(replica.health().logId());
-    List<Era> before = logId == null ? List.of() : fleet.erasOf(logId).stream().filter(this::heldLastState).toList();
+    List<Era> before =
+        logId == null
+            ? List.of()
+            : fleet.erasOf(logId).stream().filter(this::heldLastState).toList();
     List<Era> showing = erasWithTheseRows(served);
     boolean forward = view.version() >= version && view.position() >= position;
     List<Era> continued = showing.stream().filter(era -> forward && before.contains(era)).toList();
     boolean sameHistory = !continued.isEmpty();
-    List<Era> eras = sameHistory ? continued : before.isEmpty() ? showing : adopted(before, showing);
+    List<Era> eras =
+        sameHistory ? continued : before.isEmpty() ? showing : adopted(before, showing);
     Truth truth = eras.getLast().truth;
     long reported = Staleness.of(view.freshAsOfNanos(), host.clock()).nanos();
-    long real = eras.stream().mapToLong(era -> era.truth.stalenessNanos(view.position(), now)).min().orElseThrow();
+    long real =
+        eras.stream()
+            .mapToLong(era -> era.truth.stalenessNanos(view.position(), now))
+            .min()
+            .orElseThrow();
     require(reported >= real, "HONEST_STALENESS: it reports " + reported + " ns of " + real);
     if (!sameHistory || view.version() != version) {
       requireAllRows(truth, false);
@@ -111,7 +120,9 @@ final class Reader {
           verdicts.accepted(served, view.version()),
           "ACCEPTED: its host vetoed this version, or was not asked");
       require(
-          !shown.add(stateIn(eras.getLast()).build()) || !isKnownAsUndone(served, eras) || !replica.ready(),
+          !shown.add(stateIn(eras.getLast()).build())
+              || !isKnownAsUndone(served, eras)
+              || !replica.ready(),
           "NOT_UNDONE: it knew that this version had been stopped or rolled back");
       require(
           sameHistory || !replica.ready() || logId == null || real < ROLLED_FORWARD_NANOS,
@@ -137,12 +148,19 @@ final class Reader {
   }
 
   private List<Era> erasWithTheseRows(UUID served) {
-    List<Era> eras = fleet.erasOf(served).stream().filter(era -> era.truth.state(view.version(), view.position()) != null).toList();
-    require(!eras.isEmpty(), "WHOLE_WRITES: no history has this version with a write that ends here");
+    List<Era> eras =
+        fleet.erasOf(served).stream()
+            .filter(era -> era.truth.state(view.version(), view.position()) != null)
+            .toList();
+    require(
+        !eras.isEmpty(), "WHOLE_WRITES: no history has this version with a write that ends here");
     if (eras.stream().map(this::stateIn).distinct().count() == 1) {
       return eras;
     }
-    List<Era> matching = eras.stream().filter(era -> keys().allMatch(key -> flaw(era.truth, key, false) == null)).toList();
+    List<Era> matching =
+        eras.stream()
+            .filter(era -> keys().allMatch(key -> flaw(era.truth, key, false) == null))
+            .toList();
     require(!matching.isEmpty(), "RIGHT_ROWS: they are those of no one history");
     return matching;
   }
@@ -150,8 +168,15 @@ final class Reader {
   private List<Era> adopted(List<Era> before, List<Era> showing) {
     List<Era> others = showing.stream().filter(era -> !before.contains(era)).toList();
     require(!others.isEmpty(), "NEVER_BACK: it was at " + version + "/" + position);
-    List<Era> agreed = others.stream().filter(era -> before.stream().anyMatch(era.replaces::contains)).toList();
-    require(!agreed.isEmpty(), "ONE_LOG: it gave up " + version + "/" + position + " for another history without an adopt");
+    List<Era> agreed =
+        others.stream().filter(era -> before.stream().anyMatch(era.replaces::contains)).toList();
+    require(
+        !agreed.isEmpty(),
+        "ONE_LOG: it gave up "
+            + version
+            + "/"
+            + position
+            + " for another history without an adopt");
     return agreed;
   }
 
@@ -159,7 +184,8 @@ final class Reader {
   private boolean isKnownAsUndone(UUID served, List<Era> eras) {
     Catalog known = replica.catalog();
     boolean forked = fleet.erasOf(served).size() > 1;
-    return eras.stream().anyMatch(era -> (!forked || era.made(known)) && era.isUndone(view.version(), known));
+    return eras.stream()
+        .anyMatch(era -> (!forked || era.made(known)) && era.isUndone(view.version(), known));
   }
 
   private static Stream<String> keys() {
@@ -177,12 +203,15 @@ final class Reader {
     }
   }
 
-  private @Nullable String flaw(Truth truth, String key, boolean strict) { try {
+  private @Nullable String flaw(Truth truth, String key, boolean strict) {
+    try {
       Row row = view.get(key.getBytes(UTF_8));
       var seen = Optional.ofNullable(row).map(it -> it.tags().toMap());
       var right = truth.row(view.version(), key, view.position());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;
-      return seen.equals(right) || excused ? null : "RIGHT_ROWS: " + key + " is " + seen + ", not " + right;
+      return seen.equals(right) || excused
+          ? null
+          : "RIGHT_ROWS: " + key + " is " + seen + ", not " + right;
     } catch (DivergedException e) {
       return everSpoiled && !strict ? null : "NO_FALSE_ALARM: it refuses to read " + key;
     }

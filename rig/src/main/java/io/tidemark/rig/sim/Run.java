@@ -21,14 +21,18 @@ final class Run {
   private final RandomGenerator random;
   private final Fleet fleet;
   private final Consumer<String> story;
-  private final boolean relayFaultsOnly; private final boolean oldCopies;
+  private final boolean relayFaultsOnly;
+  private final boolean oldCopies;
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
     this(seed, false, listener);
   }
 
-  /** With {@code oldCopies}, the origins' disks are also copied, and brought back singly or all at once. */
+  /**
+   * With {@code oldCopies}, the origins' disks are also copied, and brought back singly or all at
+   * once.
+   */
   Run(long seed, boolean oldCopies, Consumer<String> listener) {
     this.oldCopies = oldCopies;
     sim = new Simulation(seed);
@@ -74,8 +78,7 @@ final class Run {
 
   private void suffer() {
     var faults = new Faults(fleet, story);
-    List<Faults.Kind> kinds =
-        new ArrayList<>(relayFaultsOnly ? Faults.TO_ONE_NODE : Faults.USUAL);
+    List<Faults.Kind> kinds = new ArrayList<>(relayFaultsOnly ? Faults.TO_ONE_NODE : Faults.USUAL);
     // Leaving kinds out makes the rest pile up in ways that an even mix seldom would.
     kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) == 0);
     if (oldCopies) {
@@ -89,12 +92,11 @@ final class Run {
     List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
     long meanGapMillis = random.nextLong(200, 2000);
     long end = sim.nanos() + FAULT_TIME.toNanos();
-    
+
     while (sim.nanos() < end) {
       sim.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
       faults.inject(
-              kinds.get(random.nextInt(kinds.size())), victims.get(random.nextInt(victims.size())));
-      
+          kinds.get(random.nextInt(kinds.size())), victims.get(random.nextInt(victims.size())));
     }
     while (sim.nanos() <= faults.healedAtNanos()) {
       sim.runFor(Duration.ofNanos(faults.healedAtNanos() - sim.nanos() + 1));

@@ -19,7 +19,9 @@ public final class SimCommand implements Callable<Integer> {
       description = "How many seeds to run, on all cores. A single one tells its story.")
   private long seeds = 1;
 
-  @Option(names = "--old-copies", description = "Also copy the origins' disks, and bring them back singly or all at once.")
+  @Option(
+      names = "--old-copies",
+      description = "Also copy the origins' disks, and bring them back singly or all at once.")
   private boolean oldCopies;
 
   @Override
@@ -34,7 +36,9 @@ public final class SimCommand implements Callable<Integer> {
       new Run(seed, oldCopies, seeds == 1 ? System.out::println : _ -> {}).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
-      System.out.printf("FAILED %s%n  replay: bin/rig sim --seed %d%s%n", Failures.describe(e), seed, oldCopies ? " --old-copies" : "");
+      System.out.printf(
+          "FAILED %s%n  replay: bin/rig sim --seed %d%s%n",
+          Failures.describe(e), seed, oldCopies ? " --old-copies" : "");
       if (seeds == 1) {
         e.printStackTrace(System.out);
       }

@@ -22,7 +22,8 @@ final class SimWriter {
   private @Nullable List<Change> unanswered;
   private long seq;
   private long after;
-  private long resendAt; private boolean confirmed;
+  private long resendAt;
+  private boolean confirmed;
 
   SimWriter(Fleet fleet, Truth truth) {
     this.fleet = fleet;
@@ -95,7 +96,9 @@ final class SimWriter {
           "SAVED_ONCE: write %d belongs after %d, but got %s".formatted(number, expected, outcome));
     }
     if (outcome instanceof Outcome.Saved && number == seq) {
-      unanswered = null; confirmed = true; }
+      unanswered = null;
+      confirmed = true;
+    }
   }
 
   /** An origin has applied through here. Beyond the model's head, only this write can be. */

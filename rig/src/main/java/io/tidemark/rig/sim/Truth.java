@@ -55,7 +55,8 @@ final class Truth {
     for (long version : versions.keySet()) {
       apply(version, head, changes);
     }
-    head += changes.size(); writeEnds.put(head, new Object());
+    head += changes.size();
+    writeEnds.put(head, new Object());
   }
 
   private void apply(long version, long after, List<Change> changes) {
@@ -91,7 +92,8 @@ final class Truth {
 
   /** Adds a version that had these rows at this position. */
   void addVersion(long version, long position, Map<String, Map<String, String>> rows) {
-    versions.put(version, new TreeMap<>()); builds.put(version, new Object());
+    versions.put(version, new TreeMap<>());
+    builds.put(version, new Object());
     rows.forEach((key, row) -> set(version, key, position, row));
     writes.tailMap(position).forEach((after, changes) -> apply(version, after, changes));
   }
@@ -134,6 +136,10 @@ final class Truth {
   /** How long ago the position stopped being the head. */
   long stalenessNanos(long position, long nanos) {
     return nanos - savedAtNanos.getOrDefault(position, nanos);
+  }
+
+  boolean isBatchEnd(long position) {
+    return writeEnds.containsKey(position);
   }
 
   /** Null if there is no such version, or no write ends there. */

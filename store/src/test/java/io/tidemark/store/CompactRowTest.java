@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.core.Change;
 import io.tidemark.core.Compression;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
@@ -132,12 +133,27 @@ class CompactRowTest {
         byte[] damaged = mutate(packed);
         if (damaged[0] == 1 && damaged.length > 1 && hashesTo(expected, damaged)) {
           damaged[1] = KEY[0];
-          assertThat(unpack(damaged, null)).isEqualTo(row);
+          assertThat(inNameOrder(unpack(damaged, null))).isEqualTo(row);
           unharmed++;
         }
       }
     }
     assertThat(unharmed).isPositive();
+  }
+
+  /** A hash is a sum, so it cannot see order. The row's checksum does: see {@link RotTest}. */
+  private static byte[] inNameOrder(byte[] row) {
+    var in = new Decoder(row, 0, row.length);
+    var out = new Encoder();
+    out.bytes(in.bytes());
+    var tags = new ArrayList<byte[][]>();
+    while (in.offset() < row.length) {
+      tags.add(new byte[][] {in.bytes(), in.bytes()});
+    }
+    tags.sort((a, b) -> Arrays.compareUnsigned(a[0], b[0]));
+    tags.forEach(tag -> out.bytes(tag[0]).bytes(tag[1]));
+    assertThat(out.toBytes()).hasSameSizeAs(row);
+    return out.toBytes();
   }
 
   private boolean hashesTo(Digest expected, byte[] packed) {

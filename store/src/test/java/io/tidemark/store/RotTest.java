@@ -2,7 +2,9 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Model.bytes;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +77,25 @@ class RotTest {
           .isInstanceOf(DivergedException.class);
       table.work(1);
       assertThat(table.damagedShards().stream()).containsExactly(Shards.of(key));
+    }
+  }
+
+  @Test
+  void twoTagsThatChangePlacesAreFoundThoughTheRowsHashIsTheSame() {
+    try (Table table = table()) {
+      byte[] key = bytes(KEYS.getFirst());
+      apply(table, Change.put(KEYS.getFirst(), Map.of("first-name", "1", "other-name", "1")));
+      int shard = Shards.of(key);
+      long image = Slot.address(table.shards()[shard].find(Shards.hash(key, 0, key.length), key));
+      var body = Space.MEMORY.asSlice(Block.body(image), Block.end(image) - Block.body(image));
+      String text = new String(body.toArray(JAVA_BYTE), ISO_8859_1);
+      assertThat(text).contains("first-name", "other-name");
+      Block.write(Block.body(image) + text.indexOf("first-name"), bytes("other"), 0, 5);
+      Block.write(Block.body(image) + text.indexOf("other-name"), bytes("first"), 0, 5);
+
+      assertThatThrownBy(() -> table.newView().open().get(key))
+          .isInstanceOf(DivergedException.class);
+      assertThat(table.scrub(shard)).isFalse();
     }
   }
 

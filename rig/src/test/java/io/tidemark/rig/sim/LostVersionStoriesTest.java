@@ -1,6 +1,12 @@
 package io.tidemark.rig.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tidemark.core.Health;
+import io.tidemark.core.Change;
 import static io.tidemark.core.Health.State.LIVE;
+import static io.tidemark.core.Health.State.CUT_OFF;
+import static io.tidemark.core.Health.State.DIVERGED;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** The origins lose publishes but no write, and give the same numbers to other builds. */
 class LostVersionStoriesTest {
@@ -95,8 +101,63 @@ class LostVersionStoriesTest {
     assertAwaitsAdoption();
   }
 
+  @ParameterizedTest(name = "slow disk: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRestartNeitherFreshensALostVersionNorAppliesItsRivalsWrites(boolean slowDisk) {
+    host.host.kill();
+    loseAndPublishThrough(1);
+    host.start();
+    assertAwaitsAdoption();
+    writeOnce();
+    host.host.kill();
+
+    start(slowDisk);
+    sim.afterEachEvent(() -> {
+      assertThat(host.health().stalenessMillis()).isEqualTo(Health.NONE);
+      assertThat(host.health().position()).isNotPositive();
+    });
+
+    assertAwaitsAdoption();
+    assertThat(host.health().state()).isEqualTo(CUT_OFF);
+  }
+
+  @ParameterizedTest(name = "slow disk: {0}")
+  @ValueSource(booleans = {false, true})
+  void startedOnALostVersionItIsNotHeldToItsRivalsDigest(boolean slowDisk) {
+    writeOnce();
+    host.host.kill();
+    loseAndPublishThrough(1);
+
+    start(slowDisk);
+    sim.afterEachEvent(() -> assertThat(host.health().state()).isNotEqualTo(DIVERGED));
+
+    assertAwaitsAdoption();
+    var backup = host.subscription().replica().scan();
+    sim.runUntil(backup::isDone, ofSeconds(5));
+    try (var scan = backup.resultNow()) {
+      assertThat(scan.position()).isEqualTo(1);
+    }
+    assertAdopts();
+  }
+
+  @ParameterizedTest(name = "slow disk: {0}, numbers taken again through {1}")
+  @CsvSource({"false,2", "true,2", "false,3", "true,3"})
+  void itRetakesItsOwnRollbackOfALostVersion(boolean slowDisk, long taken) {
+    publishThrough(2);
+    sim.runFor(ofSeconds(30));
+    fleet.rollBack(true);
+    sim.runUntil(() -> host.health().version() == 3, ofSeconds(60));
+    host.host.kill();
+    loseAndPublishThrough(taken);
+
+    start(slowDisk);
+
+    assertAwaitsAdoption();
+    assertThat(host.health()).returns(CUT_OFF, Health::state).returns(3L, Health::version);
+    assertAdopts();
+  }
+
   @Test
-  @ExpectedToFail("for some seconds, a catalog that went back looks like one that is late")
   void itNeverSaysLiveOnALostVersion() {
     publishThrough(2);
     fleet.restoreFirstDay();
@@ -146,6 +207,18 @@ class LostVersionStoriesTest {
     fleet.restoreFirstDay();
     publishThrough(version);
     sim.runFor(ofSeconds(20));
+  }
+
+  /** The pause lets the write and the catalog reach the host's disk. */
+  private void writeOnce() {
+    fleet.write(List.of(Change.increment("count", "n", 1)));
+    sim.runFor(ofSeconds(20));
+  }
+
+  /** With a slow disk it hears from the origins before it has its table back. */
+  private void start(boolean slowDisk) {
+    host.host.workerDelay(ofMillis(slowDisk ? 100 : 0));
+    host.start();
   }
 
   private void restart() {

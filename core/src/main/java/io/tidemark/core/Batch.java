@@ -67,7 +67,7 @@ public record Batch(
       BiConsumer<Cursors, Encoder> trailer) {
     List<Write> writes = contents.writes();
     var raw = new Encoder().list(writes, Write::encode);
-    if (contents.stated().count() > 0 || !contents.stated().restarts().isEmpty()) {
+    if (contents.stated().count() > 0 || !contents.stated().epochs().isEmpty()) {
       trailer.accept(contents.stated(), raw);
     }
     var packed = new Encoder();

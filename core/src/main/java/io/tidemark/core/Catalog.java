@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param adoptShare the share of the subscribers of another log that may now load this one
  * @param undone the newest version, up to the live one, that was stopped or that a rollback undoes;
  *     0 if there is none
+ * @param history the point at which this catalog was made, and the epochs that led there
+ * @param invitation whom the adoption is meant for, while one is open
  * @param features the names of those that are enabled: see {@link Features}
  */
 public record Catalog(
@@ -30,11 +32,13 @@ public record Catalog(
     long logAfter,
     double adoptShare,
     long undone,
+    EpochHistory history,
+    Invitation invitation,
     List<String> features,
     UnknownFields unknown) {
   private static final int FORMAT = 4;
 
-  /** One with no feature. */
+  /** One with no history and no feature. */
   public Catalog(
       UUID logId,
       long revision,
@@ -55,6 +59,8 @@ public record Catalog(
         logAfter,
         adoptShare,
         undone,
+        EpochHistory.NONE,
+        Invitation.NONE,
         List.of(),
         UnknownFields.NONE);
   }
@@ -99,29 +105,23 @@ public record Catalog(
    *
    * @param snapshot its newest snapshot; null once the version is only a step in a chain of deltas
    * @param deltas at most one from each earlier version
-   * @param publishedMillis when it was committed, by the log's clock; 0 if that is unknown. Origins
-   *     that have lost a version give its number to another, and this tells the two apart
+   * @param commit see {@link VersionId}
    */
   public record Version(
-      long number, @Nullable Transfer snapshot, List<Transfer> deltas, long publishedMillis) {
+      long number, @Nullable Transfer snapshot, List<Transfer> deltas, Point commit) {
     public Version(long number, @Nullable Transfer snapshot, List<Transfer> deltas) {
-      this(number, snapshot, deltas, 0);
+      this(number, snapshot, deltas, Point.NONE);
     }
 
-    private boolean isRivalOf(Version other) {
-      return areRivals(publishedMillis, other.publishedMillis);
-    }
-
-    /** Whether versions with one number and these times are known to be different ones. */
-    public static boolean areRivals(long publishedMillis, long otherMillis) {
-      return publishedMillis != 0 && otherMillis != 0 && publishedMillis != otherMillis;
+    public VersionId id() {
+      return new VersionId(number, commit);
     }
 
     void write(FieldWriter out) {
       out.uint(1, number)
           .message(2, snapshot, Transfer::write)
           .messages(3, deltas, Transfer::write);
-      out.uint(4, publishedMillis);
+      out.message(4, commit::write);
     }
 
     static Version read(FieldReader in) {
@@ -129,7 +129,7 @@ public record Catalog(
           in.uint(1),
           in.optionalMessage(2, Transfer::read),
           in.messages(3, Transfer::read),
-          in.uint(4));
+          in.message(4, Point::read));
     }
   }
 
@@ -196,7 +196,12 @@ public record Catalog(
         && (version > undone || (version < undone && version(version).isPresent()));
   }
 
-  /** Whether this subscriber may now give up another log for this one. */
+  /** Whether this subscriber may now give up the log and history that it holds for this one. */
+  public boolean invites(String subscriber, UUID heldLog, EpochHistory held) {
+    return adopts(subscriber) && invitation.holdsFor(this, heldLog, held);
+  }
+
+  /** Whether the waves of an adoption have reached this subscriber. */
   public boolean adopts(String subscriber) {
     return adopts(subscriber, adoptShare);
   }
@@ -210,11 +215,49 @@ public record Catalog(
     return versions.stream().filter(version -> version.number() == number).findFirst();
   }
 
-  /** Whether the two give one number to different versions, which no one history does. */
-  public boolean contradicts(Catalog other) {
-    return versions.stream()
-        .anyMatch(
-            own -> other.version(own.number()).filter(theirs -> theirs.isRivalOf(own)).isPresent());
+  /**
+   * Whether this catalog's history lacks a version that a catalog of the same log has listed. One
+   * that is merely late has lost nothing.
+   *
+   * @param commit the history of that version's commit
+   */
+  public boolean hasLost(long number, EpochHistory commit) {
+    var id = new VersionId(number, commit.head());
+    boolean madeSince =
+        history.hasIndex() && (!commit.hasIndex() || commit.index() <= history.index());
+
+    return history.forksFrom(commit)
+        || versions.stream().anyMatch(listed -> listed.id().isRivalOf(id))
+        || (madeSince && !listsAtLeast(number));
+  }
+
+  /** Whether this catalog has come as far as a version of its log, and has not lost it. */
+  public boolean hasCommitted(VersionId version) {
+    return listsAtLeast(version.number())
+        && !hasLost(version.number(), EpochHistory.of(version.commit(), 0));
+  }
+
+  /** A version that is stopped or retired stays listed until a later one is. */
+  private boolean listsAtLeast(long number) {
+    return versions.stream().anyMatch(listed -> listed.number() >= number);
+  }
+
+  /** The same, as made at the head of a history. */
+  public Catalog at(EpochHistory made, Invitation open) {
+    return new Catalog(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        undone,
+        made,
+        open,
+        features,
+        unknown);
   }
 
   /** The manifests of every snapshot and delta on offer. */
@@ -250,6 +293,7 @@ public record Catalog(
     out.uuid(1, logId).uint(2, revision).messages(3, nodes, Node::write);
     out.messages(4, versions, Version::write).uint(5, live).message(6, rollout, Rollout::write);
     out.uint(7, logAfter).real(8, adoptShare).uint(9, undone).strings(Features.FIELD, features);
+    out.message(11, history::write).message(12, invitation::write);
     out.unknown(unknown);
   }
 
@@ -264,6 +308,8 @@ public record Catalog(
         in.uint(7),
         in.real(8),
         in.uint(9),
+        in.message(11, EpochHistory::read),
+        in.message(12, Invitation::read),
         in.strings(Features.FIELD),
         in.unknown());
   }

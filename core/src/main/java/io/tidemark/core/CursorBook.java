@@ -18,7 +18,7 @@ public final class CursorBook {
   private long position;
   private @Nullable Long lastErasure;
   private List<Erasing> erasings;
-  private List<Restart> restarts;
+  private List<Epoch> epochs;
   private @Nullable Boolean sourceless;
   private @Nullable Long builtMillis;
 
@@ -26,7 +26,7 @@ public final class CursorBook {
     state(start);
     lastErasure = start.lastErasure();
     erasings = start.erasings();
-    restarts = start.restarts();
+    epochs = start.epochs();
     sourceless = start.sourceless();
     builtMillis = start.builtMillis();
   }
@@ -55,7 +55,7 @@ public final class CursorBook {
       }
     }
     position = batch.stated().position();
-    restarts = Restart.append(restarts, batch.stated().restarts());
+    epochs = EpochHistory.append(epochs, batch.stated().epochs());
     if (batch.stated().count() > 0) {
       state(batch.stated());
     }
@@ -91,9 +91,9 @@ public final class CursorBook {
     return sources.get(name);
   }
 
-  /** Only as much as {@link Cursors#partsFrom} goes by. */
-  public Cursors history() {
-    return Cursors.none(position).withRestarts(restarts);
+  /** See {@link Cursors#history}. */
+  public EpochHistory history() {
+    return EpochHistory.ofChange(epochs, position);
   }
 
   public Cursors cursors() {
@@ -105,7 +105,7 @@ public final class CursorBook {
         lastErasure,
         sourceless,
         erasings,
-        restarts,
+        epochs,
         List.copyOf(feeds.values()),
         List.copyOf(standings.values()),
         builtMillis);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceless whether the table holds changes that have no source, erasures apart; null if
  *     that is unknown, and in what a batch states
  * @param erasings some of those batches, oldest first and with the latest; empty if that is unknown
- * @param restarts the latest, oldest first; in what a batch states, only its own
+ * @param epochs the latest that began before the position, oldest first; in what a batch states,
+ *     those since the batch before
  * @param feeds those whose lag staleness covers
  * @param standings what a standby takes over when its follower is retired
  * @param builtMillis when the table that these go with was built, on an origin's wall clock; null
@@ -33,7 +34,7 @@ public record Cursors(
     @Nullable Long lastErasure,
     @Nullable Boolean sourceless,
     List<Erasing> erasings,
-    List<Restart> restarts,
+    List<Epoch> epochs,
     List<DeclaredFeed> feeds,
     List<Standing> standings,
     @Nullable Long builtMillis) {
@@ -43,7 +44,7 @@ public record Cursors(
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
     // The JSON of release 0.2.0 has none of these.
-    restarts = List.copyOf(Objects.requireNonNullElse(restarts, List.of()));
+    epochs = List.copyOf(Objects.requireNonNullElse(epochs, List.of()));
     erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
     feeds = List.copyOf(Objects.requireNonNullElse(feeds, List.of()));
     standings = List.copyOf(Objects.requireNonNullElse(standings, List.of()));
@@ -233,7 +234,7 @@ public record Cursors(
         end,
         sourceless,
         batches,
-        restarts,
+        epochs,
         feeds,
         standings,
         builtMillis);
@@ -248,7 +249,7 @@ public record Cursors(
         lastErasure,
         any,
         erasings,
-        restarts,
+        epochs,
         feeds,
         standings,
         builtMillis);
@@ -263,13 +264,13 @@ public record Cursors(
         lastErasure,
         sourceless,
         erasings,
-        restarts,
+        epochs,
         feeds,
         standings,
         builtMillis);
   }
 
-  public Cursors withRestarts(List<Restart> latest) {
+  public Cursors withEpochs(List<Epoch> latest) {
     return new Cursors(
         position,
         sources,
@@ -293,7 +294,7 @@ public record Cursors(
         lastErasure,
         sourceless,
         erasings,
-        restarts,
+        epochs,
         declared,
         followed,
         builtMillis);
@@ -308,17 +309,15 @@ public record Cursors(
         lastErasure,
         sourceless,
         erasings,
-        restarts,
+        epochs,
         feeds,
         standings,
         millis);
   }
 
-  /** Whether other cursors of this log show that it did not come through these. */
-  public boolean partsFrom(Cursors other) {
-    return other.position >= position
-        && other.restarts.stream()
-            .anyMatch(each -> each.after() < position && !restarts.contains(each));
+  /** That of the last change. */
+  public EpochHistory history() {
+    return EpochHistory.ofChange(epochs, position);
   }
 
   /** How many there are, of all kinds. */
@@ -360,7 +359,7 @@ public record Cursors(
     out.uint(1, position).messages(2, sources, Source::write).messages(3, writers, Writer::write);
     out.messages(4, bookmarks, Bookmark::write).optionalUint(5, lastErasure);
     out.optionalBool(6, sourceless).messages(7, erasings, Erasing::write);
-    out.messages(8, restarts, Restart::write).messages(9, feeds, DeclaredFeed::write);
+    out.messages(8, epochs, Epoch::write).messages(9, feeds, DeclaredFeed::write);
     out.messages(10, standings, Standing::write).optionalUint(11, builtMillis);
   }
 
@@ -373,7 +372,7 @@ public record Cursors(
         in.optionalUint(5),
         in.optionalBool(6),
         in.messages(7, Erasing::read),
-        in.messages(8, Restart::read),
+        in.messages(8, Epoch::read),
         in.messages(9, DeclaredFeed::read),
         in.messages(10, Standing::read),
         in.optionalUint(11));

@@ -11,11 +11,21 @@ package io.tidemark.core;
  * @param after the position of the last change before it
  */
 public record Epoch(long id, long firstIndex, long after) {
-  public void encode(Encoder out) {
-    out.i64(id).varint(firstIndex).varint(after);
+  public void write(FieldWriter out) {
+    out.fixed(1, id).uint(2, firstIndex).uint(3, after);
   }
 
-  public static Epoch decode(Decoder in) {
-    return new Epoch(in.i64(), in.varint(), in.varint());
+  public static Epoch read(FieldReader in) {
+    return new Epoch(in.fixed(1), in.uint(2), in.uint(3));
+  }
+
+  /** As release 0.3.0 stored the start of an origin. */
+  void encodeStart(Encoder out) {
+    out.varint(after).i64(id);
+  }
+
+  public static Epoch decodeStart(Decoder in) {
+    long after = in.varint();
+    return new Epoch(in.i64(), 0, after);
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param position a position that the last epoch is known to have reached
  */
 public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, long position) {
-  /** How many epochs are remembered. Each takes about 16 bytes in every catalog and manifest. */
+  /** How many epochs are remembered. Each takes about 22 bytes in every catalog and manifest. */
   public static final int MAX_EPOCHS = 256;
 
   /** Nothing is known, so it contradicts no other. */
@@ -50,8 +50,10 @@ public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, lo
    * @param epochs those that began before it, as {@link #append} keeps them
    */
   public static EpochHistory ofChange(List<Epoch> epochs, long position) {
-    long index = epochs.isEmpty() ? 0 : epochs.getLast().firstIndex();
-    return new EpochHistory(epochs, epochs.size() >= MAX_EPOCHS, index, position);
+    return epochs.isEmpty()
+        ? NONE
+        : new EpochHistory(
+            epochs, epochs.size() >= MAX_EPOCHS, epochs.getLast().firstIndex(), position);
   }
 
   /** The latest {@link #MAX_EPOCHS} of these and those. */
@@ -67,9 +69,14 @@ public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, lo
     return new Point(epochs.isEmpty() ? 0 : epochs.getLast().id(), index);
   }
 
+  /** Whether the head has a Raft index, which none has before release 0.4.0. */
+  public boolean hasIndex() {
+    return !epochs.isEmpty() && index > 0;
+  }
+
   /** This history once an epoch has begun, which is after the head. */
   public EpochHistory begin(Epoch next) {
-    boolean full = epochs.size() >= MAX_EPOCHS;
+    boolean full = epochs.size() + 1 >= MAX_EPOCHS;
     return new EpochHistory(
         append(epochs, List.of(next)), truncated || full, next.firstIndex(), next.after());
   }
@@ -95,6 +102,11 @@ public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, lo
     return size <= count
         ? this
         : new EpochHistory(epochs.subList(size - count, size), true, index, position);
+  }
+
+  /** The same, allowing that there were epochs before those listed. */
+  public EpochHistory partial() {
+    return new EpochHistory(epochs, true, index, position);
   }
 
   /** Whether this history is known to have had any part of an epoch. */
@@ -133,6 +145,23 @@ public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, lo
         : Relation.FORKED;
   }
 
+  public boolean forksFrom(EpochHistory other) {
+    return relate(other) == Relation.FORKED;
+  }
+
+  /** The later of two on one history; this one if they have forked. */
+  public EpochHistory orLater(EpochHistory other) {
+    if (epochs.isEmpty()) {
+      return other;
+    }
+    return switch (relate(other)) {
+      case ANCESTOR, FORKED -> this;
+      case DESCENDANT -> other.reaching(index, position);
+
+      case UNKNOWN -> other.hasIndex() && other.index > index ? other : this;
+    };
+  }
+
   /** The position through which both are known to have the same changes, if that can be told. */
   public OptionalLong sharedPosition(EpochHistory other) {
     for (int here = epochs.size() - 1; here >= 0; here--) {
@@ -164,13 +193,13 @@ public record EpochHistory(List<Epoch> epochs, boolean truncated, long index, lo
     return place;
   }
 
-  public void encode(Encoder out) {
-    out.list(epochs, Epoch::encode).bool(truncated).varint(index).varint(position);
+  public void write(FieldWriter out) {
+    out.messages(1, epochs, Epoch::write).bool(2, truncated).uint(3, index).uint(4, position);
   }
 
-  public static EpochHistory decode(Decoder in) {
-    List<Epoch> epochs = in.list(Epoch::decode);
+  public static EpochHistory read(FieldReader in) {
+    List<Epoch> epochs = in.messages(1, Epoch::read);
     Decoder.require(epochs.size() <= MAX_EPOCHS, "too many epochs");
-    return new EpochHistory(epochs, in.bool(), in.varint(), in.varint());
+    return new EpochHistory(epochs, in.bool(2), in.uint(3), in.uint(4));
   }
 }

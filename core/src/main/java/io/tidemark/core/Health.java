@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     goes
  * @param leftBehind whether it is outdated and its refresh has failed, or the rollout has ended
  * @param problems whatever is wrong with it, the gravest first
+ * @param history the point of its latest change or version; with some earlier epochs while the
+ *     origins offer another history
  */
 public record Health(
     State state,
@@ -38,7 +40,8 @@ public record Health(
     long loadingAt,
     long logStalenessMillis,
     boolean leftBehind,
-    List<Problem> problems) {
+    List<Problem> problems,
+    EpochHistory history) {
   public static final long NONE = -1;
 
   public Health {
@@ -72,7 +75,8 @@ public record Health(
         loadingAt,
         stalenessMillis,
         false,
-        List.of());
+        List.of(),
+        EpochHistory.NONE);
   }
 
   /** The one-word verdict. */
@@ -128,7 +132,8 @@ public record Health(
         next.loadingAt,
         logStalenessMillis,
         leftBehind,
-        problems);
+        problems,
+        history);
   }
 
   private Health saying(String doing, List<Problem> all) {
@@ -146,7 +151,8 @@ public record Health(
         loadingAt,
         logStalenessMillis,
         leftBehind,
-        all);
+        all,
+        history);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -165,7 +171,8 @@ public record Health(
         loadingAt,
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
         leftBehind,
-        problems);
+        problems,
+        history);
   }
 
   public void write(FieldWriter out) {
@@ -173,7 +180,7 @@ public record Health(
     out.uint(5, stalenessMillis, NONE).uint(6, verifiedPosition, NONE).bool(7, outdated);
     out.uint(8, downloaded, NONE).uint(9, rejected, NONE).string(10, activity);
     out.uint(11, loadingAt, NONE).uint(12, logStalenessMillis, NONE).bool(13, leftBehind);
-    out.messages(14, problems, Problem::write);
+    out.messages(14, problems, Problem::write).message(16, history::write);
   }
 
   public static Health read(FieldReader in) {
@@ -191,6 +198,7 @@ public record Health(
         in.uint(11, NONE),
         in.uint(12, NONE),
         in.bool(13),
-        in.messages(14, Problem::read));
+        in.messages(14, Problem::read),
+        in.message(16, EpochHistory::read));
   }
 }

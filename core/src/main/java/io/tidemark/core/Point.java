@@ -18,6 +18,14 @@ public record Point(long epoch, long index) {
     return epoch != 0;
   }
 
+  public void write(FieldWriter out) {
+    out.fixed(1, epoch).uint(2, index);
+  }
+
+  public static Point read(FieldReader in) {
+    return new Point(in.fixed(1), in.uint(2));
+  }
+
   public void encode(Encoder out) {
     out.i64(epoch).varint(index);
   }

@@ -28,7 +28,7 @@ final class PositionalCatalog {
         in.varint(),
         in.optional(Transfer::decode),
         in.list(Transfer::decode),
-        format < 3 ? 0 : in.varint());
+        VersionId.committedAt(format < 3 ? 0 : in.varint()));
   }
 
   /** The staging percent was taken off the share as billionths. */

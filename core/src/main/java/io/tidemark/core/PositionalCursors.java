@@ -21,7 +21,7 @@ public final class PositionalCursors {
     boolean plain =
         cursors.sourceless() == null
             && cursors.erasings().isEmpty()
-            && cursors.restarts().isEmpty()
+            && cursors.epochs().isEmpty()
             && cursors.feeds().isEmpty()
             && cursors.standings().isEmpty()
             && cursors.builtMillis() == null
@@ -35,7 +35,7 @@ public final class PositionalCursors {
     out.optional(cursors.lastErasure(), (end, to) -> to.varint(end));
     if (!plain) {
       out.optional(cursors.sourceless(), (any, to) -> to.bool(any));
-      out.list(cursors.erasings(), Erasing::encode).list(cursors.restarts(), Restart::encode);
+      out.list(cursors.erasings(), Erasing::encode).list(cursors.epochs(), Epoch::encodeStart);
       out.list(cursors.feeds(), DeclaredFeed::encode).list(cursors.standings(), Standing::encode);
       out.optional(cursors.builtMillis(), (millis, to) -> to.i64(millis));
     }
@@ -56,7 +56,7 @@ public final class PositionalCursors {
         in.optional(Decoder::varint),
         plain ? null : in.optional(Decoder::bool),
         plain ? List.of() : in.list(Erasing::decode),
-        plain ? List.of() : in.list(Restart::decode),
+        plain ? List.of() : in.list(Epoch::decodeStart),
         plain ? List.of() : in.list(DeclaredFeed::decode),
         plain ? List.of() : in.list(Standing::decode),
         plain ? null : in.optional(Decoder::i64));

@@ -9,13 +9,24 @@ package io.tidemark.core;
  * @param feedLagNanos the log up to the position holds all that the sources of the continuous feeds
  *     had this long before {@code atNanos}. Zero if there is no such feed; {@link #UNPROVED} if one
  *     has no proof. It is a span, and allows for drift, so it holds on every clock.
+ * @param catalog the point of the catalog that was in force, without which the tick must not count
  */
 public record Tick(
-    long position, long chain, long atNanos, long feedLagNanos, UnknownFields unknown) {
+    long position,
+    long chain,
+    long atNanos,
+    long feedLagNanos,
+    Point catalog,
+    UnknownFields unknown) {
   public static final long UNPROVED = Long.MAX_VALUE;
 
+  public Tick(long position, long chain, long atNanos, long feedLagNanos, Point catalog) {
+    this(position, chain, atNanos, feedLagNanos, catalog, UnknownFields.NONE);
+  }
+
+  /** A tick that names no catalog. */
   public Tick(long position, long chain, long atNanos, long feedLagNanos) {
-    this(position, chain, atNanos, feedLagNanos, UnknownFields.NONE);
+    this(position, chain, atNanos, feedLagNanos, Point.NONE);
   }
 
   /** A tick of a log with no continuous feed. */
@@ -25,16 +36,27 @@ public record Tick(
 
   /** The same tick, as another clock has it. */
   public Tick at(long otherNanos) {
-    return new Tick(position, chain, otherNanos, feedLagNanos, unknown);
+    return new Tick(position, chain, otherNanos, feedLagNanos, catalog, unknown);
   }
 
   public void write(FieldWriter out) {
-    out.uint(1, position).fixed(2, chain).fixed(3, atNanos).uint(4, feedLagNanos);
+    out.uint(1, position)
+        .fixed(2, chain)
+        .fixed(3, atNanos)
+        .uint(4, feedLagNanos)
+        .message(5, catalog::write);
     out.unknown(unknown);
   }
 
   public static Tick read(FieldReader in) {
-    var tick = new Tick(in.uint(1), in.fixed(2), in.fixed(3), in.uint(4), in.unknown());
+    var tick =
+        new Tick(
+            in.uint(1),
+            in.fixed(2),
+            in.fixed(3),
+            in.uint(4),
+            in.message(5, Point::read),
+            in.unknown());
     Decoder.require(tick.feedLagNanos >= 0, "a feed's lag is below zero");
     return tick;
   }

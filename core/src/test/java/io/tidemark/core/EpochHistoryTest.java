@@ -58,9 +58,8 @@ class EpochHistoryTest {
 
     var seen = EnumSet.noneOf(EpochHistory.Relation.class);
     for (Entry one : entries) {
-      var out = new Encoder();
-      one.history.encode(out);
-      assertThat(Decoder.whole(out.toBytes(), EpochHistory::decode)).isEqualTo(one.history);
+      byte[] bytes = FieldWriter.toBytes(one.history::write);
+      assertThat(EpochHistory.read(FieldReader.of(bytes))).isEqualTo(one.history);
       for (Entry other : entries) {
         var truth = one.comesFrom(other) ? ANCESTOR : other.comesFrom(one) ? DESCENDANT : FORKED;
         seen.add(truth);

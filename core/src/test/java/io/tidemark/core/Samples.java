@@ -149,19 +149,32 @@ final class Samples {
         new Catalog.Rollout(
             position(), list(this::text), random.nextInt(1_000_001) / 1e6, random.nextInt(101));
     return new Catalog(
-        uuid(),
+            uuid(),
+            position(),
+            list(this::node),
+            list(() ->
+                new Catalog.Version(
+                    position(),
+                    random.nextBoolean() ? transfer() : null,
+                    list(this::transfer),
+                    point())),
+            position(),
+            random.nextBoolean() ? rollout : null,
+            position(),
+            random.nextDouble(),
+            position())
+        .at(history(), new Invitation(point(), list(this::uuid)));
+  }
+
+  Point point() {
+    return new Point(anyLong(), position());
+  }
+
+  EpochHistory history() {
+    return new EpochHistory(
+        list(() -> new Epoch(anyLong(), position(), position())),
+        random.nextBoolean(),
         position(),
-        list(this::node),
-        list(() ->
-            new Catalog.Version(
-                position(),
-                random.nextBoolean() ? transfer() : null,
-                list(this::transfer),
-                position())),
-        position(),
-        random.nextBoolean() ? rollout : null,
-        position(),
-        random.nextDouble(),
         position());
   }
 
@@ -180,7 +193,8 @@ final class Samples {
         Health.NONE,
         position() - 1,
         random.nextBoolean(),
-        pick(Problem.Kind.values()).of(text()));
+        pick(Problem.Kind.values()).of(text()),
+        history());
   }
 
   Digest digest() {

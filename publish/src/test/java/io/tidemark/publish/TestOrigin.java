@@ -13,6 +13,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Point;
 import io.tidemark.core.Write;
 import io.tidemark.net.SystemClock;
 import io.tidemark.origin.control.Erasures;
@@ -211,6 +212,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     return new Published(
         number,
         terms,
+        Point.NONE,
         0,
         0,
         0,

@@ -2,6 +2,9 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
+import io.tidemark.core.VersionId;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -18,7 +21,9 @@ final class Admission {
   /** The versions of the offered history that the host has refused, with its reasons. */
   private final NavigableMap<Long, String> vetoes = new TreeMap<>();
 
-  private VersionWatch newestVetoed = new VersionWatch();
+  /** All of this log that it has refused, which the origins may have lost since. */
+  private final Map<VersionId, String> refused = new HashMap<>();
+
   private @Nullable Target target;
   private @Nullable UUID logId;
   private boolean foreign;
@@ -33,33 +38,23 @@ final class Admission {
   void update(Catalog catalog, Target newTarget, boolean nowServing) {
     boolean nowForeign = parts.served().foreign();
     if (!catalog.logId().equals(logId) || (nowForeign && !foreign)) {
-      vetoes.clear();
-      newestVetoed = new VersionWatch();
+      refused.clear();
     }
     if (!nowForeign) {
-      for (long version : lastServed.vetoes(catalog.logId())) {
-        vetoes.putIfAbsent(version, "its review refused it before the last restart");
+      for (VersionId version : lastServed.vetoes(catalog.logId())) {
+        refused.putIfAbsent(version, "its review refused it before the last restart");
       }
     }
     logId = catalog.logId();
     foreign = nowForeign;
     target = newTarget;
     serving = nowServing;
-    forgetLostVetoes(catalog);
-  }
-
-  /** Origins that have lost a version will give its number to another build. */
-  private void forgetLostVetoes(Catalog catalog) {
-    if (vetoes.isEmpty()) {
-      return;
-    }
-    newestVetoed.note(vetoes.lastKey(), catalog, parts.recentTick());
-    if (newestVetoed.isLost()) {
-      long listed = catalog.versions().stream().mapToLong(Catalog.Version::number).max().orElse(0);
-      vetoes.tailMap(listed, false).clear();
-      lastServed.forgetVetoesAfter(catalog.logId(), listed);
-      newestVetoed = new VersionWatch();
-    }
+    vetoes.clear();
+    refused.forEach((version, reason) -> {
+      if (catalog.hasCommitted(version)) {
+        vetoes.put(version.number(), reason);
+      }
+    });
   }
 
   /** Whether the host has been let in, so that it would read what is switched to at once. */
@@ -81,8 +76,9 @@ final class Admission {
             && target.opens(catalog, version));
   }
 
-  void veto(long version, Staging.Vetoed veto) {
-    vetoes.put(version, veto.reason());
+  void veto(VersionId version, Staging.Vetoed veto) {
+    refused.put(version, veto.reason());
+    vetoes.put(version.number(), veto.reason());
     if (veto.answered() && logId != null && !foreign) {
       lastServed.veto(logId, version);
     }

@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Failures;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -130,8 +131,7 @@ final class Checkpoints implements Keeper {
                   lastServed.steps().stream()
                       .filter(Step::whole)
                       .map(step ->
-                          Step.checkpoint(step.transfer().manifest())
-                              .publishedAt(step.publishedMillis()))
+                          Step.checkpoint(step.transfer().manifest()).committedIn(step.commit()))
                       .findFirst();
               Optional<Step> kept = found.or(() -> first);
               manifest = kept.map(step -> step.transfer().manifest()).orElse(null);
@@ -147,9 +147,11 @@ final class Checkpoints implements Keeper {
           int format = in.format(FILE, 1, FORMAT);
           if (format == FORMAT) {
             FieldReader fields = in.fields();
-            return Step.checkpoint(fields.value(1, ChunkId::decode)).publishedAt(fields.uint(2));
+            return Step.checkpoint(fields.value(1, ChunkId::decode))
+                .committedIn(fields.message(2, EpochHistory::read));
           }
-          return Step.checkpoint(ChunkId.decode(in)).publishedAt(format == 1 ? 0 : in.varint());
+          return Step.checkpoint(ChunkId.decode(in))
+              .committedIn(Step.publishedAt(format == 1 ? 0 : in.varint()));
         });
   }
 
@@ -313,12 +315,12 @@ final class Checkpoints implements Keeper {
   private void keep(CompletableFuture<ChunkId> durable, long at, long bytesAt, Runnable finished) {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
-    long publishedMillis = parts.served().publishedMillis();
+    EpochHistory commit = parts.served().commit();
     int begunIn = era;
     busy = true;
     obsolete = false;
     durable
-        .thenCompose(id -> parts.env().offload(() -> save(id, publishedMillis, begunIn)))
+        .thenCompose(id -> parts.env().offload(() -> save(id, commit, begunIn)))
         .whenCompleteAsync(
             (id, error) -> {
               busy = false;
@@ -358,9 +360,9 @@ final class Checkpoints implements Keeper {
             .reduce(checkpointAt, Math::min));
   }
 
-  private ChunkId save(ChunkId id, long publishedMillis, int begunIn) throws IOException {
+  private ChunkId save(ChunkId id, EpochHistory commit, int begunIn) throws IOException {
     var out = new Encoder().u8(FORMAT);
-    new FieldWriter(out).value(1, id, ChunkId::encode).uint(2, publishedMillis);
+    new FieldWriter(out).value(1, id, ChunkId::encode).message(2, commit::write);
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());

@@ -4,6 +4,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,9 +87,9 @@ final class CursorTracker {
     return false;
   }
 
-  /** See {@link CursorBook#history}; null if the cursors are not known. */
-  @Nullable Cursors history() {
-    return book == null ? null : book.history();
+  /** That of the last change at whichever position the cursors are known. */
+  EpochHistory history() {
+    return book == null ? EpochHistory.NONE : book.history();
   }
 
   /** At whichever position they are known; null if they are not. */

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionId;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -44,13 +45,10 @@ interface LastServed {
   }
 
   /** Notes that the host has refused a version of this log, if it has served another of it. */
-  default void veto(UUID logId, long version) {}
-
-  /** The origins have lost the later versions of this log. */
-  default void forgetVetoesAfter(UUID logId, long version) {}
+  default void veto(UUID logId, VersionId version) {}
 
   /** The versions of this log that it has refused since the last that it served. */
-  default List<Long> vetoes(UUID logId) {
+  default List<VersionId> vetoes(UUID logId) {
     return List.of();
   }
 

@@ -53,6 +53,7 @@ final class Needs {
     var routes =
         new RoutePlanner(
             target.offered(catalog),
+            catalog.history(),
             catalog.logAfter(),
             outcomes::usable,
             (version, delta) -> passable(catalog, version, delta),
@@ -78,9 +79,7 @@ final class Needs {
   /** The next of the steps that an earlier process took. */
   private @Nullable Step again() {
     Step again = lastServed.nextStep();
-    if (again != null && !again.whole() && parts.served().versionIsLost()) {
-      return null; // A delta is brought level along the log, which a lost version does not follow.
-    }
+
     return again != null && outcomes.usable(again.transfer()) && !parts.integrity().diverged()
         ? again
         : null;
@@ -125,7 +124,7 @@ final class Needs {
     if (served.foreign()) {
       // A catalog from disk can be older than the checkpoint, and invite it back to a log that is
       // gone. Only a recent tick shows that origins stand behind the invitation.
-      return target.adopts(catalog) && (underWay || parts.recentTick() != null)
+      return served.isInvited(catalog, target) && (underWay || parts.recentTick() != null)
           ? routes.snapshot(version)
           : null;
     }
@@ -176,8 +175,7 @@ final class Needs {
   }
 
   private Step repairFrom(Catalog.Transfer snapshot, BitSet damaged) {
-    return Step.repair(table.version(), snapshot, damaged)
-        .publishedAt(parts.served().publishedMillis());
+    return Step.repair(table.version(), snapshot, damaged).committedIn(parts.served().commit());
   }
 
   /** What can be done now for a version whose turn has not come. */

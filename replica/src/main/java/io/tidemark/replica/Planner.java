@@ -76,7 +76,7 @@ final class Planner {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
-    invited = target.adopts(catalog);
+    invited = parts.served().isInvited(catalog, target);
     admission.update(catalog, target, serving);
     Served served = parts.served();
     var now =
@@ -250,7 +250,7 @@ final class Planner {
     reconsider();
     outcomes.note(step, end);
     if (end instanceof Staging.Vetoed veto) {
-      admission.veto(step.version(), veto);
+      admission.veto(step.id(), veto);
     } else if (end instanceof Staging.Switched switched) {
       routedBy = null;
       parts.integrity().replaced(step.shards(), switched.verifiedPosition());

@@ -1,8 +1,9 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,23 +13,32 @@ import org.jspecify.annotations.Nullable;
 public final class Predecessor {
   final Health health;
   final Trail.@Nullable Point last;
-  final @Nullable Cursors history;
+  private final EpochHistory history;
+  private final EpochHistory commit;
   final long stoppedNanos;
 
-  /** Whether the origins have its log's id but not its history, as far as is known. */
+  /** Whether the origins' log is known not to continue its hash chain. */
   volatile boolean forked;
 
   Predecessor(ReplicaParts parts, Health health) {
     this.health = health;
     last = parts.served().trail().last();
-    history = parts.served().cursors().history();
-    forked = parts.served().block() == Served.Block.FORKED;
+    history = parts.served().history();
+    commit = parts.served().commit();
+    forked = parts.served().isOffTheChain();
     stoppedNanos = parts.env().clock().nanos();
   }
 
   /** Whether the catalog is of another history. */
   boolean isForeignTo(Catalog catalog) {
-    return forked || !catalog.logId().equals(health.logId());
+    return forked
+        || !catalog.logId().equals(health.logId())
+        || catalog.history().forksFrom(history)
+        || catalog.hasLost(health.version(), commit);
+  }
+
+  boolean isInvited(Catalog catalog, Target target) {
+    return target.adopts(catalog, Objects.requireNonNull(health.logId()), history);
   }
 
   /** Whether a table of this version could take its place without an adoption. */

@@ -34,6 +34,9 @@ public final class Replica {
   private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
   private static final int WORK_SLICE = 500;
 
+  /** Enough for {@code adopt} to see where the histories of the waiting hosts parted. */
+  private static final int REPORTED_EPOCHS = 16;
+
   /** What metrics count. Loads and repairs are since the start. */
   public record Counts(
       long snapshotLoads, long repairs, long anomalies, long rowBytes, long memoryBytes) {}
@@ -66,7 +69,7 @@ public final class Replica {
       Target target,
       Errands errands,
       Function<ReplicaParts, Keeper> keeper) {
-    var served = new Served(env, feed, table, this::wake);
+    var served = new Served(env, feed, table, target instanceof Target.ByRollout, this::wake);
     var integrity = new Integrity(env, feed, table, served, this::wake);
     this.parts =
         new ReplicaParts(
@@ -147,7 +150,6 @@ public final class Replica {
     stepScheduled = false;
     if (table.loaded()) {
       if (!planner.idle(parts.feed().catalog())) {
-        checkVersion();
         judgeVersion(false);
       }
       follow();
@@ -171,7 +173,6 @@ public final class Replica {
   private void review() {
     reviewDue = false;
     if (table.loaded()) {
-      checkVersion();
       parts.integrity().check();
       tidy();
     }
@@ -192,13 +193,6 @@ public final class Replica {
     parts.budget().lift(!readiness.ready() || parts.integrity().diverged() || adopting);
     judgeVersion(!planner.switching());
     post();
-  }
-
-  private void checkVersion() {
-    Catalog catalog = parts.feed().catalog();
-    if (catalog != null && table.loaded() && target instanceof Target.ByRollout) {
-      parts.served().checkVersion(catalog, parts.recentTick());
-    }
   }
 
   private void judgeVersion(boolean noSwitchUnderWay) {
@@ -296,6 +290,7 @@ public final class Replica {
     standing.post(
         new ReplicaHealth.Facts(
             served.logId(),
+            served.history().latest(served.foreign() ? REPORTED_EPOCHS : 1),
             readiness.ready() && !parts.integrity().emptied(),
             parts.integrity().diverged() && !parts.integrity().emptied(),
             served.foreign(),

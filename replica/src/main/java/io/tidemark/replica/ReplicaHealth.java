@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.io.Clock;
@@ -26,6 +27,7 @@ final class ReplicaHealth {
    */
   record Facts(
       @Nullable UUID logId,
+      EpochHistory history,
       boolean ready,
       boolean diverged,
       boolean foreign,
@@ -41,6 +43,7 @@ final class ReplicaHealth {
     static Facts without(String activity) {
       return new Facts(
           null,
+          EpochHistory.NONE,
           false,
           false,
           false,
@@ -125,7 +128,8 @@ final class ReplicaHealth {
         known.loadingAt(),
         logStaleness,
         outdated && freshness.leftBehind(),
-        known.problems());
+        known.problems(),
+        known.history());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.EpochHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the first step of the way to a version that moves the fewest bytes.
  *
+ * @param history that of the catalog which lists them
  * @param logAfter the origins hold the log after this position
  * @param usable whether a transfer may be tried
  * @param link whether a way may lead through a version by this delta, which serves it for a while
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RoutePlanner(
     List<Version> versions,
+    EpochHistory history,
     long logAfter,
     Predicate<Transfer> usable,
     BiPredicate<Version, Transfer> link,
@@ -39,7 +42,7 @@ record RoutePlanner(
             Optional.ofNullable(offered.snapshot())
                 .filter(usable)
                 .map(snapshot ->
-                    Step.snapshot(version, snapshot).publishedAt(offered.publishedMillis())))
+                    Step.snapshot(version, snapshot).committedIn(history.upTo(offered.commit()))))
         .orElse(null);
   }
 
@@ -76,7 +79,7 @@ record RoutePlanner(
         if (toBase != null && target.number() > version && replayable && open) {
           Step first =
               toBase.first() == null
-                  ? Step.delta(target.number(), delta).publishedAt(target.publishedMillis())
+                  ? Step.delta(target.number(), delta).committedIn(history.upTo(target.commit()))
                   : toBase.first();
           long replay = logBytes.applyAsLong(delta.position(), position);
           var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);

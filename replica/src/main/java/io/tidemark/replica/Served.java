@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
@@ -41,9 +42,18 @@ final class Served {
   private final CursorTracker cursors;
   private final Runnable wake;
   private final Trail trail = new Trail();
-  private VersionWatch versionWatch = new VersionWatch();
+
+  /** An origin holds versions that no catalog lists yet. */
+  private final boolean goesByCatalog;
+
   private @Nullable UUID logId;
-  private long publishedMillis;
+  private EpochHistory commit = EpochHistory.NONE;
+
+  /** The last catalog that was asked whether it has lost the version, and its answer. */
+  private @Nullable Catalog judgedBy;
+
+  private boolean versionLost;
+  private long switchedAtNanos;
   private long chain;
   private long markPeriod = NO_PERIOD;
   private Block block = Block.NONE;
@@ -53,7 +63,8 @@ final class Served {
   private long appliedChanges;
   private boolean noting;
 
-  Served(Env env, Feed feed, Table table, Runnable wake) {
+  Served(Env env, Feed feed, Table table, boolean goesByCatalog, Runnable wake) {
+    this.goesByCatalog = goesByCatalog;
     this.env = env;
     this.feed = feed;
     this.table = table;
@@ -64,22 +75,22 @@ final class Served {
   }
 
   /** Starts again from the state that the table has just switched to. */
-  void switched(UUID newLogId, long newChain, boolean sameHistory, long newPublishedMillis) {
+  void switched(UUID newLogId, long newChain, boolean sameHistory, EpochHistory newCommit) {
     logId = newLogId;
     chain = newChain;
     markPeriod = NO_PERIOD;
     block = Block.NONE;
-    publishedMillis = newPublishedMillis;
-    versionWatch = new VersionWatch(publishedMillis);
+    commit = newCommit;
+    judgedBy = null;
     holdAt = Long.MAX_VALUE;
     if (!sameHistory) {
       freshness.forget();
       unconfirmedThrough = -1;
     }
+    switchedAtNanos = env.clock().nanos();
     trail.clear();
     trail.add(
-        new Trail.Point(
-            table.version(), table.position(), chain, table.digest(), env.clock().nanos()));
+        new Trail.Point(table.version(), table.position(), chain, table.digest(), switchedAtNanos));
   }
 
   /**
@@ -95,14 +106,15 @@ final class Served {
   /** The same, but not past the batch that reaches this position. */
   List<Change> follow(long through, Runnable afterEach) {
     var applied = new ArrayList<Change>();
-    if (!onOfferedLog() || versionWatch.isLost()) {
+    if (!onOfferedLog()) {
       return applied;
     }
-    if (cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
+    if ((!lost() || replayingOwnLog())
+        && cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);
     }
     var slice = new Slice(SLICE_CHANGES);
-    while (table.position() < Math.min(holdAt, through)) {
+    while (table.position() < end(through)) {
       if (slice.full()) {
         env.loop().schedule(Duration.ZERO, wake);
         break;
@@ -119,13 +131,18 @@ final class Served {
     return applied;
   }
 
+  /** A lost state takes only its own disk's log, which may hold writes that are lost too. */
+  private long end(long through) {
+    return Math.min(Math.min(holdAt, through), lost() ? unconfirmedThrough : Long.MAX_VALUE);
+  }
+
   /**
    * The next batches that can be shown as one step, so that a hot row is written once for them all.
    * They end wherever the origins may state a digest, as the table has none inside a step.
    */
   private List<Batch> nextRun(Slice slice, long through) {
     var run = new ArrayList<Batch>();
-    long end = Math.min(holdAt, through);
+    long end = end(through);
     Batch batch = reader.next(table.position());
     while (batch != null) {
       run.add(batch);
@@ -160,6 +177,9 @@ final class Served {
           return Block.FORKED;
         }
         contents.add(batch.contents());
+        if (partsFromVersion(contents.getLast().stated())) {
+          return Block.FORKED;
+        }
         contents.getLast().writes().forEach(write -> changes.addAll(write.changes()));
         linked = batch.chain();
       }
@@ -191,6 +211,13 @@ final class Served {
     return null;
   }
 
+  /**
+   * A commit does not move the chain, so a history that lacks the version can still continue it.
+   */
+  private boolean partsFromVersion(Cursors stated) {
+    return !stated.epochs().isEmpty() && commit.forksFrom(stated.history().partial());
+  }
+
   private boolean stop(Block why) {
     block = why;
     reader.backOff();
@@ -199,13 +226,16 @@ final class Served {
 
   private void acceptTick() {
     Tick tick = feed.tickAt(table.position());
-    if (tick == null) {
+    if (tick == null || lost()) {
       return;
     }
     Trail.Point same = trail.at(tick.position());
     Trail.Point next = trail.after(tick.position());
     // A true tick comes before whatever was saved past it, and so before that was applied here.
+    // Only this shows origins that went back with their memory, as they begin no epoch.
     boolean wentBack = next != null && tick.atNanos() > next.reachedAtNanos();
+    boolean beforeCommit = commit.hasIndex() && tick.catalog().index() < commit.index();
+    wentBack |= beforeCommit && tick.atNanos() > switchedAtNanos;
     if (wentBack || (same != null && same.chain() != tick.chain())) {
       block = Block.FORKED;
     } else if (same != null && tick.atNanos() > freshness.logNanos()) {
@@ -229,26 +259,36 @@ final class Served {
     return logId != null && feed.catalog() != null && (!onOfferedLog() || block() == Block.FORKED);
   }
 
-  /**
-   * Looks whether the origins still have the version, for a table that came from a catalog. The
-   * disk's own log goes first, as it may hold writes that the origins have lost too.
-   */
-  void checkVersion(Catalog catalog, @Nullable Tick recent) {
-    if (onOfferedLog() && !replayingOwnLog()) {
-      versionWatch.note(table.version(), catalog, recent);
-    }
-  }
-
+  /** Whether the offered catalog lacks the served version. */
+  @SuppressWarnings("ReferenceEquality") // Asked for every frame, and a catalog seldom changes.
   boolean versionIsLost() {
-    return versionWatch.isLost();
+    Catalog catalog = feed.catalog();
+    if (catalog != judgedBy) {
+      judgedBy = catalog;
+      versionLost =
+          goesByCatalog
+              && catalog != null
+              && onOfferedLog()
+              && catalog.hasLost(table.version(), commit);
+    }
+    return versionLost;
   }
 
-  /** Checks a manifest's cursors, which is all there is to go by once the log here is gone. */
-  boolean findsForkIn(@Nullable Cursors offered) {
-    Cursors own = cursors.cursors();
-    boolean forked = own != null && offered != null && own.partsFrom(offered);
-    block = forked ? Block.FORKED : block;
-    return forked;
+  /** Whether the offered catalog lacks the served version, or a change that has been applied. */
+  private boolean lost() {
+    Catalog catalog = feed.catalog();
+    return versionIsLost()
+        || (catalog != null && onOfferedLog() && catalog.history().forksFrom(cursors.history()));
+  }
+
+  /** Whether a batch or a tick has contradicted what was applied. */
+  boolean isOffTheChain() {
+    return block == Block.FORKED;
+  }
+
+  /** Whether the served state may be given up for the catalog's history. */
+  boolean isInvited(Catalog catalog, Target target) {
+    return logId != null && target.adopts(catalog, logId, history());
   }
 
   /** Whether the next batch cannot be had and the origins have dropped it. */
@@ -268,7 +308,10 @@ final class Served {
 
   /** Whether it still replays what an earlier process left of the log. */
   boolean replayingOwnLog() {
-    return moving() && table.position() < unconfirmedThrough;
+    return onOfferedLog()
+        && block == Block.NONE
+        && !reader.failing()
+        && table.position() < unconfirmedThrough;
   }
 
   /** Whether the next batches will show if the origins have the history that its disk holds. */
@@ -277,16 +320,21 @@ final class Served {
   }
 
   Block block() {
-    return versionWatch.isLost() ? Block.FORKED : block;
+    return lost() ? Block.FORKED : block;
   }
 
   @Nullable UUID logId() {
     return logId;
   }
 
-  /** See {@link Catalog.Version#publishedMillis}. */
-  long publishedMillis() {
-    return publishedMillis;
+  /** The history of the served version's commit. */
+  EpochHistory commit() {
+    return commit;
+  }
+
+  /** That of its version or of its last change, whichever came later. */
+  EpochHistory history() {
+    return commit.orLater(cursors.history());
   }
 
   /** By the log alone. */

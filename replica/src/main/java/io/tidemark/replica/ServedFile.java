@@ -4,6 +4,7 @@ import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
@@ -164,21 +165,14 @@ final class ServedFile implements LastServed {
   }
 
   @Override
-  public void veto(UUID logId, long version) {
+  public void veto(UUID logId, VersionId version) {
     if (note != null && note.logId().equals(logId)) {
       change(note.vetoing(version));
     }
   }
 
   @Override
-  public void forgetVetoesAfter(UUID logId, long version) {
-    if (note != null && note.logId().equals(logId)) {
-      change(note.vetoingNoneAfter(version));
-    }
-  }
-
-  @Override
-  public List<Long> vetoes(UUID logId) {
+  public List<VersionId> vetoes(UUID logId) {
     return noteOf(logId).vetoes();
   }
 

@@ -3,9 +3,12 @@ package io.tidemark.replica;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param vetoes the later versions that the host has refused. Its reasons may quote rows, and so
  *     stay off the disk
  */
-record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, List<Long> vetoes) {
+record ServedNote(
+    UUID logId, long version, long oldestSound, List<Step> steps, List<VersionId> vetoes) {
   private static final int FORMAT = 4;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
@@ -33,7 +37,7 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
   private static final int MAX_VETOES = 64;
 
   ServedNote {
-    vetoes = vetoes.stream().filter(vetoed -> vetoed > version).distinct().toList();
+    vetoes = vetoes.stream().filter(vetoed -> vetoed.number() > version).distinct().toList();
   }
 
   static ServedNote blank(UUID logId) {
@@ -77,16 +81,11 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
         logId, version, oldestSound, steps.stream().filter(needed).toList(), vetoes);
   }
 
-  ServedNote vetoing(long refused) {
+  ServedNote vetoing(VersionId refused) {
     var all =
         new ArrayList<>(vetoes.size() < MAX_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
     all.add(refused);
     return new ServedNote(logId, version, oldestSound, steps, all);
-  }
-
-  ServedNote vetoingNoneAfter(long last) {
-    List<Long> left = vetoes.stream().filter(vetoed -> vetoed <= last).toList();
-    return new ServedNote(logId, version, oldestSound, steps, left);
   }
 
   /** Whether the two differ at most in their vetoes. */
@@ -109,20 +108,24 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
 
   private void write(FieldWriter out) {
     out.uuid(1, logId).uint(2, version).uint(3, oldestSound);
-    out.messages(4, steps, ServedNote::writeStep).uints(5, vetoes);
+    out.messages(4, steps, ServedNote::writeStep).messages(5, vetoes, VersionId::write);
   }
 
   private static ServedNote read(FieldReader in) {
     return new ServedNote(
-        in.uuid(1), in.uint(2), in.uint(3), in.messages(4, ServedNote::readStep), in.uints(5));
+        in.uuid(1),
+        in.uint(2),
+        in.uint(3),
+        in.messages(4, ServedNote::readStep),
+        in.messages(5, VersionId::read));
   }
 
   private static void writeStep(Step step, FieldWriter out) {
-    out.uint(1, step.version()).uint(2, step.publishedMillis()).message(3, step.transfer()::write);
+    out.uint(1, step.version()).message(2, step.commit()::write).message(3, step.transfer()::write);
   }
 
   private static Step readStep(FieldReader in) {
-    return step(in.uint(1), in.uint(2), in.message(3, Transfer::read));
+    return step(in.uint(1), in.message(2, EpochHistory::read), in.message(3, Transfer::read));
   }
 
   /** As releases up to 0.3.0 stored it. */
@@ -133,14 +136,19 @@ record ServedNote(UUID logId, long version, long oldestSound, List<Step> steps, 
     long third = in.varint();
     long oldestSound = format == 1 ? version : third;
     List<Step> steps =
-        in.list(each -> step(each.varint(), format < 3 ? 0 : each.varint(), Transfer.decode(each)));
-    List<Long> vetoes = format < 3 ? List.of() : in.list(Decoder::varint);
+        in.list(each ->
+            step(
+                each.varint(),
+                Step.publishedAt(format < 3 ? 0 : each.varint()),
+                Transfer.decode(each)));
+    List<VersionId> vetoes =
+        format < 3 ? List.of() : in.list(each -> new VersionId(each.varint(), Point.NONE));
     return new ServedNote(logId, version, oldestSound, steps, vetoes);
   }
 
-  private static Step step(long version, long publishedMillis, Transfer transfer) {
+  private static Step step(long version, EpochHistory commit, Transfer transfer) {
     Step step =
         transfer.base() == 0 ? Step.snapshot(version, transfer) : Step.delta(version, transfer);
-    return step.publishedAt(publishedMillis);
+    return step.committedIn(commit);
   }
 }

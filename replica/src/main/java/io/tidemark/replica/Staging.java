@@ -138,7 +138,16 @@ final class Staging {
   }
 
   private boolean continuesServed() {
-    return table.loaded() && !parts.served().foreign();
+    return table.loaded() && (!parts.served().foreign() || rebuildsLostState());
+  }
+
+  /** Whether it takes a step of an earlier process again, in a history that the origins lack. */
+  private boolean rebuildsLostState() {
+    Catalog catalog = parts.feed().catalog();
+    return lastServed.took(step)
+        && catalog != null
+        && catalog.logId().equals(parts.served().logId())
+        && (step.isLostIn(catalog) || (step.kind() == Step.Kind.DELTA && parts.served().foreign()));
   }
 
   private void onManifest(Manifest manifest, @Nullable Throwable error) {
@@ -146,8 +155,7 @@ final class Staging {
       fail(error);
     } else if (manifest.table() == null || manifest.table().base() != step.transfer().base()) {
       end(new Failed("its manifest describes something else"));
-    } else if (sameHistory && parts.served().findsForkIn(manifest.cursors())) {
-      end(new Failed("it is of another history"));
+
     } else {
       target = manifest.table();
       cursors = manifest.cursors();
@@ -287,11 +295,7 @@ final class Staging {
       stage = null;
       parts
           .served()
-          .switched(
-              to.logId(),
-              level ? parts.served().chain() : chain,
-              sameHistory,
-              step.publishedMillis());
+          .switched(to.logId(), level ? parts.served().chain() : chain, sameHistory, step.commit());
       parts.served().cursors().loaded(cursors, sameHistory, table.position());
       if (step.kind() == Step.Kind.CHECKPOINT) {
         parts.served().restored();
@@ -428,6 +432,11 @@ final class Staging {
         && !integrity.diverged()
         && !takenBefore()) {
       return false;
+    }
+    // The agreed digests of its number are those of another table.
+    if (rebuildsLostState()) {
+      verifiedPosition = integrity.verifiedPosition();
+      return true;
     }
     // With nothing replayed it has been checked. And a table that is stuck meets no agreed digest.
     if (step.whole()

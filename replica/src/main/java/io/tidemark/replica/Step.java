@@ -3,8 +3,10 @@ package io.tidemark.replica;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.VersionId;
 import java.util.BitSet;
 
 /**
@@ -12,10 +14,9 @@ import java.util.BitSet;
  *
  * @param version the version that it leads to
  * @param shards those that it replaces from a snapshot; none for a delta
- * @param publishedMillis that of the {@link Catalog.Version} which listed the transfer; 0 if it is
- *     unknown
+ * @param commit the history of that version's commit
  */
-record Step(Kind kind, long version, Transfer transfer, BitSet shards, long publishedMillis) {
+record Step(Kind kind, long version, Transfer transfer, BitSet shards, EpochHistory commit) {
   /** Where the rows come from. */
   enum Kind {
     /** The snapshot on this node's own disk, of whichever version it is. */
@@ -27,29 +28,43 @@ record Step(Kind kind, long version, Transfer transfer, BitSet shards, long publ
   }
 
   static Step checkpoint(ChunkId manifest) {
-    return new Step(Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards(), 0);
+    return new Step(
+        Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards(), EpochHistory.NONE);
   }
 
   static Step snapshot(long version, Transfer snapshot) {
-    return new Step(Kind.SNAPSHOT, version, snapshot, allShards(), 0);
+    return new Step(Kind.SNAPSHOT, version, snapshot, allShards(), EpochHistory.NONE);
   }
 
   static Step delta(long version, Transfer delta) {
-    return new Step(Kind.DELTA, version, delta, new BitSet(), 0);
+    return new Step(Kind.DELTA, version, delta, new BitSet(), EpochHistory.NONE);
   }
 
   static Step repair(long version, Transfer snapshot, BitSet shards) {
-    return new Step(Kind.REPAIR, version, snapshot, shards, 0);
+    return new Step(Kind.REPAIR, version, snapshot, shards, EpochHistory.NONE);
   }
 
-  Step publishedAt(long millis) {
-    return new Step(kind, version, transfer, shards, millis);
+  Step committedIn(EpochHistory history) {
+    return new Step(kind, version, transfer, shards, history);
+  }
+
+  /** The commit of a version, from the time that releases up to 0.3.0 knew it by. */
+  static EpochHistory publishedAt(long millis) {
+    return EpochHistory.of(VersionId.committedAt(millis), 0);
+  }
+
+  VersionId id() {
+    return new VersionId(version, commit.head());
   }
 
   /** Whether the two are known to lead to different versions that have one number. */
   boolean isRivalOf(Step other) {
-    return version == other.version
-        && Catalog.Version.areRivals(publishedMillis, other.publishedMillis);
+    return id().isRivalOf(other.id());
+  }
+
+  /** Whether a catalog of its log has lost the version that it leads to. */
+  boolean isLostIn(Catalog catalog) {
+    return catalog.hasLost(version, commit);
   }
 
   static BitSet allShards() {

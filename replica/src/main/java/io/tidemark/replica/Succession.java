@@ -2,7 +2,6 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
 import io.tidemark.core.Tick;
 import java.util.Objects;
@@ -33,9 +32,9 @@ public final class Succession {
     Catalog catalog = parts.feed().catalog();
     Health shown = former.health;
     boolean sameId = catalog != null && catalog.logId().equals(shown.logId());
-    boolean comparing = sameId && !compareHistories();
+    boolean comparing = sameId && !compareChains();
     boolean foreign = catalog != null && former.isForeignTo(catalog);
-    boolean invited = catalog != null && target.adopts(catalog);
+    boolean invited = catalog != null && former.isInvited(catalog, target);
     awaitsAdoption = foreign;
     if (foreign) {
       obstacle = invited || served.foreign() ? "" : Reasons.FOREIGN;
@@ -59,13 +58,13 @@ public final class Succession {
   }
 
   /**
-   * Looks whether the origins, which have the former log's id, have its history too. False while
-   * the batch that would tell is on its way.
+   * Looks whether the origins' log continues the former one's hash chain, which tells even where no
+   * epoch does. False while the batch that would tell is on its way.
    */
-  private boolean compareHistories() {
+  private boolean compareChains() {
     Trail.Point last = former.last;
     Tick tick = parts.recentTick();
-    if (parts.served().block() == Served.Block.FORKED) {
+    if (parts.served().isOffTheChain()) {
       former.forked = true;
       compared = false;
       return true;
@@ -74,10 +73,8 @@ public final class Succession {
       return true;
     }
     if (tick.position() <= last.position()) {
-      if (tick.atNanos() <= former.stoppedNanos) {
-        return false;
-      }
-      former.forked = tick.position() < last.position() || tick.chain() != last.chain();
+      former.forked =
+          tick.position() == last.position() ? tick.chain() != last.chain() : former.forked;
       return true;
     }
     Batch next = reader.next(last.position());
@@ -85,17 +82,9 @@ public final class Succession {
       former.forked = next == null || next.chainBefore() != last.chain();
       compared = true;
     }
-    return compared || (reader.failing() && compareRestarts(last.position()));
-  }
-
-  /** With that batch gone, the origins' starts tell. False until they are known far enough. */
-  private boolean compareRestarts(long position) {
-    Cursors own = parts.served().cursors().history();
-    if (former.history == null || own == null) {
-      return position < Objects.requireNonNull(parts.feed().catalog()).logAfter();
-    }
-    former.forked |= former.history.partsFrom(own);
-    return own.position() >= position;
+    return compared
+        || (reader.failing()
+            && last.position() < Objects.requireNonNull(parts.feed().catalog()).logAfter());
   }
 
   /** Whether the origins offer another history than the one that the host is shown. */

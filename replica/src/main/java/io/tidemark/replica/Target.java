@@ -2,7 +2,9 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.EpochHistory;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Which versions a replica is meant to hold. */
@@ -22,8 +24,8 @@ sealed interface Target {
   /** What may be loaded. */
   List<Version> offered(Catalog catalog);
 
-  /** Whether another history may be given up for this catalog's. */
-  boolean adopts(Catalog catalog);
+  /** Whether this log and history may be given up for the catalog's. */
+  boolean adopts(Catalog catalog, UUID logId, EpochHistory held);
 
   /** Whether a replica with no table may load this version. */
   default boolean startsAt(Catalog catalog, long version) {
@@ -41,7 +43,7 @@ sealed interface Target {
     public boolean startsAt(Catalog catalog, long version) {
       return former == null
           || former.leadsTo(catalog, version)
-          || (former.isForeignTo(catalog) && adopts(catalog));
+          || (former.isForeignTo(catalog) && former.isInvited(catalog, this));
     }
 
     @Override
@@ -70,8 +72,8 @@ sealed interface Target {
     }
 
     @Override
-    public boolean adopts(Catalog catalog) {
-      return catalog.adopts(name);
+    public boolean adopts(Catalog catalog, UUID logId, EpochHistory held) {
+      return catalog.invites(name, logId, held);
     }
   }
 
@@ -103,7 +105,7 @@ sealed interface Target {
     }
 
     @Override
-    public boolean adopts(Catalog catalog) {
+    public boolean adopts(Catalog catalog, UUID logId, EpochHistory held) {
       return false;
     }
   }

@@ -57,7 +57,7 @@ final class WayBack {
     taken =
         kept == null
             ? null
-            : Step.snapshot(table.version(), kept).publishedAt(parts.served().publishedMillis());
+            : Step.snapshot(table.version(), kept).committedIn(parts.served().commit());
     return taken;
   }
 

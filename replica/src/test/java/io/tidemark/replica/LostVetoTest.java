@@ -1,16 +1,16 @@
 package io.tidemark.replica;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tidemark.replica.WholeLog.WENT_BACK;
+import static io.tidemark.replica.WholeLog.at;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Batch;
-import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Tick;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Health;
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host serves version 1 and has vetoed version 2, which the origins may then lose. */
 class LostVetoTest {
@@ -32,8 +31,8 @@ class LostVetoTest {
   void veto() {
     WholeLog.loadEmpty(parts.table(), parts.served());
     restart();
-    originsOffer(2, "bad", 1);
-    admission.veto(2, new Staging.Vetoed("it is bad", true));
+    originsOffer(at(10), 2, at(10).head(), "bad");
+    admission.veto(new VersionId(2, at(10).head()), new Staging.Vetoed("it is bad", true));
   }
 
   @AfterEach
@@ -44,30 +43,30 @@ class LostVetoTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theVetoGoesWithTheVersion(boolean restarted) {
-    originsOffer(1, "first", 6);
+    originsOffer(WENT_BACK, 1, Point.NONE, "first");
+    assertThat(admission.lastVetoed()).isEqualTo(Health.NONE);
     if (restarted) {
       restart();
     }
-    originsOffer(2, "good", 1);
+    originsOffer(WENT_BACK.reaching(8, 0), 2, new Point(2, 8), "good");
     assertThat(admission.admits(feed.catalog, 2)).isTrue();
   }
 
   @Test
   void itOutlastsAnOldCatalogAFreshSnapshotAndLaterVersions() {
     restart();
-    originsOffer(1, "first", 3);
-    originsOffer(2, "bad, cut again", 60);
-    originsOffer(3, "later", 60);
+    originsOffer(at(3), 1, Point.NONE, "first");
+    originsOffer(at(20), 2, at(10).head(), "bad, cut again");
+    originsOffer(at(30), 3, at(30).head(), "later");
     restart();
-    originsOffer(3, "later", 1);
+    originsOffer(at(30), 3, at(30).head(), "later");
     assertThat(admission.vetoed(2)).isTrue();
   }
 
   @Test
-  @ExpectedToFail("a veto names a version by its number alone")
   void itSparesABuildThatTookTheNumberUnseen() {
     restart();
-    originsOffer(2, "good", 60);
+    originsOffer(WENT_BACK.reaching(10, 0), 2, new Point(2, 10), "good");
     assertThat(admission.admits(feed.catalog, 2)).isTrue();
   }
 
@@ -84,15 +83,8 @@ class LostVetoTest {
     admission = new Admission(parts, file);
   }
 
-  /** The origins list one version, and tick for so long. */
-  private void originsOffer(long version, String build, int seconds) {
-    var snapshot = new Catalog.Transfer(ChunkId.of(build.getBytes(UTF_8)), 0, 0, 1);
-    var versions = List.of(new Catalog.Version(version, snapshot, List.of()));
-    feed.catalog = new Catalog(WholeLog.ID, 1, List.of(), versions, version, null, 0, 0);
-    for (int i = 0; i < seconds; i++) {
-      sim.runFor(ofSeconds(1));
-      feed.tick = new Tick(0, Batch.FIRST_CHAIN, parts.env().clock().nanos());
-      admission.update(feed.catalog, new Target.ByRollout("s"), true);
-    }
+  private void originsOffer(EpochHistory made, long version, Point commit, String build) {
+    feed.offer(made, version, commit, build);
+    admission.update(feed.catalog, new Target.ByRollout("s"), true);
   }
 }

@@ -7,6 +7,8 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
@@ -60,9 +62,11 @@ class ServedNoteTest {
 
   @Test
   void aVetoIsKeptUntilALaterVersionIsServed() {
-    ServedNote note = ServedNote.blank(LOG).serving(1).vetoing(2).vetoing(4);
-    assertThat(ServedNote.fromBytes(note.toBytes()).vetoes()).containsExactly(2L, 4L);
-    assertThat(note.serving(3).vetoes()).containsExactly(4L);
+    var second = new VersionId(2, new Point(7, 20));
+    var fourth = new VersionId(4, new Point(7, 40));
+    ServedNote note = ServedNote.blank(LOG).serving(1).vetoing(second).vetoing(fourth);
+    assertThat(ServedNote.fromBytes(note.toBytes()).vetoes()).containsExactly(second, fourth);
+    assertThat(note.serving(3).vetoes()).containsExactly(fourth);
   }
 
   @Test
@@ -76,12 +80,14 @@ class ServedNoteTest {
     ServedNote read = ServedNote.fromBytes(afterDelta(note, 3, 2003).toBytes());
 
     assertThat(read.version()).isEqualTo(3);
-    assertThat(read.steps()).extracting(Step::publishedMillis).containsExactly(1002L, 2003L);
+    assertThat(read.steps())
+        .extracting(step -> step.commit().index())
+        .containsExactly(1002L, 2003L);
   }
 
-  private static ServedNote afterDelta(ServedNote note, long version, long publishedMillis) {
+  private static ServedNote afterDelta(ServedNote note, long version, long index) {
     var delta = new Catalog.Transfer(ChunkId.of(new byte[0]), version - 1, 0, 1);
     var to = new Manifest.Table(LOG, version, version - 1, 0, 0, Digest.ZERO, 0, 0);
-    return note.after(Step.delta(version, delta).publishedAt(publishedMillis), to, null);
+    return note.after(Step.delta(version, delta).committedIn(WholeLog.at(index)), to, null);
   }
 }

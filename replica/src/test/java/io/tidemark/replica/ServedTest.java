@@ -1,14 +1,18 @@
 package io.tidemark.replica;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tidemark.replica.WholeLog.WENT_BACK;
+import static io.tidemark.replica.WholeLog.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Point;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
@@ -31,7 +35,7 @@ class ServedTest {
       new Table(TableSettings.defaults().withMemoryCapBytes(200 << 10), env.clock());
   private final WholeLog feed = new WholeLog();
   private final List<Batch> log = feed.log;
-  private final Served served = new Served(env, feed, table, () -> {});
+  private final Served served = new Served(env, feed, table, true, () -> {});
 
   @BeforeEach
   void loadEmptyTable() {
@@ -93,7 +97,7 @@ class ServedTest {
   void unpacksOnlyAFewLargeChangesAtOnceAndAsksToGoOn() {
     var wakes = new AtomicInteger();
     try (var roomy = new Table(TableSettings.defaults(), env.clock())) {
-      var replaying = new Served(env, feed, roomy, wakes::incrementAndGet);
+      var replaying = new Served(env, feed, roomy, true, wakes::incrementAndGet);
       WholeLog.loadEmpty(roomy, replaying);
       for (int i = 0; i < 20; i++) {
         save(0, Change.put("large", Map.of("tag", "x".repeat(1 << 20))));
@@ -106,67 +110,87 @@ class ServedTest {
     }
   }
 
-  /** The origins list one version, or none for 0, and tick for so long. */
-  private void originsOffer(long version, String build, int seconds) {
-    originsOffer(version, 0, build, seconds);
-  }
-
-  private void originsOffer(long version, long publishedMillis, String build, int seconds) {
-    var snapshot = new Catalog.Transfer(ChunkId.of(build.getBytes(UTF_8)), 0, 0, 1);
-    List<Catalog.Version> versions =
-        version == 0
-            ? List.of()
-            : List.of(new Catalog.Version(version, snapshot, List.of(), publishedMillis));
-    feed.catalog = new Catalog(WholeLog.ID, 1, List.of(), versions, version, null, 0, 0);
-    for (int i = 0; i < seconds; i++) {
-      sim.runFor(Duration.ofSeconds(1));
-      served.checkVersion(feed.catalog, new Tick(0, Batch.FIRST_CHAIN, env.clock().nanos()));
-    }
+  private void serve(EpochHistory commit) {
+    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, true, commit);
   }
 
   @Test
-  void aVersionThatTheOriginsLostIsAForkEvenOnceItsNumberIsTakenAgain() {
-    originsOffer(1, "lost", 1);
-    originsOffer(0, "", 5);
+  void aVersionThatTheOriginsLostIsAForkAtOnceAndOnceItsNumberIsTakenAgain() {
+    serve(at(10));
+    feed.offer(WENT_BACK, 0, Point.NONE, "");
     assertThat(served.foreign()).isTrue();
-    originsOffer(1, "next", 5);
+
+    feed.offer(WENT_BACK.reaching(10, 0), 1, new Point(2, 10), "next");
     saveAt(0);
+    feed.tick = new Tick(0, Batch.FIRST_CHAIN, env.clock().nanos(), 0, new Point(2, 10));
+
+    assertThat(stops()).isEmpty();
+    assertThat(served.foreign()).isTrue();
+    assertThat(served.freshAsOfNanos()).isEqualTo(Table.UNKNOWN);
+  }
+
+  @Test
+  void neitherAnOldCatalogNorAFreshSnapshotNorANewLeaderIsAFork() {
+    serve(at(10));
+    feed.offer(at(3), 0, Point.NONE, "");
+    sim.runFor(Duration.ofMinutes(1));
+    assertThat(served.foreign()).isFalse();
+
+    feed.offer(at(20), 1, at(10).head(), "a fresh snapshot");
+    assertThat(served.foreign()).isFalse();
+
+    feed.offer(at(20).begin(new Epoch(2, 21, 0)), 2, new Point(2, 21), "later");
+    assertThat(served.foreign()).isFalse();
+  }
+
+  @Test
+  void aBatchOfAHistoryThatLacksTheVersionIsRefusedWhateverTheCatalogSays() {
+    serve(at(10));
+    var writes = List.of(Write.of(List.of(Change.delete("hot"))));
+    Cursors stated = Cursors.none(1).withEpochs(WENT_BACK.latest(1).epochs());
+    log.add(Batch.of(0, Batch.FIRST_CHAIN, 0, new Batch.Contents(writes, stated)));
+
     assertThat(stops()).isEmpty();
     assertThat(served.foreign()).isTrue();
   }
 
   @Test
-  void aCatalogThatWasOnlyOldIsNoFork() {
-    originsOffer(1, "own", 1);
-    originsOffer(0, "", 3);
-    sim.runFor(Duration.ofMinutes(1));
-    served.checkVersion(feed.catalog, null);
+  void originsThatWentBackWithTheirMemoryAreKnownByALaterTickOfAnEarlierCatalog() {
+    serve(at(10));
+    feed.offer(at(3), 0, Point.NONE, "");
+    feed.tick = new Tick(0, Batch.FIRST_CHAIN, env.clock().nanos(), 0, at(3).head());
+    stops();
     assertThat(served.foreign()).isFalse();
-    originsOffer(0, "", 60);
-    originsOffer(1, "own", 1);
-    assertThat(served.foreign()).isFalse();
-    originsOffer(1, "a fresh snapshot", 60);
-    originsOffer(2, "later", 60);
-    assertThat(served.foreign()).isFalse();
-  }
 
-  @Test
-  void aLostNumberThatIsTakenAgainUnseenIsAFork() {
-    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, true, 1000);
-    originsOffer(1, 1000, "lost", 1);
-    originsOffer(1, 2000, "next", 60);
+    sim.runFor(Duration.ofMillis(100));
+    feed.tick = feed.tick.at(env.clock().nanos());
+    stops();
     assertThat(served.foreign()).isTrue();
   }
 
   @Test
-  void neitherAFreshSnapshotNorAnUnknownTimeIsAFork() {
-    originsOffer(1, 1000, "own", 60);
+  void aVersionOfRelease030IsKnownByTheTimeOfItsCommit() {
+    serve(Step.publishedAt(1000));
+    feed.offer(EpochHistory.NONE, 0, Point.NONE, "");
     assertThat(served.foreign()).isFalse();
-    served.switched(WholeLog.ID, Batch.FIRST_CHAIN, true, 1000);
-    originsOffer(1, 0, "own", 60);
+    feed.offer(EpochHistory.NONE, 1, Point.NONE, "own, at an unknown time");
     assertThat(served.foreign()).isFalse();
-    originsOffer(1, 1000, "a fresh snapshot", 60);
+    feed.offer(at(3), 1, VersionId.committedAt(1000), "own");
     assertThat(served.foreign()).isFalse();
+
+    feed.offer(at(3), 0, Point.NONE, "");
+    assertThat(served.foreign()).isTrue();
+    feed.offer(at(3), 1, VersionId.committedAt(2000), "next");
+    assertThat(served.foreign()).isTrue();
+  }
+
+  @Test
+  void aVersionOfRelease020IsNoneThatWasCommittedInAnEpoch() {
+    feed.offer(at(3), 1, VersionId.committedAt(1000), "own");
+    assertThat(served.foreign()).isFalse();
+
+    feed.offer(at(3), 1, at(3).head(), "next");
+    assertThat(served.foreign()).isTrue();
   }
 
   private List<Long> stops() {

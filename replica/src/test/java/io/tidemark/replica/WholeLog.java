@@ -5,7 +5,12 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Invitation;
 import io.tidemark.core.Node;
+import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.ShardDigests;
@@ -20,6 +25,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.log.Batches;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -29,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** A feed that has every batch at hand. */
 final class WholeLog implements Feed {
   static final UUID ID = new UUID(1, 2);
+
+  /** The history after the origins went back to copies that were made at index 5. */
+  static final EpochHistory WENT_BACK = at(5).begin(new Epoch(2, 6, 0));
 
   final List<Batch> log = new ArrayList<>();
   Catalog catalog = new Catalog(ID, 1, List.of(), List.of(), 0, null, 0, 0);
@@ -42,7 +51,7 @@ final class WholeLog implements Feed {
   ReplicaParts parts(SimHost host) {
     Env env = host.env();
     var table = new Table(TableSettings.defaults(), env.clock());
-    var served = new Served(env, this, table, () -> {});
+    var served = new Served(env, this, table, true, () -> {});
     var self = new Node("s", Role.SUBSCRIBER, "z", "", "");
     return new ReplicaParts(
         env,
@@ -57,12 +66,29 @@ final class WholeLog implements Feed {
         () -> {});
   }
 
+  /** The first history, at an index. */
+  static EpochHistory at(long index) {
+    return EpochHistory.NONE.begin(new Epoch(1, 1, 0)).reaching(index, 0);
+  }
+
+  /** Has the catalog list one version, or none for 0. */
+  void offer(EpochHistory made, long version, Point commit, String build) {
+    var snapshot =
+        new Catalog.Transfer(ChunkId.of(build.getBytes(StandardCharsets.UTF_8)), 0, 0, 1);
+    List<Catalog.Version> versions =
+        version == 0
+            ? List.of()
+            : List.of(new Catalog.Version(version, snapshot, List.of(), commit));
+    catalog =
+        new Catalog(ID, 1, List.of(), versions, version, null, 0, 0).at(made, Invitation.NONE);
+  }
+
   /** Serves version 1, with no rows, at the start of this log. */
   static void loadEmpty(Table table, Served served) {
     Stage stage = table.stage(1, 0);
     stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
     stage.switchOver();
-    served.switched(ID, Batch.FIRST_CHAIN, false, 0);
+    served.switched(ID, Batch.FIRST_CHAIN, false, EpochHistory.NONE);
   }
 
   /** Appends a batch of one write, and returns the chain after it. */

@@ -99,9 +99,9 @@ public final class Follower extends LocalFeed {
     return uplink.giveUpFormerLog();
   }
 
-  /** Makes the log that has arrived durable. */
+  /** Makes the log that has arrived durable, with the catalog that names its history. */
   public CompletableFuture<Void> syncLog() {
-    return uplink.log().sync();
+    return onLoop(env, uplink::sync);
   }
 
   /** What is wrong with the disk, the credentials or finding the origins. */

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What standbys cost, and that they still do their job at that price. */
 class StandbyTest {
@@ -142,7 +141,6 @@ class StandbyTest {
   }
 
   @Test
-  @ExpectedToFail("a standby sends its catalog only at the greeting")
   void aStandbyThatSendsTicksSendsANewCatalogToo() {
     var tree = new Tree(2, CHILDREN);
     tree.sim.runFor(seconds(4));

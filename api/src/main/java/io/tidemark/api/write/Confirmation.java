@@ -2,18 +2,17 @@ package io.tidemark.api.write;
 
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Restart;
 
 /**
  * The answer to a {@link Submission}.
  *
- * @param restart see {@link Restart#before}; 0 from release 0.2.0, which sends only the receipt
+ * @param epoch that in which the write was saved; 0 if that is unknown
  */
-public record Confirmation(Receipt receipt, long restart) {
+public record Confirmation(Receipt receipt, long epoch) {
   /** A confirmed position. A request for a new id may carry one, and is told if it is lost. */
-  public record Place(long position, long restart) {
+  public record Place(long position, long epoch) {
     public byte[] toBytes() {
-      return FieldWriter.toBytes(out -> out.uint(1, position).fixed(2, restart));
+      return FieldWriter.toBytes(out -> out.uint(1, position).fixed(2, epoch));
     }
 
     public static Place fromBytes(byte[] bytes) {
@@ -23,7 +22,7 @@ public record Confirmation(Receipt receipt, long restart) {
   }
 
   public byte[] toBytes() {
-    return FieldWriter.toBytes(out -> out.message(1, receipt, Receipt::write).fixed(2, restart));
+    return FieldWriter.toBytes(out -> out.message(1, receipt, Receipt::write).fixed(2, epoch));
   }
 
   public static Confirmation fromBytes(byte[] bytes) {

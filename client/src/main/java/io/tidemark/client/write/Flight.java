@@ -75,7 +75,7 @@ final class Flight {
     if (known != null && known.receipt.state() == Future.State.SUCCESS) {
       Receipt receipt = known.receipt.resultNow().receipt();
       losses.saved(
-          known.before, receipt.after(), receipt.count(), known.receipt.resultNow().restart());
+          known.before, receipt.after(), receipt.count(), known.receipt.resultNow().epoch());
       return outcomes(receipt);
     }
     Throwable failure = failure();

@@ -20,9 +20,9 @@ final class Losses {
    * What was confirmed when a request was sent.
    *
    * @param history counts the times that the log was replaced or went back
-   * @param restart as the confirmation of that position gave it
+   * @param epoch as the confirmation of that position gave it
    */
-  record Confirmed(long history, long through, long restart) {}
+  record Confirmed(long history, long through, long epoch) {}
 
   /** How far this writer's changes reach in each log that it has left, the oldest first. */
   private final Map<UUID, Long> earlier = new LinkedHashMap<>();
@@ -35,12 +35,12 @@ final class Losses {
   }
 
   /** Takes the positions of a request that was sent when {@code before} was confirmed. */
-  synchronized void saved(Confirmed before, long after, int count, long restart) {
+  synchronized void saved(Confirmed before, long after, int count, long epoch) {
     if (after < before.through) {
       wentBack(before);
     }
     if (count > 0 && after + count > confirmed.through) {
-      confirmed = new Confirmed(confirmed.history, after + count, restart);
+      confirmed = new Confirmed(confirmed.history, after + count, epoch);
     }
   }
 

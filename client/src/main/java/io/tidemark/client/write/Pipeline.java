@@ -145,8 +145,8 @@ public final class Pipeline {
     if (session == null || sessionSpent) {
       Losses.Confirmed last = losses.confirmed();
       // A new id knows nothing of the old one's numbers, so only the log can show a loss.
-      boolean asks = last.restart() != 0 && session != null && !session.expiredAtKnownNumber();
-      var kept = asks ? new Confirmation.Place(last.through(), last.restart()) : null;
+      boolean asks = last.epoch() != 0 && session != null && !session.expiredAtKnownNumber();
+      var kept = asks ? new Confirmation.Place(last.through(), last.epoch()) : null;
       var next = new Session(carrier, deadlineNanos, kept, () -> losses.wentBack(atSessionStart));
       if (session != null && session.hasSaved()) {
         lastToSave = session;

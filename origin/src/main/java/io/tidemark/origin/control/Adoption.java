@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingLong;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.api.seed.AdoptionCost.Furthest;
 import io.tidemark.api.seed.AdoptionCost.Group;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
@@ -17,12 +18,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Weighs an adoption before it is opened. Positions are compared only within one history. */
 public final class Adoption {
-  /** By how much the staleness of two subscribers that are both level may differ. */
-  private static final long LEVEL_MILLIS = 5000;
 
   private record Kind(UUID log, long version, boolean unfit) {
     static Kind of(Report report) {
@@ -76,22 +76,30 @@ public final class Adoption {
     return groups;
   }
 
-  /**
-   * In one history, whoever is further is also fresher. One that is further and not known to be so
-   * may hold changes that the origins lost when they went back to old copies of their disks.
-   */
+  /** Each report goes with the furthest one whose history it has not parted from. */
   private static List<List<Report>> histories(List<Report> alike) {
-    Report freshest = Collections.min(alike, comparingLong(Adoption::staleness));
-    long level =
-        alike.stream()
-            .filter(report -> staleness(report) - staleness(freshest) <= LEVEL_MILLIS)
-            .mapToLong(report -> report.health().position())
-            .max()
-            .orElseThrow();
-    return List.copyOf(
-        alike.stream()
-            .collect(Collectors.groupingBy(report -> report.health().position() > level))
-            .values());
+    var histories = new ArrayList<List<Report>>();
+    for (Report report :
+        alike.stream().sorted(comparingLong(each -> -each.health().position())).toList()) {
+      EpochHistory own = report.health().history();
+      histories.stream()
+          .filter(group -> !group.getFirst().health().history().forksFrom(own))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(report), () -> histories.add(new ArrayList<>(List.of(report))));
+    }
+    return histories;
+  }
+
+  /** The command that opens adoption for the logs that were heard of, and the one restored from. */
+  public static Command open(AdoptionCost cost, @Nullable RestorePoint restored) {
+    return new Command.OpenAdoption(
+        Stream.concat(
+                cost.groups().stream().map(Group::logId),
+                Stream.ofNullable(restored).map(RestorePoint::formerLog))
+            .filter(log -> !log.equals(cost.logId()))
+            .distinct()
+            .toList());
   }
 
   private static long staleness(Report report) {

@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
@@ -25,7 +26,7 @@ final class AdoptionPilot implements Decider {
     if (step == 0) {
       return Optional.empty();
     }
-    Catalog catalog = control.catalog(logId, 0);
+    Catalog catalog = control.catalog(logId, 0, EpochHistory.NONE);
     boolean last = step == Wave.LAST_STEP;
     // A host holds up only its own wave, but the door stays open for all.
     double waitedFor = last ? 0 : Wave.share(step - 1);

@@ -8,6 +8,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.origin.ledger.Premises;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Control} state. Each is safe to apply twice. */
@@ -86,6 +87,9 @@ public sealed interface Command {
    */
   record Sweep(long oldThrough, long retentionMillis) implements Command {}
 
+  /** An operator opens adoption: see {@link io.tidemark.core.Invitation}. */
+  record OpenAdoption(List<UUID> formerLogs) implements Command {}
+
   /** Moves adoption from one step of {@link Wave#share} to another. Step 0 is closed. */
   record Adopt(int fromStep, int toStep) implements Command {}
 
@@ -154,6 +158,8 @@ public sealed interface Command {
               to -> to.uint(1, c.version).message(2, c.absences::write).string(3, c.pauseReason));
       case Sweep c -> out.message(16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis));
       case Adopt c -> out.message(17, to -> to.uint(1, c.fromStep).uint(2, c.toStep));
+      case OpenAdoption c ->
+          out.message(30, to -> to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id)));
       case ListErasures c -> out.message(18, to -> to.message(1, c.list::write).uint(2, c.keys));
       case OpenTicket c ->
           out.message(
@@ -199,6 +205,7 @@ public sealed interface Command {
       case 20 -> new RenewTicket(in.string(1), in.uint(2));
       case 21 -> new EndTicket(in.string(1));
       case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
+      case 30 -> new OpenAdoption(in.values(1, Decoder::uuid));
       default -> null;
     };
   }

@@ -4,8 +4,12 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Invitation;
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,22 +26,27 @@ import org.jspecify.annotations.Nullable;
  * Everything that the origins have decided, as one immutable value.
  *
  * @param logAfter every origin holds the log after this position
- * @param adoptStep how far subscribers of another log are let in; see {@link Wave#share}
  */
 public record Control(
     Roster roster,
     Releases releases,
     Holds holds,
     long logAfter,
-    int adoptStep,
+    AdoptionState adoption,
     Erasures erasures) {
   public static final Control EMPTY =
-      new Control(Roster.EMPTY, Releases.EMPTY, Holds.EMPTY, 0, 0, Erasures.NONE);
+      new Control(
+          Roster.EMPTY, Releases.EMPTY, Holds.EMPTY, 0, AdoptionState.CLOSED, Erasures.NONE);
 
   /** The version that is going out; 0 if none is. */
   public long rollingVersion() {
     Wave wave = releases.wave();
     return wave == null ? 0 : wave.version();
+  }
+
+  /** See {@link AdoptionState#step}. */
+  public int adoptStep() {
+    return adoption.step();
   }
 
   public VersionHistory history() {
@@ -56,11 +65,12 @@ public record Control(
           this;
       case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c ->
-          new Control(roster.apply(c), releases, holds, logAfter, adoptStep, erasures);
+          new Control(roster.apply(c), releases, holds, logAfter, adoption, erasures);
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
-        Releases next = releases.commit(c.version(), now);
+        Point commit = context.point().hasEpoch() ? context.point() : VersionId.committedAt(now);
+        Releases next = releases.commit(c.version(), commit, now);
         if (next.equals(releases)) {
           yield this;
         }
@@ -92,10 +102,9 @@ public record Control(
       case Command.Steer c -> with(releases.steer(c), now);
       case Command.NoteAbsences c -> with(releases.note(c), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
-      case Command.Adopt c ->
-          c.fromStep() == adoptStep
-              ? new Control(roster, releases, holds, logAfter, c.toStep(), erasures)
-              : this;
+      case Command.OpenAdoption c ->
+          with(adoption.opened(new Invitation(context.point(), c.formerLogs())));
+      case Command.Adopt c -> with(adoption.moved(c));
       case Command.ListErasures c -> listing(c, context);
     };
   }
@@ -131,11 +140,15 @@ public record Control(
   }
 
   Control with(Erasures next) {
-    return new Control(roster, releases, holds, logAfter, adoptStep, next);
+    return new Control(roster, releases, holds, logAfter, adoption, next);
+  }
+
+  private Control with(AdoptionState next) {
+    return new Control(roster, releases, holds, logAfter, next, erasures);
   }
 
   private Control with(Holds next) {
-    return new Control(roster, releases, next, logAfter, adoptStep, erasures);
+    return new Control(roster, releases, next, logAfter, adoption, erasures);
   }
 
   /** Whatever leaves the catalog stays under a hold for those who are still loading it. */
@@ -143,7 +156,7 @@ public record Control(
     Set<Transfer> gone = transfers(releases.offered());
     gone.removeAll(transfers(next.offered()));
     return new Control(
-        roster, next, holds.forDownloads(gone, nowMillis), logAfter, adoptStep, erasures);
+        roster, next, holds.forDownloads(gone, nowMillis), logAfter, adoption, erasures);
   }
 
   private static Set<Transfer> transfers(List<Catalog.Version> versions) {
@@ -178,18 +191,19 @@ public record Control(
     return manifests;
   }
 
-  Catalog catalog(UUID logId, long revision) {
+  Catalog catalog(UUID logId, long revision, EpochHistory made) {
     Wave wave = releases.wave();
     return new Catalog(
-        logId,
-        revision,
-        roster.tree(),
-        releases.offered(),
-        history().live().map(Published::number).orElse(0L),
-        wave == null ? null : wave.rollout(),
-        logAfter,
-        Wave.share(adoptStep),
-        releases.undone());
+            logId,
+            revision,
+            roster.tree(),
+            releases.offered(),
+            history().live().map(Published::number).orElse(0L),
+            wave == null ? null : wave.rollout(),
+            logAfter,
+            Wave.share(adoption.step()),
+            releases.undone())
+        .at(made, adoption.invitation());
   }
 
   /** Takes back from its catalog what an earlier release did not store. */
@@ -200,12 +214,12 @@ public record Control(
     }
     Releases whole =
         releases.stage(wave.version(), wave.step(), catalog.rollout().stagingPercent());
-    return new Control(roster, whole, holds, logAfter, adoptStep, erasures);
+    return new Control(roster, whole, holds, logAfter, adoption, erasures);
   }
 
   void write(FieldWriter out) {
     out.message(1, roster::write).message(2, releases::write).messages(3, holds.all(), Hold::write);
-    out.uint(4, logAfter).uint(5, adoptStep).message(6, erasures::write);
+    out.uint(4, logAfter).message(5, adoption::write).message(6, erasures::write);
   }
 
   static Control read(FieldReader in) {
@@ -214,7 +228,7 @@ public record Control(
         in.message(2, Releases::read),
         new Holds(in.messages(3, Hold::read)),
         in.uint(4),
-        in.upTo(5, Wave.LAST_STEP),
+        in.message(5, AdoptionState::read),
         in.message(6, Erasures::read));
   }
 
@@ -227,7 +241,7 @@ public record Control(
         Releases.decode(in, format),
         new Holds(in.list(Hold::decode)),
         in.varint(),
-        in.upTo(Wave.LAST_STEP),
+        new AdoptionState(in.upTo(Wave.LAST_STEP), Invitation.NONE),
         format == 1 ? Erasures.NONE : Erasures.decode(in));
   }
 }

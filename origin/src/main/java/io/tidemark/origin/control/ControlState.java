@@ -2,9 +2,11 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Point;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,7 +22,7 @@ public final class ControlState implements ReplicatedState {
   /**
    * The state at one point of the Raft log.
    *
-   * @param commands how many have been applied, refused ones included
+   * @param commands how many have been applied, refused ones included. A new epoch counts as one
    * @param catalog null before the first command
    */
   public record Applied(
@@ -106,13 +108,32 @@ public final class ControlState implements ReplicatedState {
     // Each new revision travels to the whole fleet, so one is made only when the content differs.
     if (catalog == null
         || (!control.equals(before.control())
-            && !control.catalog(context.logId(), catalog.revision()).equals(catalog))) {
-      catalog = control.catalog(context.logId(), commands);
+            && !control
+                .catalog(context.logId(), catalog.revision(), catalog.history())
+                .equals(catalog))) {
+      catalog = control.catalog(context.logId(), commands, context.history());
     }
     logChanges(before.control(), control, context.head());
     Tenures tenures = before.tenures().apply(before.control(), control, context.head());
     publish(new Applied(commands, control, tickets, tenures, catalog));
     return answer.toBytes();
+  }
+
+  /** The fleet must know of an epoch before it is sent any batch or tick of it. */
+  @Override
+  public void epochBegan(EpochHistory history) {
+    Applied now = applied;
+    if (now.catalog() != null) {
+      long commands = now.commands() + 1;
+      Catalog catalog = now.control().catalog(now.catalog().logId(), commands, history);
+      publish(new Applied(commands, now.control(), now.tickets(), now.tenures(), catalog));
+    }
+  }
+
+  @Override
+  public Point catalogPoint() {
+    Catalog catalog = applied.catalog();
+    return catalog == null ? Point.NONE : catalog.history().head();
   }
 
   /** No listener is told: this happens with every batch of erasures, and none waits for it. */
@@ -199,7 +220,10 @@ public final class ControlState implements ReplicatedState {
     Catalog stored = read.catalog();
     Control control = read.control().restored(stored);
     // An earlier release's catalog lacks fields, which a member that replays its commands has.
-    Catalog catalog = stored == null ? null : control.catalog(stored.logId(), stored.revision());
+    Catalog catalog =
+        stored == null
+            ? null
+            : control.catalog(stored.logId(), stored.revision(), stored.history());
     publish(new Applied(read.commands(), control, read.tickets(), read.tenures(), catalog));
   }
 

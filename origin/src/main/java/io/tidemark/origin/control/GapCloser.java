@@ -18,7 +18,7 @@ public final class GapCloser {
             control.releases(),
             sound,
             control.logAfter(),
-            control.adoptStep(),
+            control.adoption(),
             control.erasures());
     var sweep = new Command.Sweep(gapEnd, 0);
     if (gapEnd <= control.logAfter()

@@ -4,6 +4,8 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version and what has become of it.
  *
+ * @param commit see {@link VersionId}
  * @param rows at the time of publishing, as is {@code rowBytes}
  * @param snapshot its newest; null once it has been cleaned up
  * @param note why it was halted, or why the leader has paused it; otherwise empty
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Published(
     long number,
     Terms terms,
+    Point commit,
     long publishedMillis,
     long rows,
     long rowBytes,
@@ -57,6 +61,7 @@ public record Published(
     return new Published(
         number,
         terms,
+        commit,
         publishedMillis,
         rows,
         rowBytes,
@@ -71,6 +76,7 @@ public record Published(
     return new Published(
         number,
         terms,
+        commit,
         publishedMillis,
         rows,
         rowBytes,
@@ -85,6 +91,7 @@ public record Published(
     return new Published(
         number,
         terms.with(basis),
+        commit,
         publishedMillis,
         rows,
         rowBytes,
@@ -99,13 +106,14 @@ public record Published(
     out.uint(1, number).message(2, terms, Terms::write).uint(3, publishedMillis);
     out.uint(4, rows).uint(5, rowBytes).message(6, snapshot, Transfer::write);
     out.messages(7, deltas, Transfer::write).constant(8, status).uint(9, statusMillis);
-    out.string(10, note);
+    out.string(10, note).message(11, commit::write);
   }
 
   static Published read(FieldReader in) {
     return new Published(
         in.uint(1),
         in.message(2, Terms::read),
+        in.message(11, Point::read),
         in.uint(3),
         in.uint(4),
         in.uint(5),
@@ -118,10 +126,14 @@ public record Published(
 
   /** As releases up to 0.3.0 stored it. */
   static Published decode(Decoder in) {
+    long number = in.varint();
+    Terms terms = Terms.decode(in);
+    long publishedMillis = in.varint();
     return new Published(
-        in.varint(),
-        Terms.decode(in),
-        in.varint(),
+        number,
+        terms,
+        VersionId.committedAt(publishedMillis),
+        publishedMillis,
         in.varint(),
         in.varint(),
         in.optional(Transfer::decode),

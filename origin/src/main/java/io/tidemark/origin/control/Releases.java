@@ -6,6 +6,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Point;
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
    */
   static final String AFTER_HALT = "halt@";
 
-  Releases commit(NewVersion version, long nowMillis) {
+  Releases commit(NewVersion version, Point commit, long nowMillis) {
     boolean again =
         history
             .get(version.number())
@@ -51,6 +52,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
         new Published(
             version.number(),
             version.terms(),
+            commit,
             nowMillis,
             version.rows(),
             version.rowBytes(),
@@ -311,13 +313,11 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       if (status.inService()) {
         List<Transfer> deltas = status.stopped() ? List.of() : version.deltas();
         offered.add(
-            new Catalog.Version(
-                version.number(), version.snapshot(), deltas, version.publishedMillis()));
+            new Catalog.Version(version.number(), version.snapshot(), deltas, version.commit()));
       } else if (!status.stopped() && !version.deltas().isEmpty() && version.number() <= restored) {
         // A chain serves each step briefly, so it must not lead through a table rolled back from.
         offered.add(
-            new Catalog.Version(
-                version.number(), null, version.deltas(), version.publishedMillis()));
+            new Catalog.Version(version.number(), null, version.deltas(), version.commit()));
       }
       if (version.terms().rollbackOf() != 0) {
         restored = Math.min(restored, version.terms().rollbackOf());

@@ -33,7 +33,7 @@ final class Retention {
         releases,
         holds,
         logAfter,
-        control.adoptStep(),
+        control.adoption(),
         control.erasures().droppedThrough(logAfter));
   }
 

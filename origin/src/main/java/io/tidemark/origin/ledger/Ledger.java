@@ -68,7 +68,7 @@ public final class Ledger {
   private @Nullable RestorePoint seed;
   private Feeds feeds = new Feeds();
   private Handover handover = new Handover();
-  private Restarts restarts = new Restarts();
+  private LedgerEpochs epochs = new LedgerEpochs();
   private List<Long> marks = List.of();
   private @Nullable UUID logId;
   private long index = -1;
@@ -93,6 +93,9 @@ public final class Ledger {
     UUID id = logId != null ? logId : Objects.requireNonNull(entry.logId(), "no log id offered");
     logId = id;
     index = point.index();
+    if (epochs.enter(point, head)) {
+      control.epochBegan(epochs.history());
+    }
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     writers.beginEntry(wallMillis, entry.level());
@@ -155,8 +158,8 @@ public final class Ledger {
     for (int i = 0; i < outcomes.length; i++) {
       outcomes[i] =
           switch (proposals.get(i)) {
-            case Proposal.Save save -> restarts.stamp(save.claim(), outcomes[i]);
-            case Proposal.Decline decline -> restarts.stamp(decline.claim(), outcomes[i]);
+            case Proposal.Save save -> epochs.stamp(save.claim(), outcomes[i]);
+            case Proposal.Decline decline -> epochs.stamp(decline.claim(), outcomes[i]);
             case Proposal.Ticketed _ -> Proposal.Ticketed.LATE;
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());
@@ -182,7 +185,8 @@ public final class Ledger {
     if (!level.has(FeatureLevel.STATED_CURSORS)) {
       return Batch.of(after, chain, wallMillis, saved);
     }
-    Batch.Contents contents = restarts.state(cursorDeltas.contents(saved, head, senders()), after);
+    Batch.Contents contents =
+        epochs.state(cursorDeltas.contents(saved, head, senders()), after, head);
     return level.has(FeatureLevel.NUMBERED_FIELDS)
         ? Batch.of(after, chain, wallMillis, contents)
         : Batch.of(after, chain, wallMillis, contents, PositionalCursors::encode);
@@ -280,7 +284,8 @@ public final class Ledger {
 
   private Outcome command(Proposal.Command command, UUID id) {
     long live = control.liveBuild();
-    var context = new ReplicatedState.Context(id, index, head, wallMillis, gate());
+    var context =
+        new ReplicatedState.Context(id, index, head, wallMillis, gate(), epochs.history());
     byte[] answer = control.apply(command.bytes(), context);
     if (sources.level().has(SENDER_HISTORY) && control.liveBuild() != live) {
       sources.withPassedReplays().forEach(cursorDeltas::described);
@@ -395,10 +400,10 @@ public final class Ledger {
 
   private Outcome beat(Proposal.Beat beat) {
     if (sources.level().has(SENDER_HISTORY)) {
-      restarts.heard(beat);
+      epochs.heard(beat);
     }
     long feedLagNanos = feeds.lagNanos(beat.clockId(), beat.atNanos());
-    output.tick(beat, new Tick(head, chain, beat.atNanos(), feedLagNanos));
+    output.tick(beat, new Tick(head, chain, beat.atNanos(), feedLagNanos, control.catalogPoint()));
     if (votesCount) {
       votes.cast(beat.member().name(), beat.digests(), wallMillis).forEach(output::agreed);
     }
@@ -476,7 +481,7 @@ public final class Ledger {
     return senders()
         .cursors(head, fingerprints)
         .withLastErasure(control.lastErasure(), erasings)
-        .withRestarts(restarts.stated());
+        .withEpochs(epochs.stated());
   }
 
   /** The cursors at the head with nothing but bookmarks. */
@@ -523,7 +528,7 @@ public final class Ledger {
         .message(11, feeds::write);
     out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);
     out.message(14, handover::write).strings(Features.FIELD, control.features());
-    out.message(16, restarts::write).message(17, refusals::write).bytes(18, control.snapshot());
+    out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
   }
 
   private void read(FieldReader in, Decoder rings) {
@@ -546,7 +551,7 @@ public final class Ledger {
     bookmarks = in.message(12, Bookmarks::read);
     erasings = in.messages(13, Erasing::read);
     handover = in.message(14, Handover::read);
-    restarts = in.message(16, Restarts::read);
+    epochs = in.message(16, LedgerEpochs::read);
     refusals = in.message(17, Refusals::read);
     control.restore(in.bytes(18));
   }
@@ -575,7 +580,7 @@ public final class Ledger {
     }
     erasings = old ? List.of() : in.list(Erasing::decode);
     handover = old ? new Handover() : Handover.decode(in);
-    restarts = old ? new Restarts() : Restarts.decode(in);
+    epochs = old ? new LedgerEpochs() : LedgerEpochs.decode(in, head);
     refusals = old ? new Refusals() : Refusals.decode(in);
     control.restore(in.bytes());
   }

@@ -60,9 +60,9 @@ public sealed interface Outcome {
   /**
    * A write is in the log, by this attempt or an earlier one.
    *
-   * @param restart for a generated id, see {@link io.tidemark.core.Restart#before}; otherwise 0
+   * @param epoch for a generated id, that in which the write was saved; otherwise 0
    */
-  record Saved(Receipt receipt, long restart) implements Outcome {
+  record Saved(Receipt receipt, long epoch) implements Outcome {
     public Saved(Receipt receipt) {
       this(receipt, 0);
     }
@@ -115,7 +115,7 @@ public sealed interface Outcome {
   default void write(FieldWriter out) {
     switch (this) {
       case Saved o ->
-          out.message(1, to -> to.message(1, o.receipt, Receipt::write).fixed(2, o.restart));
+          out.message(1, to -> to.message(1, o.receipt, Receipt::write).fixed(2, o.epoch));
       case Answered o -> out.message(2, to -> to.uint(1, o.index).bytes(2, o.answer));
       case Refused o -> out.message(3, o::writeFields);
     }

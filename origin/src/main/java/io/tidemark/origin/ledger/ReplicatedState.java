@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Point;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -16,15 +18,30 @@ public interface ReplicatedState {
    * @param index the Raft entry's; it never falls, and commands in one entry share it
    * @param head the position of the last saved change
    * @param wallMillis the leader's wall clock when it proposed the command; it never falls
+   * @param history that of the entry
    */
-  record Context(UUID logId, long index, long head, long wallMillis, Gate gate) {
+  record Context(
+      UUID logId, long index, long head, long wallMillis, Gate gate, EpochHistory history) {
     public Context(UUID logId, long index, long head, long wallMillis) {
-      this(logId, index, head, wallMillis, Gate.OPEN);
+      this(logId, index, head, wallMillis, Gate.OPEN, EpochHistory.NONE);
+    }
+
+    /** The entry's point; {@link Point#NONE} if an earlier release wrote it. */
+    public Point point() {
+      return history.head();
     }
   }
 
   /** Applies a command, perhaps for the second time, and returns its answer. Must not throw. */
   byte[] apply(byte[] command, Context context);
+
+  /** Notes that an epoch begins, before anything else of its first entry is applied. */
+  default void epochBegan(EpochHistory history) {}
+
+  /** See {@link io.tidemark.core.Tick#catalog}. */
+  default Point catalogPoint() {
+    return Point.NONE;
+  }
 
   /** Notes that the batch from this position to the head has an erase or unerase. */
   default void erased(long after, Context context) {}

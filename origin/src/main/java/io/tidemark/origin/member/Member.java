@@ -64,27 +64,21 @@ public final class Member implements Peers.Local {
   }
 
   void start() {
-    state.listen(() -> env.loop().execute(this::follow));
+    state.listen(() -> {
+      // On Raft's thread, so that the stream has a catalog before the batches and ticks after it.
+      offerCatalog(/* mayBeFirst= */ false);
+      env.loop().execute(this::follow);
+    });
     env.loop().execute(() -> env.every(RECHECK, this::follow));
   }
 
   /** A restart replays old states, which must not reach the fleet or decide what is deleted. */
   private void follow() {
-    if (followed == null && !consensus.caughtUp()) {
+
+    if (!offerCatalog(followed == null && consensus.caughtUp())) {
       return;
     }
-    ControlState.Applied applied = state.applied();
-    Catalog catalog = applied.catalog();
-    if (catalog == null) {
-      return;
-    }
-    Catalog before = followed;
-    if (before == null || before.revision() != catalog.revision()) {
-      feed.catalog(catalog);
-      feed.dropThrough(catalog.logAfter());
-      followed = catalog;
-    }
-    Control control = applied.control();
+    Control control = state.control();
     keeper.keep(control);
     tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.
@@ -92,6 +86,21 @@ public final class Member implements Peers.Local {
       complete = true;
       LOG.info("catching up -> ready at position {}", consensus.head());
     }
+  }
+
+  /** Hands the newest catalog to the stream. False if there is none yet. */
+  private synchronized boolean offerCatalog(boolean mayBeFirst) {
+    Catalog catalog = state.applied().catalog();
+    Catalog before = followed;
+    if (catalog == null || (before == null && !mayBeFirst)) {
+      return false;
+    }
+    if (before == null || before.revision() != catalog.revision()) {
+      feed.catalog(catalog);
+      feed.dropThrough(catalog.logAfter());
+      followed = catalog;
+    }
+    return true;
   }
 
   private boolean hasAllThereIs(Control control) {

@@ -3,6 +3,8 @@ package io.tidemark.origin.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.seed.AdoptionCost;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
@@ -14,9 +16,12 @@ import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom {@code adopt} names for the backup, after the origins are lost. */
 class AdoptionTest {
@@ -26,23 +31,33 @@ class AdoptionTest {
 
   private static final NodeInfo NODE_INFO = NodeInfo.own(new Validity(1, 2));
 
+  private static final Epoch FIRST = new Epoch(1, 1, 0);
   private final Map<String, Sighting> fleet = new HashMap<>();
 
   private void heard(
       String name, UUID log, long version, long position, long staleMs, boolean outdated) {
+    heard(name, log, version, EpochHistory.ofChange(List.of(FIRST), position), staleMs, outdated);
+  }
+
+  private void heard(
+      String name, UUID log, long version, EpochHistory history, long staleMs, boolean outdated) {
     var health =
         new Health(
             Health.State.CUT_OFF,
             log,
             version,
-            position,
+            history.position(),
             staleMs,
             0,
             outdated,
             version,
             Health.NONE,
             "",
-            Health.NONE);
+            Health.NONE,
+            staleMs,
+            false,
+            List.of(),
+            history);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }
@@ -73,10 +88,17 @@ class AdoptionTest {
     assertThat(cost(null).groups()).extracting(AdoptionCost.Group::logId).containsOnly(LOST, OLDER);
   }
 
-  @Test
-  void norIsOneInChangesThatTheOriginsHadLost() {
-    heard("good", LOST, 1, 100, 9_000, false);
-    heard("unadopted", LOST, 1, 500, 60_000, false);
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 9_000})
+  void norIsOneInChangesThatTheOriginsHadLost(long staleMs) {
+    heard(
+        "good",
+        LOST,
+        1,
+        EpochHistory.ofChange(List.of(FIRST, new Epoch(2, 70, 50)), 100),
+        9_000,
+        false);
+    heard("unadopted", LOST, 1, 500, staleMs, false);
     assertThat(named()).isEqualTo("nobody");
     assertThat(cost(null).groups()).hasSize(2);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Point;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ class BasisTest {
   }
 
   private static Published version(long number, Terms terms, Published.Status status) {
-    return new Published(number, terms, 0, 0, 0, null, List.of(), status, 0, "");
+    return new Published(number, terms, Point.NONE, 0, 0, 0, null, List.of(), status, 0, "");
   }
 
   @Test

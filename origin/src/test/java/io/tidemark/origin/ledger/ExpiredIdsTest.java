@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Node;
-import io.tidemark.core.Restart;
 import io.tidemark.core.Role;
 import io.tidemark.core.Write;
 import java.util.Collections;
@@ -68,7 +67,7 @@ class ExpiredIdsTest {
     goBackTo(copy);
     long other = saveAfterRestart(member.open(), 2);
     pushOutAll();
-    assertThat(Restart.before(member.ledger.cursors(0).restarts(), 1))
+    assertThat(member.ledger.cursors(0).epochs().getFirst().id())
         .isEqualTo(other)
         .isNotEqualTo(confirmed);
   }
@@ -78,6 +77,6 @@ class ExpiredIdsTest {
         new Proposal.Beat(new Node("o", Role.ORIGIN, "z", "", ""), process, 0, false, List.of()));
     var parts = List.of(Write.of(List.of(Change.delete("k"))));
     var save = new Proposal.Save(new IdempotencyKey.Numbered(id, 1, 0), parts, false, List.of());
-    return ((Outcome.Saved) member.apply(save).getFirst()).restart();
+    return ((Outcome.Saved) member.apply(save).getFirst()).epoch();
   }
 }

@@ -107,7 +107,13 @@ final class Fleet {
     if (control().history().all().isEmpty()) {
       publish(false, _ -> traffic.rebuild(Map.of(), 1));
     } else if (era().adopted && control().adoptStep() == 0) {
-      command(new Command.Adopt(0, 1));
+      command(
+          new Command.OpenAdoption(
+              eras.stream()
+                  .map(Era::catalog)
+                  .filter(Objects::nonNull)
+                  .map(Catalog::logId)
+                  .toList()));
     }
   }
 

@@ -124,6 +124,7 @@ class BlindSpotStoriesTest {
   void awayWhileTheOriginsWentBackAndDroppedTheirLogItAwaitsAdoption() {
     canary.host.pause();
     long position = canary.health().position();
+    long lostHead = fleet.truth().head();
     fleet.restoreFirstDay();
     sim.runUntil(() -> fleet.isSettled() && fleet.truth().head() > 2 * position, ofSeconds(100));
     fleet.writing(false);
@@ -146,7 +147,9 @@ class BlindSpotStoriesTest {
     canary.host.resume();
     sim.runFor(ofSeconds(60));
 
-    assertThat(canary.health().position()).as("%s", canary.health()).isEqualTo(position);
+    // A batch of the lost history may have been on its way as the pause began.
+    assertThat(canary.health().position()).as("%s", canary.health()).isBetween(position, lostHead);
+    assertThat(canary.health().reason()).contains("tidemark adopt");
     fleet.adopt();
     sim.runUntil(() -> canary.health().position() == fleet.truth().head(), ofSeconds(100));
   }

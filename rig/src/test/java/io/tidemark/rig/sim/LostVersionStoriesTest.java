@@ -1,15 +1,14 @@
 package io.tidemark.rig.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tidemark.core.Health;
-import io.tidemark.core.Change;
-import static io.tidemark.core.Health.State.LIVE;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.DIVERGED;
+import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
 import io.tidemark.simkit.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The origins lose publishes but no write, and give the same numbers to other builds. */
 class LostVersionStoriesTest {

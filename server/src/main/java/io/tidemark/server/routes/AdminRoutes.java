@@ -118,7 +118,7 @@ public record AdminRoutes(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     AdoptionCost cost = adoptionCost();
-    ControlAnswers.await(sender(request).propose(new Command.Adopt(0, 1)));
+    ControlAnswers.await(sender(request).propose(Adoption.open(cost, seed.get())));
     return Response.json(cost);
   }
 

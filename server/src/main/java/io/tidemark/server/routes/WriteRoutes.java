@@ -9,9 +9,10 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
-import io.tidemark.core.Restart;
+import io.tidemark.core.Point;
 import io.tidemark.core.SourcePast;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -185,7 +186,7 @@ public final class WriteRoutes {
     return intake
         .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
         .thenApply(outcome -> {
-          long restart = outcome instanceof Outcome.Saved saved ? saved.restart() : 0;
+          long restart = outcome instanceof Outcome.Saved saved ? saved.epoch() : 0;
           return Response.of(
               Response.BINARY, new Confirmation(receipt(outcome), restart).toBytes());
         });
@@ -233,10 +234,13 @@ public final class WriteRoutes {
     Cursors now = member.cursors(0);
     if (now.position() < place.position()) {
       return true;
-    } else if (Restart.isForgotten(now.restarts(), place.position())) {
-      return null;
     }
-    return Restart.before(now.restarts(), place.position()) != place.restart();
+    EpochHistory confirmed = EpochHistory.of(new Point(place.epoch(), 0), place.position());
+    return switch (now.history().relate(confirmed)) {
+      case ANCESTOR -> false;
+      case DESCENDANT, FORKED -> true;
+      case UNKNOWN -> null;
+    };
   }
 
   private static String writerId(Outcome outcome) {

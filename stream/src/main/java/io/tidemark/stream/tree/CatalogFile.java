@@ -61,6 +61,12 @@ final class CatalogFile {
     return saves;
   }
 
+  /** Saves without the usual wait. Never fails. */
+  CompletableFuture<Void> sync() {
+    flush();
+    return saves;
+  }
+
   /** Completes once what is unsaved has been tried. */
   CompletableFuture<Void> close() {
     flush();

@@ -1,6 +1,7 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Role;
 import io.tidemark.core.StateDigest;
@@ -28,12 +29,16 @@ final class FrameIntake {
   /** The head had been saved by this time. */
   private long headNanos;
 
+  /** Whether the catalog lists the head's epoch. A subscriber's disk may have the batches first. */
+  private boolean catalogCoversHead;
+
   FrameIntake(Clock clock, Live live, BatchLog log, Lineage lineage, Role role) {
     this.clock = clock;
     this.live = live;
     this.log = log;
     this.lineage = lineage;
     this.role = role;
+    this.catalogCoversHead = role == Role.RELAY;
     this.headNanos = clock.nanos();
   }
 
@@ -49,6 +54,7 @@ final class FrameIntake {
       lineage.onForeign(parent.catalog(), parent.tickNanos());
       return false;
     }
+    lineage.onCatalog(parent.catalog());
     if (!fresh.isEmpty()) {
       if (role == Role.RELAY) {
         // It passes them on as they are stored, and must seal the same bytes as every other relay.
@@ -58,13 +64,12 @@ final class FrameIntake {
         window.append(batch);
       }
       log.add(fresh);
-      headNanos = clock.nanos();
+      headMoved();
     }
     boolean news = !fresh.isEmpty();
     if (primary) {
       news |= takeTick(parent.tick());
       news |= takeDigests(frame.digests());
-      lineage.onPrimaryCatalog(parent.catalog(), parent.tickNanos());
     }
     if (news) {
       live.changed();
@@ -77,13 +82,23 @@ final class FrameIntake {
     return headNanos;
   }
 
-  void jump(Down.Jump jump) {
+  private void headMoved() {
+    headNanos = clock.nanos();
+    catalogCoversHead = true;
+  }
+
+  /** One of another history is ignored, and the frame that follows it is refused. */
+  void jump(Parent parent, Down.Jump jump) {
+    if (hasForked(parent.catalog(), jump.position())) {
+      return;
+    }
+    lineage.onCatalog(parent.catalog());
     Window window = live.window();
     long left = window.head();
     long chain = window.chain();
     if (jump.position() > left) {
       window.jump(jump.position(), jump.chain());
-      headNanos = clock.nanos();
+      headMoved();
       lineage.checkSeam(left, chain);
       live.changed();
     }
@@ -97,6 +112,7 @@ final class FrameIntake {
     }
     Decoder.require(
         !window.contradicts(tick.position(), tick.chain()), "a tick that is not of its log");
+    Decoder.require(lineage.hasCatalogOf(tick), "a tick before its catalog");
     return live.tick(tick);
   }
 
@@ -108,9 +124,17 @@ final class FrameIntake {
     return news;
   }
 
+  private boolean hasForked(Catalog theirs, long theirHead) {
+    // Where the parent's log reaches this node's head, the chain will tell what the catalog cannot.
+    boolean byHead = catalogCoversHead || theirHead < live.head();
+    return lineage.hasForked(theirs, theirHead, byHead ? live.head() : 0);
+  }
+
   private boolean isForeign(Parent parent, Down.Frame frame, List<Batch> fresh) {
     Window window = live.window();
-    if (!lineage.isOfThisLog(parent.catalog()) || window.contradicts(frame.head(), frame.chain())) {
+    if (hasForked(parent.catalog(), frame.head())
+        || lineage.isDisprovedBy(parent.catalog(), parent.tickNanos() - MARGIN_NANOS)
+        || window.contradicts(frame.head(), frame.chain())) {
       return true;
     }
     if (!fresh.isEmpty()) {
@@ -119,6 +143,7 @@ final class FrameIntake {
       return next.after() != window.head() || next.chainBefore() != window.chain();
     }
     // A tick says that nothing past it was saved by then. If this node had more, the log went back.
+    // That shows what no epoch does: origins that came back with their memory, or a disk of 0.3.0.
     Tick tick = parent.tick();
     return tick != null
         && tick.position() < window.head()

@@ -70,6 +70,7 @@ final class Frames {
 
   /** Tells the child where this node stands. */
   void sendHead(Child child) {
+    sendCatalog(child);
     child.slicedBytes = 0;
     child.send(frame(new Need(HEAD_ONLY, true, false, interval(child), Codebook.NONE)).wire());
   }
@@ -90,7 +91,6 @@ final class Frames {
       sendNews(child, /* coded= */ false);
       return false;
     }
-    sendCatalog(child);
     sendFrame(child, Codebook.NONE);
     return true;
   }
@@ -134,6 +134,7 @@ final class Frames {
 
   /** Returns false if the child ran out of room for the slices that go before the frame. */
   private boolean sendFrame(Child child, Codebook book) {
+    sendCatalog(child);
     Tick tick = live.newestTick();
     List<StateDigest> digests = live.lastDigests();
     Batch next = live.window().next(child.cursor);

@@ -3,6 +3,7 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
+import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.InsideBatchException;
@@ -21,10 +22,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which log a node follows, and which catalog of it.
  *
- * <p>A node gives up what it holds only for a parent with a fresh tick, which proves a working
- * majority of origins behind it. So a relay left on a dead log pulls nobody back. For a log of
- * another id the {@link Directory} must name it too; for another history of the same id, as after a
- * restore, the node's own must have stopped. And a subscriber first reads back what it needs of it.
+ * <p>Epochs and the hash chain say whether two histories have forked, but not which one goes on. A
+ * node gives up what it holds only for a parent with a fresh tick, which proves a working majority
+ * of origins behind it. So a relay left on a dead log pulls nobody back. For a log of another id
+ * the {@link Directory} must name it too; for another history of the same id, as after a restore,
+ * the node's own must have stopped. And a subscriber first reads back what it needs of it.
  *
  * <p>A subscriber's disk changes logs only when its table has. Until then the new log is written
  * under an interim name, and a restart finds the former log and its catalog as they were.
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Lineage {
   private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
   private static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final Duration FIRST_LOOKUP_GAP = Duration.ofMillis(500);
   private static final Duration SEAM_RETRY = Duration.ofSeconds(2);
 
@@ -63,7 +65,10 @@ final class Lineage {
   private boolean doubting = true;
   private int lookups;
   private long nextLookupNanos;
-  private long primaryLevelNanos;
+
+  /** The catalog had been made by this time. */
+  private long catalogNanos;
+
   private volatile @Nullable String problem;
   private volatile BooleanSupplier stillNeeded = () -> false;
   private volatile @Nullable LongSupplier provenAsOfNanos;
@@ -184,19 +189,40 @@ final class Lineage {
     }
   }
 
-  /** Called with every frame of the primary's. */
-  void onPrimaryCatalog(Catalog theirs, long tickNanos) {
-    long now = env.clock().nanos();
+  /** Whether a node with this catalog and head has another log, or another history of this one. */
+  boolean hasForked(Catalog theirs, long theirHead, long ownHead) {
+    Catalog own = live.catalog();
+    return own == null
+        || !own.logId().equals(theirs.logId())
+        || own.history().reaching(0, ownHead).forksFrom(theirs.history().reaching(0, theirHead))
+        || (!own.history().hasIndex() && lacksVersionsOf(own, theirs));
+  }
+
+  /** A catalog that an earlier release left on the disk has only its versions to be known by. */
+  private static boolean lacksVersionsOf(Catalog own, Catalog theirs) {
+    return own.versions().stream()
+        .anyMatch(each -> theirs.hasLost(each.number(), own.history().upTo(each.commit())));
+  }
+
+  /** Whether an earlier catalog was still in force at a time when this node already had its own. */
+  boolean isDisprovedBy(Catalog theirs, long inForceNanos) {
     Catalog own = Objects.requireNonNull(live.catalog());
-    boolean differs = isFresh(tickNanos) && !theirs.equals(own);
-    if (!differs) {
-      primaryLevelNanos = now;
-    }
-    // A live primary that stays on an older catalog, or on another with the same revision, shows
-    // that this node's is of a lost history. One that contradicts it cannot be merely late.
-    if (theirs.revision() > own.revision()
-        || now - primaryLevelNanos > BEHIND_FOR_NANOS
-        || (differs && theirs.contradicts(own))) {
+    boolean earlier =
+        theirs.revision() < own.revision()
+            || (theirs.revision() == own.revision()
+                && theirs.history().index() != own.history().index());
+    return earlier && inForceNanos > catalogNanos;
+  }
+
+  boolean hasCatalogOf(Tick tick) {
+    return tick.catalog().index() <= Objects.requireNonNull(live.catalog()).history().index();
+  }
+
+  /**
+   * Called with a parent's catalog of this history, before anything that came after it is taken.
+   */
+  void onCatalog(Catalog theirs) {
+    if (theirs.revision() > Objects.requireNonNull(live.catalog()).revision()) {
       adopt(theirs);
     }
   }
@@ -284,7 +310,7 @@ final class Lineage {
     }
     boolean sameLog = own == null || isOfThisLog(found);
     hint = null;
-    if (own == null || (sameLog && found.revision() > own.revision())) {
+    if (own == null || (found.revision() > own.revision() && !hasForked(found, 0, live.head()))) {
       adopt(found);
     } else if (sameLog && isFresh(live.newestTickNanos())) {
       listener.onTree(own);
@@ -310,7 +336,7 @@ final class Lineage {
 
   private void announce(Catalog catalog) {
     live.catalog(catalog);
-    primaryLevelNanos = env.clock().nanos();
+    catalogNanos = env.clock().nanos();
     if (hint != null && isOfThisLog(hint)) {
       hint = null;
     }

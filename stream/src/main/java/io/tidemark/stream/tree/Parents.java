@@ -160,7 +160,7 @@ final class Parents implements Parent.Owner {
       // A slow link to a spare must not tear a gap in what the primary is delivering.
       onLost(parent, "it skipped ahead", Duration.ZERO);
     } else {
-      intake.jump(jump);
+      intake.jump(parent, jump);
     }
   }
 

@@ -139,6 +139,11 @@ public final class Uplink {
     return catalogFile.saves();
   }
 
+  /** Makes the log that has arrived durable, and tries the same for the catalog. */
+  public CompletableFuture<Void> sync() {
+    return CompletableFuture.allOf(log.sync(), catalogFile.sync());
+  }
+
   /** Counts these children in reports, and drops them when the log is replaced. */
   public void feed(Children served) {
     children = served::following;

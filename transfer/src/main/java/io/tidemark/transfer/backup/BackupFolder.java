@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.core.Epoch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A backup's files. The checksums are written last, so a folder without them is partial. */
 public final class BackupFolder {
@@ -188,9 +190,24 @@ public final class BackupFolder {
             "%s has backup format %s, and this release reads up to format %d"
                 .formatted(file, tree.path("format"), Backup.FORMAT));
       }
+      readStartsAsEpochs(tree.path("cursors"));
       return Json.mapper().treeToValue(tree, Backup.class);
     } catch (JacksonException e) {
       throw damaged(file, e.getOriginalMessage());
+    }
+  }
+
+  /** Release 0.3.0 listed the starts of origins. */
+  private static void readStartsAsEpochs(JsonNode tree) {
+    if (tree instanceof ObjectNode cursors && cursors.has("restarts")) {
+      List<Epoch> epochs =
+          cursors
+              .remove("restarts")
+              .valueStream()
+              .map(start ->
+                  new Epoch(start.path("process").asLong(), 0, start.path("after").asLong()))
+              .toList();
+      cursors.set("epochs", Json.mapper().valueToTree(epochs));
     }
   }
 

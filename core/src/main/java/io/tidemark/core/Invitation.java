@@ -1,0 +1,37 @@
+package io.tidemark.core;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * An operator's word that subscribers may give up their history for the origins'. Old copies of the
+ * origins' disks can bring one back long after it was given, so it says whom it was meant for.
+ *
+ * @param opened where it was given
+ * @param formerLogs the other logs that subscribers were known to have then
+ */
+public record Invitation(Point opened, List<UUID> formerLogs) {
+  /** Also stands for one that a release before 0.4.0 recorded. */
+  public static final Invitation NONE = new Invitation(Point.NONE, List.of());
+
+  /** Whether it holds, in a catalog, for a subscriber with this log and history. */
+  boolean holdsFor(Catalog catalog, UUID logId, EpochHistory held) {
+    EpochHistory offered = catalog.history();
+    if (opened.epoch() == offered.head().epoch()) {
+      return true; // Its leader still leads, so no disk has gone back since.
+    }
+    if (!logId.equals(catalog.logId())) {
+      return formerLogs.contains(logId);
+    }
+    // A history that has its epoch parted from the origins' only after it was given.
+    return !held.hasEpoch(opened.epoch()) && offered.upTo(opened).forksFrom(held);
+  }
+
+  public void write(FieldWriter out) {
+    out.message(1, opened::write).values(2, formerLogs, (id, to) -> to.uuid(id));
+  }
+
+  public static Invitation read(FieldReader in) {
+    return new Invitation(in.message(1, Point::read), in.values(2, Decoder::uuid));
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.origin.control;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Invitation;
+
+/**
+ * Which subscribers of another history are let in.
+ *
+ * @param step see {@link Wave#share}; 0 while adoption is closed
+ */
+public record AdoptionState(int step, Invitation invitation) {
+  static final AdoptionState CLOSED = new AdoptionState(0, Invitation.NONE);
+
+  /** One from an earlier epoch may be void for the whole fleet, so the waves start again. */
+  AdoptionState opened(Invitation next) {
+    boolean underWay = step > 0 && invitation.opened().epoch() == next.opened().epoch();
+    return new AdoptionState(underWay ? step : 1, next);
+  }
+
+  AdoptionState moved(Command.Adopt command) {
+    if (command.fromStep() != step) {
+      return this;
+    }
+    return command.toStep() == 0 ? CLOSED : new AdoptionState(command.toStep(), invitation);
+  }
+
+  void write(FieldWriter out) {
+    out.uint(1, step).message(2, invitation::write);
+  }
+
+  static AdoptionState read(FieldReader in) {
+    return new AdoptionState(in.upTo(1, Wave.LAST_STEP), in.message(2, Invitation::read));
+  }
+}

@@ -33,7 +33,8 @@ class Rerun(Run):
         """Twice, the command is stopped once it has saved more. A run that had saved everything may have finished."""
         lines = [json.dumps({"op": "increment", "key": key, "name": tag, "by": 1}) + "\n" for key in KEYS]
         Path("/run/changes.jsonl").write_text("".join(lines) * (LINES // len(KEYS)))
-        command = [f"{self.cluster.tested}/bin/tidemark", "write", "/run/changes.jsonl", "--origin", self.cluster.urls]
+        command = [f"{self.cluster.tested}/bin/tidemark", "write", "/run/changes.jsonl", "--name", tag]
+        command += ["--origin", self.cluster.urls]
         for attempt in itertools.count():
             before = sum(self.counters(tag))
             with (self.cluster.folder / "write.log").open("a") as log:

@@ -34,6 +34,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The write path](write-path.md) | Refusals go through the log, and many callers share one number. Its pacing and connections are replaced |
 | [A writer's lines](writer-lines.md) | A WebSocket to every origin. Gaps between requests have replaced its window of four |
 | [Writing once](writing-once.md) | `close()` reports failures that nobody saw, and `write` keeps a bookmark in the ledger |
+| [Named loads](named-loads.md) | The caller names a load, and a follower goes by recorded identity or asks. The tests of likeness are gone |
 | [Wide rows](wide-rows.md) | Each writer has its own queue of checks, and a write rewrites a row once. Large rows have since been [split into pages](compact-rows.md#pages) |
 | [The Kafka connector](kafka-connector.md) | Sources carry an identity and a generation. A doubtful start exits, and unusable records are kept at the origins. The consumer protocol works, but is not the default |
 

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story begins with a file of three lines, of which release 0.2.0 has saved the first. */
 class EarlierReleaseRunTest extends WriteStory {
@@ -24,26 +23,26 @@ class EarlierReleaseRunTest extends WriteStory {
   void saveTheFirstLine(TestInfo test) throws Exception {
     byte[] digest =
         MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(append(feed, 3)));
-    String name = Bookmark.OF_RUN + ChunkId.of(new Encoder().bytes(digest).string("").toBytes());
+    String run = Bookmark.OF_RUN + ChunkId.of(new Encoder().bytes(digest).string("").toBytes());
     List<Change> first = List.of(Change.increment(test.getDisplayName(), "n", 1));
-    var write = new BookmarkedWrite(name, 1, null, "1", 1, Erased.ASK, first);
+    var write =
+        new BookmarkedWrite(run, 1, BookmarkedWrite.Follows.of(null), "1", 1, Erased.ASK, first);
     origin.http().call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
     assertThat(saved()).isEqualTo(1);
   }
 
   @Test
   void theSameBytesGoOn() {
-    assertThat(origin.run("write", feed).code()).isZero();
+    assertThat(load(feed).code()).isZero();
     assertThat(saved()).isEqualTo(3);
   }
 
+  /** Nothing ties that run to other bytes, so the saved lines must be removed from them. */
   @Test
-  @ExpectedToFail(
-      value = "nothing ties that run to other bytes",
-      withExceptions = AssertionError.class)
-  void aMendedFileIsNotSavedFromItsStart() throws Exception {
+  void aMendedFileCannotBeResumed() throws Exception {
     Files.writeString(feed, line + line + line.replace("\"n\"", "\"mended\""));
-    origin.run("write", feed);
-    assertThat(saved()).isLessThanOrEqualTo(3);
+    assertThat(origin.run("write", feed).code()).isOne();
+    assertThat(load(feed, "--resume").code()).isOne();
+    assertThat(saved()).isOne();
   }
 }

@@ -263,9 +263,15 @@ class ErasedRestoreTest {
       assertThat(restored.rows()).containsExactlyInAnyOrder(row("bob", 1), row("carl", 1));
 
       Path counts = Files.writeString(dir.resolve("counts.jsonl"), add("bob") + add("ann"));
-      assertThat(restored.run("write", counts).err()).contains("line 2", "nothing was saved");
-      ok(restored.run("write", counts, "--erased", "save"));
-      ok(restored.run("write", Files.writeString(dir.resolve("other.jsonl"), add("carl"))));
+      assertThat(restored.run("write", counts, "--name", "counts").err())
+          .contains("line 2", "nothing was saved");
+      ok(restored.run("write", counts, "--name", "counts", "--erased", "save"));
+      ok(
+          restored.run(
+              "write",
+              Files.writeString(dir.resolve("other.jsonl"), add("carl")),
+              "--name",
+              "other"));
       assertThat(restored.rows())
           .containsExactlyInAnyOrder(row("ann", 1), row("bob", 2), row("carl", 2));
     }

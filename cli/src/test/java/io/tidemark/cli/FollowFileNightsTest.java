@@ -51,7 +51,9 @@ class FollowFileNightsTest extends WriteStory {
     age(Files.copy(append(feed, 2), dir.resolve("feed.jsonl.2")), 20);
     age(Files.copy(Files.writeString(feed, line.repeat(10)), dir.resolve("feed.jsonl.1")), 10);
     Files.writeString(feed, line);
-    follow();
+    assertThat(origin.run("write", "--follow", feed).err()).contains("--resume");
+    assertThat(saved()).isEqualTo(5);
+    launch("write", "--follow", feed, "--resume", "--origin", origin.url());
     awaitSaved(18);
 
     Files.writeString(feed, "");

@@ -48,7 +48,7 @@ class LoadingOriginNightsTest {
         waiting = patient.write(Change.increment("a", "n", 1));
         command =
             CompletableFuture.supplyAsync(
-                () -> first.run("write", file), Thread::startVirtualThread);
+                () -> first.run("write", file, "--name", "ten"), Thread::startVirtualThread);
         var givenUp = hasty.write(Change.increment("a", "n", 100));
 
         assertThatThrownBy(() -> waiting.get(35, TimeUnit.SECONDS))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,11 @@ class WriteCommandTest {
 
   private static Outcome write(String content, String flag) throws IOException {
     return origin.run(
-        "write", Files.writeString(dir.resolve("changes.jsonl"), content).toString(), flag);
+        "write",
+        Files.writeString(dir.resolve("changes.jsonl"), content),
+        flag,
+        "--name",
+        UUID.randomUUID());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,7 @@ abstract class WriteStory {
   private final List<Process> processes = new ArrayList<>();
   Path feed;
   String line;
+  String name;
   private long start;
 
   @BeforeAll
@@ -49,6 +51,7 @@ abstract class WriteStory {
     line =
         "{\"op\": \"increment\", \"key\": \"%s\", \"name\": \"n\", \"by\": 1}\n"
             .formatted(test.getDisplayName());
+    name = dir.getFileName().toString();
     start = origin.head();
   }
 
@@ -94,5 +97,22 @@ abstract class WriteStory {
         .atMost(Duration.ofMinutes(1))
         .failFast(() -> assertThat(processes.getLast().isAlive()).as(said()).isTrue())
         .until(condition);
+  }
+
+  /** Writes the file under this story's name. */
+  Outcome load(Path file, String... flags) {
+    return origin.run(
+        Stream.concat(Stream.of("write", file, "--name", name), Stream.of(flags)).toArray());
+  }
+
+  String pipe(String input, String... flags) throws Exception {
+    var words = new ArrayList<>(List.of("write", "--origin", origin.url()));
+    words.addAll(List.of(flags));
+    Process write = Launcher.launch(words, dir.resolve("piped"));
+    try (var in = write.getOutputStream()) {
+      in.write(input.getBytes(UTF_8));
+    }
+    write.waitFor();
+    return Files.readString(dir.resolve("piped"));
   }
 }

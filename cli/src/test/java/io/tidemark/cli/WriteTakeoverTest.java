@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,29 +53,32 @@ class WriteTakeoverTest {
     level(standby, primary);
     long copied = standby.head();
     assertThat(copied).isBetween(1L, LONG - 1L);
-    ok(primary.run("write", file, "--resume"));
+    ok(primary.run("write", file, "--name", "job", "--resume"));
     takeOver(standby);
 
-    assertThat(standby.run("write", file).err()).contains("--resume");
-    assertThat(ok(standby.run("write", file, "--resume")).err()).contains("after line " + copied);
+    assertThat(standby.run("write", file, "--name", "job").err()).contains("--resume");
+    assertThat(ok(standby.run("write", file, "--name", "job", "--resume")).err())
+        .contains("after line " + copied);
     assertThat(standby.head()).isEqualTo(LONG);
   }
 
   @Test
   void aFinishedRunIsRepeatedOnlyOnRequestAndANewFileIsSaved() throws IOException {
     level(standby, primary);
-    ok(primary.run("write", file));
+    ok(primary.run("write", file, "--name", "job"));
     level(standby, primary);
     takeOver(standby);
 
     assertIsFinishedAt(standby);
-    ok(standby.run("write", Files.writeString(file, ADD.replace("\"k\"", "\"new\""))));
+    ok(
+        standby.run(
+            "write", Files.writeString(file, ADD.replace("\"k\"", "\"new\"")), "--name", "new"));
     assertThat(standby.head()).isEqualTo(7);
   }
 
   @Test
   void soIsOneFromBeforeTheStandbyBegan() {
-    ok(primary.run("write", file));
+    ok(primary.run("write", file, "--name", "job"));
     level(standby, primary);
     takeOver(standby);
 
@@ -86,7 +90,7 @@ class WriteTakeoverTest {
     try (var third = new OneOrigin(dir.resolve("third"))) {
       level(standby, primary);
       level(third, standby);
-      ok(primary.run("write", file));
+      ok(primary.run("write", file, "--name", "job"));
       level(standby, primary);
       level(third, standby);
       takeOver(third);
@@ -98,13 +102,13 @@ class WriteTakeoverTest {
   @Test
   void aGrownFileGoesOnAfterTheCopiedLines() throws IOException {
     level(standby, primary);
-    ok(primary.run("write", file));
+    ok(primary.run("write", file, "--name", "job"));
     level(standby, primary);
     takeOver(standby);
 
     Files.writeString(file, ADD, APPEND);
-    assertThat(standby.run("write", file).err()).contains("--resume");
-    ok(standby.run("write", file, "--resume"));
+    assertThat(standby.run("write", file, "--name", "job").err()).contains("--resume");
+    ok(standby.run("write", file, "--name", "job", "--resume"));
     assertThat(standby.head()).isEqualTo(4);
   }
 
@@ -116,15 +120,20 @@ class WriteTakeoverTest {
             List.of("follow", "--from", primary.url(), "--origin", standby.url()),
             dir.resolve("said"));
     try {
-      ok(primary.run("write", file));
+      ok(primary.run("write", file, "--name", "job"));
       await().atMost(Duration.ofMinutes(1)).until(() -> standby.head() == 3);
-      reopen(primary, "3");
-      ok(primary.run("write", Files.writeString(dir.resolve("other"), ADD.replace("1", "2"))));
+      reopen(primary);
+      ok(
+          primary.run(
+              "write",
+              Files.writeString(dir.resolve("other"), ADD.replace("1", "2")),
+              "--name",
+              "other"));
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> standby.head() == 4 && openRuns(standby) == 1);
 
-      assertThat(ok(primary.run("write", file)).out()).contains("already saved");
+      assertThat(ok(primary.run("write", file, "--name", "job")).out()).contains("already saved");
       await().atMost(Duration.ofMinutes(2)).until(() -> openRuns(standby) == 0);
     } finally {
       follower.destroyForcibly().waitFor();
@@ -133,23 +142,24 @@ class WriteTakeoverTest {
 
   @Test
   void ifTheEndWasNotCopiedARepeatOnPurposeAsks() {
-    ok(primary.run("write", file));
-    reopen(primary, "3");
+    ok(primary.run("write", file, "--name", "job"));
+    reopen(primary);
     level(standby, primary);
     takeOver(standby);
 
-    assertThat(standby.run("write", file, "--again").err()).contains("whether that had finished");
+    assertThat(standby.run("write", file, "--name", "job", "--again").err())
+        .contains("whether its command had finished");
     assertThat(standby.head()).isZero();
-    assertThat(ok(standby.run("write", file, "--resume")).out()).contains("already saved");
-    ok(standby.run("write", file, "--again"));
+    assertThat(ok(standby.run("write", file, "--name", "job", "--resume")).out())
+        .contains("already saved");
+    ok(standby.run("write", file, "--name", "job", "--again"));
     assertThat(standby.head()).isEqualTo(3);
   }
 
   @Test
-  void andInputWithNoIncrementIsSavedAgain() throws IOException {
+  void inputWithNoIncrementAndNoNameIsSavedAgain() throws IOException {
     Files.writeString(file, "{\"op\":\"delete\",\"key\":\"k\"}\n".repeat(LONG));
     ok(primary.run("write", file));
-    reopen(primary, "" + LONG);
     level(standby, primary);
     takeOver(standby);
 
@@ -162,9 +172,9 @@ class WriteTakeoverTest {
     level(standby, primary);
     try (var _ = new FollowerStandIn(standby)) {
       for (int round = 1; round <= 2; round++) {
-        ok(primary.run("write", file, "--again"));
+        ok(primary.run("write", file, "--name", "job", "--again"));
         level(standby, primary);
-        ok(standby.run("write", file, "--again"));
+        ok(standby.run("write", file, "--name", "job", "--again"));
         assertThat(standby.head()).isEqualTo(6L * round);
       }
     }
@@ -172,40 +182,49 @@ class WriteTakeoverTest {
 
   private void assertIsFinishedAt(OneOrigin cluster) {
     long head = cluster.head();
-    assertThat(cluster.run("write", file).err()).contains("has finished", "--again");
+    assertThat(cluster.run("write", file, "--name", "job").out()).contains("already saved");
     assertThat(cluster.head()).isEqualTo(head);
-    ok(cluster.run("write", file, "--again"));
+    ok(cluster.run("write", file, "--name", "job", "--again"));
     assertThat(cluster.head()).isEqualTo(head + 3);
   }
 
   /** A run stops at a line that the table refuses, and the file is then mended. */
   private void stopHalfway() throws IOException {
     Files.writeString(file, ADD.repeat(LONG - 1) + ADD.replace("1", "" + Long.MAX_VALUE));
-    assertThat(primary.run("write", file).err()).contains("only the lines up to");
+    assertThat(primary.run("write", file, "--name", "job").err()).contains("only the lines up to");
     Files.writeString(file, ADD.repeat(LONG));
   }
 
-  /** Makes the one run look as it did just before its end. */
-  private static void reopen(OneOrigin cluster, String line) {
-    JsonNode run = runs(cluster, true).getFirst();
-    long seq = run.path("seq").asLong() + 1;
+  /** Makes the one load look as a run with --again does just before its end. */
+  private static void reopen(OneOrigin cluster) {
+    JsonNode load = loads(cluster).findFirst().orElseThrow();
+    String note = load.path("note").asString();
     var move =
-        new BookmarkedWrite(run.path("name").asString(), seq, null, line, 1, Erased.ASK, List.of());
+        new BookmarkedWrite(
+            load.path("name").asString(),
+            load.path("seq").asLong() + 1,
+            BookmarkedWrite.Follows.of(note),
+            note.replace(Bookmark.LOADED, ""),
+            1,
+            Erased.ASK,
+            List.of());
     cluster.http().call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, move.toBytes()));
     assertThat(openRuns(cluster)).isOne();
   }
 
-  private static int openRuns(OneOrigin cluster) {
-    return runs(cluster, false).size();
+  private static long openRuns(OneOrigin cluster) {
+    return loads(cluster)
+        .filter(each -> !each.path("note").asString().endsWith(Bookmark.LOADED))
+        .count();
   }
 
-  private static List<JsonNode> runs(OneOrigin cluster, boolean finishedToo) {
+  private static Stream<JsonNode> loads(OneOrigin cluster) {
     return cluster
-        .call(Call.get("/v1/runs").query("finished", finishedToo))
+        .call(Call.get("/v1/runs"))
         .at("/cursors/bookmarks")
         .valueStream()
-        .filter(each -> each.path("name").asString().startsWith(Bookmark.OF_RUN))
-        .toList();
+        .filter(each -> each.path("name").asString().startsWith(Bookmark.OF_LOAD))
+        .filter(each -> !each.path("note").asString().startsWith(Bookmark.OF_LOAD));
   }
 
   private static void level(OneOrigin follower, OneOrigin followed) {

@@ -69,7 +69,9 @@ final class RunBookmarks {
   }
 
   private static boolean isOfRun(Cursors.Bookmark bookmark) {
-    return bookmark.name().startsWith(Bookmark.OF_RUN);
+    return bookmark.name().startsWith(Bookmark.OF_RUN)
+        || (bookmark.name().startsWith(Bookmark.OF_LOAD)
+            && !Bookmark.isLoaded(bookmark.name(), bookmark.note()));
   }
 
   private void pause(long nanos) {

@@ -11,18 +11,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The next lines of a followed file, up to the first bad one.
  *
- * @param end the mark after them
- * @param bad what is wrong with the line at that mark
+ * @param end the offset after them
+ * @param bad what is wrong with the line at that offset
  * @param torn whether that line is the last, and has no line feed yet
  * @param reach the offset before which no whole line is left after these, unless one is bad
  */
 record Piece(
-    List<Sender.Line> lines, Mark end, @Nullable FormatException bad, boolean torn, long reach) {
+    List<Sender.Line> lines,
+    FileOffset end,
+    @Nullable FormatException bad,
+    boolean torn,
+    long reach) {
   /**
    * @param ended whether the producer has gone on to another file
    */
-  static Piece read(OpenFeed feed, Mark mark, boolean ended) throws IOException {
-    Lines.Block block = feed.after(mark, ended);
+  static Piece read(OpenFile file, FileOffset from, boolean ended) throws IOException {
+    Lines.Block block = file.after(from, ended);
     var lines = new ArrayList<Sender.Line>();
     FormatException bad = null;
     try {
@@ -31,24 +35,24 @@ record Piece(
     } catch (FormatException e) {
       bad = e;
     }
-    // Before a bad line, the mark is at the end of the last good one.
+    // Before a bad line, the offset is at the end of the last good one.
     long lastLine = bad == null ? Long.MAX_VALUE : lines.isEmpty() ? 0 : lines.getLast().number();
     return new Piece(
         lines,
-        through(feed, mark, block, lastLine),
+        through(file, from, block, lastLine),
         bad,
         bad != null && block.bytes()[block.length() - 1] != '\n',
-        mark.offset() + block.bytes().length);
+        from.offset() + block.bytes().length);
   }
 
-  /** The mark after a line of the block that follows it, or after the whole block. */
-  static Mark through(OpenFeed feed, Mark mark, Lines.Block block, long lastLine)
+  /** The offset after a line of the block that follows it, or after the whole block. */
+  static FileOffset through(OpenFile file, FileOffset from, Lines.Block block, long lastLine)
       throws IOException {
-    long line = mark.line();
+    long line = from.line();
     int taken = 0;
     while (taken < block.length() && line < lastLine) {
       line += block.bytes()[taken++] == '\n' ? 1 : 0;
     }
-    return taken == 0 ? mark : feed.moved(mark, mark.offset() + taken, line);
+    return taken == 0 ? from : file.moved(from, from.offset() + taken, line);
   }
 }

@@ -4,324 +4,434 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out what has become of a feed's current file, and which comes after it. It never guesses:
- * where the files can be read in two ways, it throws a {@link Doubt}.
+ * Brings a follower's list of files up to date with one {@link FolderScan}. It goes on unasked only
+ * by a file's recorded identity, or by a rotation that it has watched. Otherwise it throws an
+ * {@link Ambiguity} that says what each answer would read.
  */
 final class Rotation {
-  /** A copy and its truncation are at most this far apart. */
-  private static final long COPY_MILLIS = 10_000;
-
-  private static final String ANEW = "follow it from its start under a new --name";
-
   /**
-   * What is to be read.
-   *
-   * @param next begun once the current file is saved to its end
+   * @param files those to read, the oldest first
+   * @param waiting new rotated files that are not among them yet
    * @param pending a question that a truncation may yet answer, while the reading goes on
-   * @param unsure whether the file at the path is too short yet to tell what it is
+   * @param behind whether lines are known to wait in a file that is not listed
    */
-  record Plan(Spot current, @Nullable FeedFile next, @Nullable Doubt pending, boolean unsure) {
-    Plan(Spot current, @Nullable FeedFile next) {
-      this(current, next, null, false);
-    }
-  }
+  record Plan(
+      List<TrackedFile> files,
+      long horizonMillis,
+      List<LogFile> waiting,
+      @Nullable String pending,
+      boolean behind) {}
 
-  private final Folder folder;
-  private final OpenFeeds feeds;
-  private final Place place;
-  private final Survey survey;
-  private final Mark mark;
-  private final @Nullable FeedFile live;
+  private final LogFolder folder;
+  private final OpenFiles open;
+  private final FolderScan scan;
+  private final boolean recent;
+  private final Choice choice;
+  private final List<TrackedFile> files;
+  private final List<LogFile> fresh;
+  private final @Nullable LogFile live;
 
-  /** The current file as it was opened, if this process has been reading it. */
-  private final @Nullable OpenFeed held;
+  /** Of the current file, as it was recorded. */
+  private final FileOffset saved;
 
-  /** Whether the user has said that no file was removed unread. */
-  private final boolean noneMissing;
+  /** Why the plan needs {@code --resume}. */
+  private final List<String> doubts = new ArrayList<>();
 
+  private @Nullable String pending;
+
+  /**
+   * @param recent whether the last look was too short a time ago for two rotations
+   */
   Rotation(
-      Folder folder,
-      OpenFeeds feeds,
-      Place place,
-      Survey survey,
-      boolean running,
-      boolean noneMissing) {
-    this.noneMissing = noneMissing;
+      LogFolder folder,
+      OpenFiles open,
+      FolderScan scan,
+      FileOffset saved,
+      boolean recent,
+      Choice choice) {
+    this.recent = recent;
     this.folder = folder;
-    this.feeds = feeds;
-    this.place = place;
-    this.survey = survey;
-    this.mark = place.current();
-    this.live = survey.listing.live();
-    this.held = running ? feeds.held(mark.file()) : null;
+    this.open = open;
+    this.scan = scan;
+    this.saved = saved;
+    this.choice = choice;
+    files = new ArrayList<>(scan.tracked);
+    fresh = new ArrayList<>(scan.fresh);
+    live = scan.listing.live();
   }
 
-  Plan plan() throws IOException, Doubt {
-    var chain = new ArrayList<>(survey.newer());
+  /**
+   * @param accepted files that an earlier plan had no room for
+   * @param emptyIsNew whether the file at the path has had no whole line for too long to be an
+   *     editor's
+   */
+  Plan plan(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew)
+      throws IOException, Ambiguity {
+    recoverFinished();
+    TrackedFile current = files.getLast();
+    boolean rotated;
+    if (live != null && scan.isLive(current)) {
+      rotated = wasRefilled(live);
+    } else if (live == null && scan.isWatched() && accepted.isEmpty() && !current.isMissing()) {
+      rotated = false; // The rotation is still under way.
+    } else if (current.file() != null) {
+      rotated = wasRenamed(current.file());
+    } else {
+      rotated = wasCopied(current) || wasReplaced(current, emptyIsNew);
+    }
+    if (rotated) {
+      addSuccessors(accepted);
+    }
+    if (!doubts.isEmpty() && choice != Choice.RESUME) {
+      throw question();
+    } else if (rotated || pending != null) {
+      return new Plan(files, horizonMillis, fresh, pending, false);
+    } else if (!scan.isLive(files.getLast())) {
+      boolean behind = !withLines().isEmpty() || (live != null && live.size() > 0);
+      return new Plan(files, horizonMillis, fresh, null, behind);
+    }
+    // The path has not changed hands, so none of these ever had it. An empty one may be a copy
+    // that has only just begun.
+    long horizon =
+        scan.unknown.stream()
+            .filter(file -> file.size() > 0)
+            .mapToLong(LogFile::modifiedMillis)
+            .reduce(horizonMillis, TailState::raise);
+    return new Plan(files, horizon, List.of(), null, false);
+  }
+
+  /** Looks for the rotated files that are gone, if lines of theirs may be unsaved. */
+  private void recoverFinished() throws IOException, Ambiguity {
+    for (int i = 0; i < files.size() - 1; i++) {
+      FileOffset old = files.get(i).saved();
+      if (!files.get(i).isMissing() || (scan.isWatched() && !old.hasUnsaved())) {
+        continue;
+      }
+      LogFile found = old.hasUnsaved() ? holderOfUnsaved(old) : holderOfSaved(old);
+      if (found != null) {
+        rebind(i, found, true);
+      } else if (old.hasUnsaved()) {
+        files.set(i, new TrackedFile(old.withSize(old.offset()), null, null));
+      }
+      if (old.hasUnsaved()
+          || (found != null
+              && (files.get(i).saved().hasUnsaved()
+                  || !scan.isLive(files.getLast())
+                  || hasChanged()))) {
+        doubts.add("a rotated file that was saved up to line %d is gone".formatted(old.line()));
+      }
+    }
+  }
+
+  private @Nullable LogFile holderOfUnsaved(FileOffset old) throws IOException, Ambiguity {
+    for (LogFile file : RotationOrder.sorted(scan.unknown)) {
+      if (file.modifiedMillis() >= old.modifiedMillis()
+          && files.stream().noneMatch(each -> file.equals(each.file()))
+          && (file.isReadable() || file.isCompressed())
+          && !open.isEmpty(file)
+          && open.of(file).holds(old)) {
+        return file;
+      }
+    }
+    return null;
+  }
+
+  /** Lines that recur are no reason to suggest that a new file is partly saved. */
+  private @Nullable LogFile holderOfSaved(FileOffset old) throws IOException, Ambiguity {
+    for (LogFile file : withLines()) {
+      if (file.isReadable()
+          && (open.of(file).repeats(old) || open.of(file).equalsSaved(old))
+          && (saved.offset() == 0 || !open.of(file).holds(saved))) {
+        return file;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasChanged() {
+    return live == null
+        || live.modifiedMillis() != saved.modifiedMillis()
+        || live.size() != saved.size();
+  }
+
+  /** The current file holds its saved lines. It may still have been copied and truncated. */
+  private boolean wasRefilled(LogFile self) throws IOException, Ambiguity {
+    for (LogFile file : withLines()) {
+      if (file.isReadable() && open.of(self).startsWithAllOf(open.of(file))) {
+        pending =
+            "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write %s --name NAME`. Then move it away"
+                .formatted(self, file, file);
+        return false;
+      }
+      if (file.isReadable() && isCopyOfNameless(file)) {
+        continue;
+      }
+      boolean older = file.modifiedMillis() <= self.modifiedMillis();
+      if ((older || hasChanged()) && (file.isReadable() || !scan.isWatched()) && mayBeCopy(file)) {
+        boolean seen =
+            saved.offset() == 0
+                && older
+                && scan.hasJustAppeared(file)
+                && scan.listing.namesakes(file).isEmpty()
+                && !repeatsAnother(file);
+        takeCopy(file, seen);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A rotation may rename a file aside, and only then copy it to its rotated name. */
+  private boolean isCopyOfNameless(LogFile file) throws IOException, Ambiguity {
+    TrackedFile before = files.size() < 2 ? null : files.get(files.size() - 2);
+    return before != null
+        && before.file() == null
+        && before.content() != null
+        && !before.saved().copy()
+        && before.content().startsWithAllOf(open.of(file));
+  }
+
+  private boolean repeatsAnother(LogFile file) throws IOException, Ambiguity {
+    for (TrackedFile each : files) {
+      if (open.of(file).repeats(each.saved())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean wasRenamed(LogFile renamed) throws IOException, Ambiguity {
+    if (!scan.isWatched()
+        && !renamed.id().isSurely(saved.file())
+        && renamed.modifiedMillis() != saved.modifiedMillis()
+        && !open.of(renamed).repeats(saved)) {
+      doubts.add(
+          "%s may be a later file with the inode of the one that was read".formatted(renamed));
+    }
+    if (live == null || !open.of(live).repeats(saved) || !withLines().isEmpty()) {
+      return true;
+    }
+    return ask("it has become " + renamed + ", which may be an editor's backup");
+  }
+
+  /** The current file is gone or truncated, and a rotated one may hold its lines. */
+  private boolean wasCopied(TrackedFile current) throws IOException, Ambiguity {
+    if (!current.isMissing()) {
+      return false;
+    }
+    boolean seen = scan.isWatched() && isTruncated();
+    for (LogFile file : withLines()) {
+      if (mayBeCopy(file)) {
+        takeCopy(file, seen);
+        return true;
+      }
+    }
+    for (LogFile file : fresh) {
+      // It was copied just before its first line came.
+      if (seen && open.isEmpty(file) && !open.of(Objects.requireNonNull(live)).startsLike(saved)) {
+        takeCopy(file, true);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A copy is shorter than what is saved if lines came between it and the truncation. */
+  private boolean mayBeCopy(LogFile file) throws IOException, Ambiguity {
+    OpenFile content = open.of(file);
+    return content.holds(saved)
+        || ((scan.isWatched() || file.modifiedMillis() <= saved.modifiedMillis())
+            && content.startsLike(saved)
+            && content.size() < saved.offset());
+  }
+
+  private void takeCopy(LogFile copy, boolean seen) throws IOException, Ambiguity {
+    rebind(files.size() - 1, copy, true);
+    if (!seen || !(recent || hasPredecessor() || open.of(copy).repeats(saved))) {
+      doubts.add(
+          "%s may be the file that was saved up to line %d, or another"
+              .formatted(copy, saved.line()));
+    }
+  }
+
+  /** Rotation removes the oldest first, so while that file is left, no later one is removed. */
+  private boolean hasPredecessor() {
+    LogFile before = predecessor();
+    return before != null && scan.listing.namesakes(before).isEmpty();
+  }
+
+  private @Nullable LogFile predecessor() {
+    return files.size() < 2 ? null : files.get(files.size() - 2).file();
+  }
+
+  /** No rotated file holds the saved lines: theirs was edited, truncated or moved elsewhere. */
+  private boolean wasReplaced(TrackedFile current, boolean emptyIsNew)
+      throws IOException, Ambiguity {
+    OpenFile old = current.content();
+    LogFile aside = folder.findAside(saved.file());
+    if (old == null && aside != null && open.of(aside).holds(saved)) {
+      files.set(files.size() - 1, TrackedFile.of(saved, null, open.of(aside)));
+    }
+    if (live != null
+        && recent
+        && (old != null || (isTruncated() && !saved.hasUnsaved()))
+        && (aside == null || !aside.isBackup())
+        && !mayBeEdited(open.of(live), old)) {
+      return emptyIsNew || open.of(live).hasWholeLine();
+    }
+    return ask(
+        aside != null
+            ? "it has become " + aside
+            : isTruncated() ? "it has been truncated or edited" : "that file is gone");
+  }
+
+  private boolean mayBeEdited(OpenFile next, @Nullable OpenFile old) throws IOException {
+    if (saved.offset() == 0) {
+      return old != null && !old.isEmpty() && !next.isEmpty() && !saved.file().isOpenAndLinked();
+    }
+    OpenFile before = old == null ? next : old;
+    boolean rotates = old == null ? next.wasEmpty() : saved.file().isOpenAndLinked();
+    return next.holds(saved)
+        || ((!rotates || before.wasVaried())
+            && (next.startsLike(saved) || next.hasLastLineOf(before)));
+  }
+
+  private boolean isTruncated() {
+    return live != null && live.id().mayBe(saved.file());
+  }
+
+  /** Asks what the file at the path is. Returns true if it is a new one. */
+  private boolean ask(String event) throws IOException, Ambiguity {
+    boolean holds = live != null && open.of(live).holds(saved);
+    if (live != null && choice == Choice.AGAIN) {
+      doubts.clear();
+      append(withLines());
+      return true;
+    } else if (live != null && holds && choice == Choice.RESUME) {
+      rebind(files.size() - 1, live, false);
+      return false;
+    }
+    List<LogFile> others = withLines();
+    var text =
+        new StringBuilder(
+            "%s was saved up to line %d, and %s".formatted(folder.path, saved.line(), event));
+    if (files.getLast().isMissing()) {
+      text.append(
+          ", so lines may be missing. If it was moved, put it back under a rotated name, such as %s.1"
+              .formatted(folder.path));
+    }
+    doubts.forEach(doubt -> text.append(". Also, ").append(doubt));
+    if (holds) {
+      text.append(
+          ". If the file at the path is that one, edited or copied, follow once with --resume to go on after that line");
+      text.append(others.isEmpty() ? "" : ", and to read none of " + others);
+    }
     if (live != null) {
-      chain.add(live);
+      text.append(
+          ". If no line of the file at the path is saved, follow once with --again to read all of it");
+      text.append(others.isEmpty() ? "" : ", after all of " + others);
     }
-    FeedFile named =
-        chain.stream().filter(file -> file.id().mayBe(mark.file())).findFirst().orElse(null);
-    FeedFile self = named != null && isIntact(named) ? named : null;
-    OpenFeed unlinked = named == null && held != null && held.holds(mark) ? held : null;
-    FeedFile stray = null;
-    boolean emptyCopy = false;
-    for (FeedFile file : chain) {
-      if (file.equals(self)) {
-        requireNo(stray);
-        if (!file.equals(live) && !file.id().isSurely(mark.file())) {
-          requireNoneMissing(file, chain);
-        }
-        return planAt(new Spot(file, feeds.of(file)), chain);
-      } else if (file.equals(live)) {
-        break;
-      } else if (unlinked != null
-          && stray == null
-          && survey.isPackedFrom(file, unlinked)
-          && !unlinked.isEmpty()) {
-        return planAt(new Spot(file, unlinked), chain);
-      } else if (feeds.of(file).isEmpty()) {
-        emptyCopy |= Math.abs(file.modifiedMillis() - mark.modifiedMillis()) < COPY_MILLIS;
-      } else {
-        if (survey.fits(file, mark)) {
-          requireNo(stray);
-          return copied(file, self, chain);
-        }
-        stray = stray == null ? file : stray;
+    throw new Ambiguity(text.toString());
+  }
+
+  /** Adds the files that have had the path since the current one. */
+  private void addSuccessors(Set<FileId> accepted) throws IOException, Ambiguity {
+    List<LogFile> between = withLines();
+    if (live != null
+        && !between.isEmpty()
+        && wasNeverLive(between.getLast())
+        && open.of(live).startsWithAllOf(open.of(between.getLast()))) {
+      between.removeLast(); // Its truncation may be still to come. The next plan sees to it.
+    }
+    if (!between.stream().allMatch(file -> accepted.contains(file.id())) && !isUnbroken()) {
+      doubts.add("nothing records that %s ever had that path".formatted(between));
+    }
+    append(between);
+    LogFile newest = files.getLast().file();
+    int number = newest == null ? -1 : RotationOrder.number(newest);
+    if (!recent
+        && number > 1
+        && scan.listing.rotated().stream().noneMatch(f -> RotationOrder.number(f) == number - 1)) {
+      doubts.add("no rotated file has the number " + (number - 1));
+    }
+    if (live != null) {
+      files.add(TrackedFile.of(FileOffset.start(live, false, 0), live, open.of(live)));
+    }
+  }
+
+  /** Whether the new files stand where rotations would have put them. */
+  private boolean isUnbroken() {
+    LogFile current = files.getLast().file();
+    if (current == null) {
+      return false;
+    }
+    LogFile before = predecessor();
+    boolean rising = before != null && RotationOrder.isNext(before, current, true);
+    var series = new ArrayList<>(List.of(current));
+    for (LogFile file : fresh) {
+      if (file.size() == 0 && file.modifiedMillis() < current.modifiedMillis()) {
+        continue;
+      } else if (!RotationOrder.isNext(series.getLast(), file, rising)
+          || (file.isPacked() && !series.getLast().isPacked())
+          || scan.listing.namesakes(file).stream()
+              .anyMatch(other -> other.modifiedMillis() < file.modifiedMillis())) {
+        return false;
+      }
+      series.add(file);
+    }
+    Stream.ofNullable(live).forEach(series::add);
+    return scan.isWatched() || RotationOrder.wereCreatedInOrder(series);
+  }
+
+  private boolean wasNeverLive(LogFile file) {
+    return isTruncated()
+        || (live != null && !file.isPacked() && file.id().bornMicros() > live.id().bornMicros());
+  }
+
+  private void append(List<LogFile> rotated) throws IOException, Ambiguity {
+    for (LogFile file : rotated) {
+      OpenFile content = open.of(file);
+      // A compressed one is unpacked only when its turn comes.
+      files.add(
+          file.isPacked()
+              ? new TrackedFile(
+                  FileOffset.start(file, true, Math.max(1, file.unpackedSize())), file, null)
+              : TrackedFile.of(FileOffset.start(file, wasNeverLive(file), 0), file, content));
+      fresh.remove(file);
+    }
+  }
+
+  private void rebind(int index, LogFile file, boolean copy) throws IOException, Ambiguity {
+    files.set(index, TrackedFile.of(files.get(index).saved().in(file, copy), file, open.of(file)));
+    fresh.remove(file);
+  }
+
+  private List<LogFile> withLines() throws IOException, Ambiguity {
+    var found = new ArrayList<LogFile>();
+    for (LogFile file : fresh) {
+      if (!open.isEmpty(file)) {
+        found.add(file);
       }
     }
-    if (stray != null && unlinked == null) {
-      throw lost();
-    }
-    return stray != null
-        ? new Plan(new Spot(null, unlinked), checked(stray))
-        : replaced(unlinked, emptyCopy);
+    return found;
   }
 
-  private boolean isIntact(FeedFile file) throws IOException, Doubt {
-    if (!file.equals(live)) {
-      return (file.isPacked() && file.id().isSurely(mark.file())) || survey.fits(file, mark);
-    }
-    return feeds.of(file).holds(mark) && !feeds.of(file).wasShorterThan(mark);
-  }
-
-  private void requireNo(@Nullable FeedFile stray) throws Doubt {
-    // A note of 0.2.0 knows no finished file, and such a one is most likely among those.
-    if (stray != null && place.reach() != Place.Reach.CURRENT) {
-      throw new Doubt(
-          "%s is named like a rotated file, but is none that was followed. If it holds lines that are not saved, save those with `tidemark write --again`. Then move it away"
-              .formatted(stray));
-    }
-  }
-
-  /** A rotated file holds the saved lines, and is not the one that they were read from. */
-  private Plan copied(FeedFile copy, @Nullable FeedFile self, List<FeedFile> chain)
-      throws IOException, Doubt {
-    OpenFeed feed = feeds.of(copy);
-    if (mark.offset() == 0) {
-      requireNoCopyOfFinished(copy);
-    }
-    if (self != null && feeds.of(self).startsWithAllOf(feed)) {
-      var doubt =
-          new Doubt(
-              "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write --again`. Then move it away"
-                  .formatted(self, copy));
-      if (!self.equals(live) || chain.indexOf(self) != chain.indexOf(copy) + 1) {
-        throw doubt;
-      }
-      return new Plan(new Spot(self, feeds.of(self)), null, doubt, false);
-    }
-    if (!survey.isWatched()) {
-      requireNoFinishedOne(copy, self != null);
-    }
-    requireNoneMissing(copy, chain);
-    return planAt(new Spot(copy, feed), chain);
-  }
-
-  /**
-   * A finished file that was not found may have been given a new inode and time.
-   *
-   * @param originalLeft whether the current file itself is there too
-   */
-  private void requireNoFinishedOne(FeedFile copy, boolean originalLeft) throws IOException, Doubt {
-    OpenFeed feed = feeds.of(copy);
-    boolean mayBeOlder =
-        copy.modifiedMillis() != mark.modifiedMillis() && !feed.isVariedBefore(mark);
-    for (int i = survey.finished.size() - 1; i >= 0; i--) {
-      Mark finished = place.marks().get(i);
-      if (survey.finished.get(i).file() != null) {
-        mayBeOlder = false;
-      } else if ((mayBeOlder || (originalLeft && finished.state() == Mark.State.OPEN))
-          && finished.offset() > 0
-          && feed.holds(finished)) {
-        throw new Doubt(
-            "%s is either a file that was saved up to line %d, or a newer one that starts alike, before which others may be missing. Save what is new in it with `tidemark write --again`, and move it away"
-                .formatted(copy, finished.line()));
-      }
-    }
-  }
-
-  /** Any file fits a mark at its first line, also a copy that is still being made. */
-  private void requireNoCopyOfFinished(FeedFile file) throws IOException, Doubt {
-    if (place.reach() == Place.Reach.CURRENT && survey.finished.isEmpty() && !survey.isWatched()) {
-      throw new Doubt(
-          "release 0.2.0 had saved nothing of %s, and its bookmark does not say whether it had saved %s. If not, save that with `tidemark write --again`. Then move it away"
-              .formatted(folder.path, file));
-    }
-    OpenFeed feed = feeds.of(file);
-    requireNotUnpacked(file, UnpackedCopies.Match.START);
-    for (int i = 0; i < survey.finished.size(); i++) {
-      Mark saved = place.marks().get(i);
-      OpenFeed original = survey.finished.get(i).feed();
-      if (saved.telling()
-          && (feed.holds(saved) || (original != null && feed.startsLike(original)))) {
-        throw new Doubt(
-            "%s starts with the lines of a file before it. If it is no copy of that one, save it with `tidemark write --again`. Then move it away"
-                .formatted(file));
-      }
-    }
-  }
-
-  private void requireNotUnpacked(FeedFile file, UnpackedCopies.Match least) throws Doubt {
-    if (folder.unpacked.of(file).compareTo(least) >= 0) {
-      throw new Doubt(
-          "%s is either a compressed file, unpacked, or a later one with the same lines. If it is the latter, save it with `tidemark write --again`. Then move it away"
-              .formatted(file));
-    }
-  }
-
-  /**
-   * Something must show that the oldest file left is the current one, and not a later one: a look
-   * at the folder a moment ago, a finished file before it, its time, or its lines.
-   */
-  private void requireNoneMissing(FeedFile oldest, List<FeedFile> chain) throws IOException, Doubt {
-    if (noneMissing
-        || survey.isWatched()
-        || survey.hasSureFinished()
-        || oldest.modifiedMillis() == mark.modifiedMillis()
-        || mark.telling()
-        || (place.reach() == Place.Reach.CURRENT && mark.offset() > 0)) {
-      return;
-    }
-    // Where files are known to have been removed, lines that recur are too little.
-    boolean several = chain.stream().anyMatch(file -> !file.equals(oldest) && !file.equals(live));
-    if (!feeds.of(oldest).isVariedBefore(mark) || (several && !survey.finished.isEmpty())) {
-      throw new Doubt(
-          "the file that was saved up to line %d as %s is gone. %s is either that file or a later one, so lines may be missing before it. If no rotated file was removed unread, follow once with --resume. Otherwise put those back first"
-              .formatted(mark.line(), folder.path, oldest));
-    }
-  }
-
-  private Plan planAt(Spot current, List<FeedFile> chain) throws IOException, Doubt {
-    int after = chain.indexOf(current.file()) + 1;
-    // A link may still lead to a file that is finished.
-    boolean ends =
-        after == chain.size()
-            || place.finished().stream()
-                .anyMatch(old -> chain.get(after).id().isSurely(old.file()));
-    return new Plan(current, ends ? null : checked(chain.get(after)));
-  }
-
-  /** A file is begun at its first line only if it is no copy of one that was saved. */
-  private FeedFile checked(FeedFile next) throws IOException, Doubt {
-    requireNotUnpacked(next, UnpackedCopies.Match.WHOLE);
-    OpenFeed feed = feeds.of(next);
-    for (Mark saved : place.marks()) {
-      if (saved.telling()
-          && saved.state() != Mark.State.EARLIER
-          && feed.holds(saved)
-          && !feed.wasShorterThan(saved)) {
-        throw new Doubt(
-            "%s starts with the %d lines that were saved from a file before it. If one is a copy of the other, keep only the one to go on with. If its lines are new, save the rest of the rotated files with `tidemark write --again`, and %s"
-                .formatted(next, saved.line(), ANEW));
-      }
-    }
-    return next;
-  }
-
-  /**
-   * No rotated file holds the saved lines: theirs was edited, truncated or moved elsewhere.
-   *
-   * @param emptyCopy whether it may have been copied just before its first line came
-   */
-  private Plan replaced(@Nullable OpenFeed unlinked, boolean emptyCopy) throws IOException, Doubt {
-    FeedFile aside = folder.findAside(mark.file());
-    Spot rest =
-        aside != null && feeds.of(aside).holds(mark)
-            ? new Spot(aside, feeds.of(aside))
-            : new Spot(null, unlinked);
-    boolean backup = aside != null && aside.isBackup();
-    OpenFeed old = rest.feed();
-    if (live == null) {
-      if (backup || (old == null && held == null)) {
-        throw lost();
-      }
-      return new Plan(rest, null);
-    }
-    OpenFeed feed = feeds.of(live);
-    var edited = new Plan(new Spot(live, feed), null);
-    if (mark.offset() == 0 && old == null) {
-      requireSameFile(live);
-    }
-    if (feed.holds(mark)) {
-      if (mark.telling() || backup || (old == null && !feed.wasShorterThan(mark))) {
-        return edited;
-      } else if (mark.offset() == 0 && old != null) {
-        if (old.isEmpty() || (aside == null && feed.startsLike(old))) {
-          return edited;
-        } else if (survey.isWatched() && (aside != null || feed.isEmpty())) {
-          return new Plan(rest, live);
-        }
-        throw editedOrNew(aside);
-      } else if (!feed.wasShorterThan(mark)) {
-        if (aside != null) {
-          throw editedOrNew(aside);
-        }
-        return edited;
-      }
-    }
-    if (backup || (old == null && held == null)) {
-      throw lost();
-    }
-    boolean seenEmpty = feed.wasShorterThan(feed.moved(mark, 1, 0));
-    if (feed.startsLike(mark) && (mark.telling() || (old == null && !seenEmpty))) {
-      throw lost(); // It may have been edited, and still start with lines that are saved.
-    }
-    return new Plan(rest, checked(live), null, !emptyCopy && !feed.hasWholeLine());
-  }
-
-  /** With no line saved, any file could pass for an edited copy of one that is gone. */
-  private void requireSameFile(FeedFile file) throws IOException, Doubt {
-    if (noneMissing || file.modifiedMillis() == mark.modifiedMillis()) {
-      return;
-    }
-    for (FeedFile rotated : survey.newer()) {
-      if (feeds.of(rotated).isEmpty()) {
-        return; // It was rotated while idle.
-      }
-    }
-    throw new Doubt(
-        "the file that had the name %s is gone, and none of it was saved, so lines may be missing. If it was edited or copied to the one there now, or was empty, follow once with --resume. Otherwise put it back first, under a rotated name such as %s.1"
-            .formatted(folder.path, folder.path));
-  }
-
-  private Doubt editedOrNew(@Nullable FeedFile aside) {
-    return new Doubt(
-        "%s is either an edited copy of %s, which was saved up to line %d, or a new file. If it is a copy, move the other away and follow again. If not, give the other a rotated name, such as %s.1"
+  private Ambiguity question() {
+    List<String> reading =
+        files.stream()
+            .filter(each -> each.file() != null && (each.saved().hasUnsaved() || scan.isLive(each)))
+            .map(each -> each.file() + " from line " + (each.saved().line() + 1))
+            .toList();
+    return new Ambiguity(
+        "lines of %s may be missing or saved already: %s. Put back any file that was removed unread, and move away any that is a spare copy, or was saved before. Then follow once with --resume. With the files as they are, that reads %s"
             .formatted(
                 folder.path,
-                Objects.requireNonNullElse(aside, "the file that had its name"),
-                mark.line(),
-                folder.path));
-  }
-
-  private Doubt lost() {
-    return new Doubt(
-        "%s was saved up to line %d, but no one file in its folder clearly holds those lines now. Put that file back; or, if this one holds no line that is saved, %s"
-            .formatted(folder.path, mark.line(), ANEW));
+                String.join("; ", doubts),
+                reading.isEmpty() ? "nothing yet" : String.join(", then ", reading)));
   }
 }

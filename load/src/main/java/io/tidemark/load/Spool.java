@@ -4,17 +4,26 @@ import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.formats.ChangeJson;
+import io.tidemark.formats.FormatException;
+import io.tidemark.formats.Lines;
+import io.tidemark.transfer.Failure;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /**
  * Holds parsed changes until the whole input is known to be good, which may be more than fits in
@@ -35,6 +44,7 @@ public final class Spool implements Closeable {
   private long count;
   private long lastLine;
   private byte[] first = {};
+  private byte[] digest = {};
 
   public Spool() throws IOException {
     file = scratch();
@@ -50,7 +60,37 @@ public final class Spool implements Closeable {
         StandardOpenOption.DELETE_ON_CLOSE);
   }
 
-  public void add(long line, Change change) {
+  /** Takes the whole input. Throws {@link Failure} if any line is malformed. */
+  public void fill(InputStream in) throws IOException {
+    try {
+      var hashed = new DigestInputStream(in, MessageDigest.getInstance("SHA-256"));
+      parse(hashed, this::add);
+      digest = hashed.getMessageDigest().digest();
+    } catch (FormatException e) {
+      throw new Failure(e.getMessage() + "; nothing was saved", e);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  static void parse(InputStream in, Visitor visitor) throws IOException {
+    Lines.forEach(
+        in,
+        (line, bytes, offset, length) ->
+            visitor.change(line, ChangeJson.parse(bytes, offset, length)));
+  }
+
+  /** The SHA-256 of the input's bytes. */
+  byte[] digest() {
+    return digest;
+  }
+
+  /** Half of the digest, as text. */
+  String id() {
+    return HexFormat.of().formatHex(digest, 0, digest.length / 2);
+  }
+
+  private void add(long line, Change change) {
     oneWrite = size.add(change);
     increments |= change.op() == Change.Op.INCREMENT;
     count++;
@@ -71,10 +111,6 @@ public final class Spool implements Closeable {
     return lastLine;
   }
 
-  long count() {
-    return count;
-  }
-
   public boolean fitsOneWrite() {
     return oneWrite;
   }
@@ -88,9 +124,8 @@ public final class Spool implements Closeable {
     return first;
   }
 
-  /** Whether it is saved all or nothing, and a second time would leave the same rows. */
-  public boolean isHarmlessToRepeat() {
-    return oneWrite && !increments;
+  public boolean isEmpty() {
+    return count == 0;
   }
 
   public void replay(Visitor visitor) throws IOException {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.Saved;
 import io.tidemark.core.Change;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,8 +34,8 @@ abstract class FeedStory {
   @Nullable String note;
   @Nullable Tail tail;
 
-  /** Whether a follower that has finished no file yet is started with {@code --resume}. */
-  boolean resumesFirstFile;
+  /** Whether a question at the start is answered with {@code --resume}. None may come later. */
+  boolean resumesAfterOutage;
 
   boolean hasBirths = true;
 
@@ -56,18 +57,26 @@ abstract class FeedStory {
 
   /** Starts the follower if need be, and lets it do all that it can do at once. */
   void follow() throws IOException {
-    Tail started = started();
+    if (tail == null && resumesAfterOutage) {
+      try {
+        for (Tail first = started(Choice.ASK); !first.step() && !first.isLevel(); ) {
+          pauseFor(1);
+        }
+      } catch (Failure question) {
+        assertThat(question).hasMessageContaining("--resume");
+        stop();
+        started(Choice.RESUME);
+      }
+    }
+    Tail started = started(Choice.ASK);
     while (started.step()) {}
   }
 
-  private Tail started() throws IOException {
+  private Tail started(Choice choice) throws IOException {
     if (tail == null) {
-      var folder = new Folder(feed, hasBirths);
-      note = note == null ? Tail.start(folder).toNote() : note;
-      tail = new Tail(folder, Place.fromNote(note), this::save, _ -> {}, () -> nanos);
-      if (resumesFirstFile && Place.fromNote(note).finished().isEmpty()) {
-        tail.trustNoneMissing();
-      }
+      var folder = new LogFolder(feed, hasBirths);
+      note = note == null ? TailState.start(folder).toNote() : note;
+      tail = new Tail(folder, TailState.fromNote(note), choice, this::save, _ -> {}, () -> nanos);
     }
     return tail;
   }
@@ -95,19 +104,24 @@ abstract class FeedStory {
     assertThat(saved).isEqualTo(written);
   }
 
-  /** For a folder that would look the same if a file had been removed unread. */
+  /** For a folder in which the record does not show which file is which. */
   void assertAllSavedOnceAfterOneAnswer() throws IOException {
     List<Change> before = List.copyOf(saved);
     assertThatThrownBy(() -> followFor(10)).hasMessageContaining("--resume");
     assertThat(saved).isEqualTo(before);
-    stop();
-    started().trustNoneMissing();
-    follow();
-    stop();
+    answer(Choice.RESUME);
     assertAllSavedOnce();
   }
 
-  private Saved save(Place place, List<Change> changes) {
+  /** Follows once with that flag. */
+  void answer(Choice choice) throws IOException {
+    stop();
+    started(choice);
+    follow();
+    stop();
+  }
+
+  private Saved save(TailState place, List<Change> changes) {
     note = place.toNote();
     assertThat(note.length()).isLessThanOrEqualTo(Bookmark.NOTE_BYTES);
     saved.addAll(changes);

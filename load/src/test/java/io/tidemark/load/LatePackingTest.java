@@ -55,14 +55,8 @@ class LatePackingTest extends FeedStory {
     for (int hour = 3; hour <= 6; hour++) {
       packHour(hour);
     }
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("touch");
-    stop();
-
-    for (int hour = 8; hour <= 12; hour++) {
-      stamp(
-          Files.setLastModifiedTime(
-              ofHour(hour, ""), Files.getLastModifiedTime(dir.resolve("clock"))));
-    }
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("--resume");
+    answer(Choice.RESUME);
     assertAllSavedOnce();
   }
 

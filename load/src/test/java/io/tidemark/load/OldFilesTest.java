@@ -16,13 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A followed file's rotated ones are compressed late, left behind, or moved to an archive. */
 class OldFilesTest extends FeedStory {
   /** As {@code gzip -c} does it. */
   private Path packWithNewTime(Path file) throws IOException {
-    assumeThat(new Folder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
+    assumeThat(new LogFolder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
     Path packed = pack(file);
     return Files.setLastModifiedTime(packed, (FileTime) Files.getAttribute(packed, "creationTime"));
   }
@@ -56,7 +55,7 @@ class OldFilesTest extends FeedStory {
     "22 23 00 01 02 03 04 05, true",
     "21 22 23 00 01 02, false"
   })
-  void itIsAQuestionIfItMayBeANewOne(String ranks, boolean copies) throws IOException {
+  void norIsOneWhoseNumberMayHaveStartedOver(String ranks, boolean copies) throws IOException {
     for (String rank : ranks.split(" ", -1)) {
       append(feed, "a" + rank, "b" + rank);
       follow();
@@ -68,11 +67,10 @@ class OldFilesTest extends FeedStory {
       }
       followFor(6);
     }
-    Path packed = packWithNewTime(rotated(ranks.substring(0, 2)));
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("compressed late");
+    packWithNewTime(rotated(ranks.substring(0, 2)));
+    assertAllSavedOnce();
     stop();
 
-    Files.delete(packed);
     append(feed, "last");
     assertAllSavedOnce();
   }
@@ -125,6 +123,7 @@ class OldFilesTest extends FeedStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLaterFileDoesNotHideACompressedOneThatWasLeftBehind(boolean alike) throws IOException {
+    resumesAfterOutage = true;
     rotateAndStop(true);
     append(feed, "c");
     shift(9);
@@ -157,6 +156,7 @@ class OldFilesTest extends FeedStory {
   @CsvSource({"'', .gz, 10, 2", "'', .gz, 4, 6", ".gz, '', 10, 2", ".gz, '', 3, 6"})
   void filesThatWereLeftBehindDoNotConfuseTheOrder(String before, String after, int up, int down)
       throws IOException {
+    resumesAfterOutage = true;
     for (int day = 0; day < up + down; day++) {
       append(feed, "a" + day, "b" + day);
       if (day < up) {
@@ -188,10 +188,6 @@ class OldFilesTest extends FeedStory {
     Object rank = dates ? "20270102" : 7;
     try (var in = new GZIPInputStream(Files.newInputStream(rotated(rank + ".gz")))) {
       stamp(Files.write(rotated(rank), in.readAllBytes()));
-    }
-    if (!dates && !varied) {
-      assertThatThrownBy(() -> followFor(10)).hasMessageContaining("unpacked");
-      Files.delete(rotated(rank));
     }
     followFor(10);
     stop();
@@ -236,11 +232,6 @@ class OldFilesTest extends FeedStory {
       stop();
     }
     packAndKeepSeven();
-    if (down) {
-      assertThatThrownBy(() -> followFor(10)).hasMessageContaining("unpacked");
-      stop();
-      Files.delete(rotated(7));
-    }
     packDays(9, 10);
     assertAllSavedOnce();
   }
@@ -248,7 +239,7 @@ class OldFilesTest extends FeedStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norOneThatHasKeptItsTime(boolean idle) throws IOException {
-    assumeThat(new Folder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
+    assumeThat(new LogFolder(feed).list().live()).matches(live -> live.id().bornMicros() != 0);
     packDays(1, 4);
     Files.setLastModifiedTime(unpack(2), Files.getLastModifiedTime(rotated("2.gz")));
     followFor(3);
@@ -262,6 +253,7 @@ class OldFilesTest extends FeedStory {
 
   @Test
   void anHourBesideItsNamesakeOfYesterdayIsNoCopy() throws IOException {
+    resumesAfterOutage = true;
     for (int hour = 8; hour < 40; hour++) {
       append(feed, "a" + hour, "b" + hour);
       if (hour < 38) {
@@ -296,7 +288,7 @@ class OldFilesTest extends FeedStory {
     stop();
 
     Files.move(backup, rotated(1));
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -326,17 +318,17 @@ class OldFilesTest extends FeedStory {
     Path backup = Files.move(rotated(start), rotated(start + "-2027010717.backup"));
     append(feed, "d");
     rotate(".gz", start);
-    assertThatThrownBy(() -> followFor(10))
-        .hasMessageContainingAll("may be missing", "name it " + rotated(start));
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
     stop();
 
     Files.move(backup, rotated(start));
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", ".gz"})
-  void aSeriesFromZeroThatLacksNothingIsNoQuestion(String ending) throws IOException {
+  void aSeriesFromZeroIsReadInOrder(String ending) throws IOException {
+    resumesAfterOutage = true;
     for (int day = 0; day < 9; day++) {
       append(feed, "a" + day, "b" + day);
       if (day % 3 == 0) {
@@ -349,7 +341,6 @@ class OldFilesTest extends FeedStory {
   }
 
   @Test
-  @ExpectedToFail("it is just like a kept copy of the file that was left behind")
   void norOneWithItsVeryLinesAndTheTimeOfItsPacking() throws IOException {
     append(feed, "same", "same");
     follow();
@@ -432,7 +423,6 @@ class OldFilesTest extends FeedStory {
   }
 
   @Test
-  @ExpectedToFail("the new file starts with the saved lines, just as an edited one does")
   void anArchivedFileWhoseSavedLinesAllFilesStartWithIsAQuestion() throws IOException {
     append(feed, "same");
     follow();

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.tidemark.core.Change;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -34,14 +36,9 @@ class TailTest extends FeedStory {
   void ordinaryRotationsSaveEveryLineOnce(long seed) throws IOException {
     var random = new Random(seed * 7919);
     int kept = random.nextBoolean() ? 4 : 30;
-    try {
-      rotateForDays(seed, random, kept);
-    } catch (Failure question) {
-      // The one fair question: it was down until every file that it knew had been removed.
-      assertThat(question).hasMessageContaining("may be missing");
-      assertThat(kept).isEqualTo(4);
-      assertThat(saved).isEqualTo(written.subList(0, saved.size()));
-    }
+    // A file that was only renamed is known by its identity, however long the outage.
+    resumesAfterOutage = (seed & 1) != 0 || (seed >> 3) % 3 > 0;
+    rotateForDays(seed, random, kept);
   }
 
   /** Whether one step, with more lines coming right after it, would prove the feed. */
@@ -77,6 +74,7 @@ class TailTest extends FeedStory {
     "23 00 01 02 03 04 05, true",
   })
   void numbersThatStartOverAreReadInOrder(String ranks, boolean packs) throws IOException {
+    resumesAfterOutage = true;
     String[] rank = ranks.split(" ", -1);
     for (int i = 0; i < rank.length; i++) {
       append(feed, "a" + i, "b" + i);
@@ -165,10 +163,7 @@ class TailTest extends FeedStory {
         pack(delayed);
       }
       if (tail != null || ++missed == 3 || random.nextBoolean()) {
-        // Only then can the folder look as if a file had been removed unread.
-        resumesFirstFile = (copies || packs > 0) && saved.stream().distinct().count() < 2;
         followFor(random.nextInt(8) == 0 ? 70 : 0);
-        resumesFirstFile = false;
         missed = 0;
       }
     }
@@ -228,7 +223,7 @@ class TailTest extends FeedStory {
   }
 
   @Test
-  void touchingOldFilesChangesNothing() throws IOException {
+  void oldFilesThatAreTouchedAroundAMissedRotationAreAQuestion() throws IOException {
     follow();
     for (int day = 0; day < 8; day++) {
       shift(20);
@@ -242,6 +237,14 @@ class TailTest extends FeedStory {
     }
     rename(rotated(0));
     append(feed, "same");
+    List<Change> before = List.copyOf(saved);
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining(rotated(7).toString());
+    assertThat(saved).isEqualTo(before);
+    stop();
+
+    for (int number = 5; number <= 8; number++) {
+      Files.delete(rotated(number));
+    }
     assertAllSavedOnce();
   }
 
@@ -312,8 +315,9 @@ class TailTest extends FeedStory {
     follow();
     stamp(Files.write(rotated("20270107"), finished));
 
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("lines of a file before it");
-    assertThat(saved).isEqualTo(written);
+    assertAllSavedOnce();
+    append(feed, "c");
+    assertAllSavedOnce();
   }
 
   @ParameterizedTest
@@ -338,6 +342,7 @@ class TailTest extends FeedStory {
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void soAreThoseThatAreCompressedLateAndGetANewTime(boolean recurs, boolean down)
       throws IOException {
+    resumesAfterOutage = down;
     assumeThat(born(feed)).isNotEqualTo(Files.getLastModifiedTime(feed));
     for (int number = 1; number < 8; number++) {
       append(feed, "a-" + number, recurs ? "a-" + number : "b", "c");
@@ -355,6 +360,7 @@ class TailTest extends FeedStory {
 
   @Test
   void numbersThatRiseAreFollowedToo() throws IOException {
+    resumesAfterOutage = true;
     append(feed, "start");
     follow();
     for (int number = 1; number < 12; number++) {
@@ -394,7 +400,7 @@ class TailTest extends FeedStory {
     append(feed, "same", "same", "same");
     assertThatThrownBy(() -> followFor(10))
         .isInstanceOf(Failure.class)
-        .hasMessageContainingAll("spare copy", "tidemark write --again");
+        .hasMessageContainingAll("spare copy", "--name NAME");
     stop();
 
     Files.delete(rotated(1));
@@ -412,7 +418,7 @@ class TailTest extends FeedStory {
     }
     append(feed, "typo");
     edit("typo", "meant", backup);
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -427,7 +433,7 @@ class TailTest extends FeedStory {
     Files.write(feed, whole);
     Files.delete(backup);
     append(feed, "c");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -435,12 +441,12 @@ class TailTest extends FeedStory {
     append(feed, "a", "b");
     follow();
     edit("none", "none", ".20270105");
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("starts with the 2 lines");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("editor's backup");
     stop();
 
     Files.delete(rotated("20270105"));
     append(feed, "c");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -467,7 +473,7 @@ class TailTest extends FeedStory {
       Files.move(copy, file);
     }
     append(feed, "e");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest
@@ -505,7 +511,7 @@ class TailTest extends FeedStory {
   }
 
   @Test
-  void aChecksumBesideARotatedFileIsNoQuestion() throws IOException {
+  void aChecksumBesideARotatedFileIsNotRead() throws IOException {
     append(feed, "a", "b");
     follow();
     stop();
@@ -513,7 +519,7 @@ class TailTest extends FeedStory {
     pack(rename(rotated(1)));
     stamp(Files.writeString(rotated("1.gz.sha256"), "0"));
     append(feed, "d");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
@@ -565,7 +571,7 @@ class TailTest extends FeedStory {
                 Files.getLastModifiedTime(feed).toMillis());
     append(feed, "a");
 
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("release 0.2.0");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("saved already");
     assertThat(saved).isEmpty();
     stop();
     Files.delete(rotated(1));
@@ -575,7 +581,7 @@ class TailTest extends FeedStory {
   @Test
   void aFileThatWasRemovedBeforeItsFirstLineWasSavedIsAskedAbout() throws IOException {
     removeUnsavedFile();
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
     assertThat(saved).isEmpty();
   }
 
@@ -583,7 +589,7 @@ class TailTest extends FeedStory {
   void soIsOneThatLeavesOnlyACompressedFile() throws IOException {
     removeUnsavedFile();
     pack(rotated(1));
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("is gone");
+    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("may be missing");
   }
 
   @ParameterizedTest
@@ -654,18 +660,17 @@ class TailTest extends FeedStory {
 
   @ParameterizedTest
   @CsvSource({"true,false", "false,true", "true,true"})
-  void aMissedRotationIsNoQuestionOnceTwoLinesThatDifferAreSaved(boolean copies, boolean packs)
-      throws IOException {
+  void linesThatDifferDoNotSettleAMissedRotation(boolean copies, boolean packs) throws IOException {
     append(feed, "a", "b", "a");
     follow();
     stop();
     fillAndRotate("c", copies, packs, 1);
     append(feed, "d");
-    assertAllSavedOnce();
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @Test
-  void norIfTheCompressedFileHasTheTimeOfTheOneThatWasSaved() throws IOException {
+  void aCompressedFileWithTheRecordedTimeAndSizeIsNoQuestion() throws IOException {
     append(feed, "same");
     follow();
     stop();
@@ -683,7 +688,7 @@ class TailTest extends FeedStory {
     Files.setLastModifiedTime(folder, born(folder));
     stamp(dir);
 
-    assertThat(Tail.start(new Folder(file)).current().file().bornMicros()).isPositive();
+    assertThat(TailState.start(new LogFolder(file)).current().file().bornMicros()).isPositive();
   }
 
   private static FileTime born(Path file) throws IOException {

@@ -23,7 +23,13 @@ public record Bookmark(
   /** Starts the name of a followed file's. */
   public static final String OF_FILE = "follow/";
 
-  /** Starts the name of a whole input's. */
+  /** Starts the name of a named load's. */
+  public static final String OF_LOAD = "load/";
+
+  /** Ends the note of a named load that has finished. It keeps a note, so that backups hold it. */
+  public static final String LOADED = " loaded";
+
+  /** Starts the name of that of a whole input which is known by its bytes. */
   public static final String OF_RUN = "write/";
 
   /**
@@ -31,6 +37,10 @@ public record Bookmark(
    * far as the next that is known.
    */
   public static final String UNSURE = "?";
+
+  public static boolean isLoaded(String name, String note) {
+    return name.startsWith(OF_LOAD) && note.endsWith(LOADED);
+  }
 
   /** The note without {@link #UNSURE}. */
   public static String lastSure(String note) {

@@ -28,7 +28,7 @@ public final class Commands {
     var cluster = Map.of("TIDEMARK_ORIGIN", args[1], "TIDEMARK_CREDENTIALS", dir + "/pki/admin");
     run(cluster, "--help");
     run(cluster, "publish", table.toString(), "--at", "0");
-    run(cluster, "write", changes.toString());
+    run(cluster, "write", changes.toString(), "--name", "rehearsal");
     for (String words :
         List.of("get k", "cut --json", "cut list", "versions", "rollout status", "status")) {
       run(cluster, words.split(" "));

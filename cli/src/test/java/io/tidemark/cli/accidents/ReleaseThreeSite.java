@@ -73,7 +73,7 @@ abstract class ReleaseThreeSite extends ReleasedSite {
   /** The runs of {@code write} that stopped part of the way go on, and count no line twice. */
   void requireUnfinishedRuns(ProcessCluster cluster) throws Exception {
     cluster.run("write", dir.resolve("half-named.jsonl"), "--name", "tuesday");
-    cluster.run("write", dir.resolve("half.jsonl"));
+    cluster.run("write", dir.resolve("half.jsonl"), "--name", "half");
     for (String key : List.of("half-named", "half")) {
       assertThat(read(cluster.origins.getFirst(), key)).contains("{\"n\":\"100000\"}");
     }
@@ -81,7 +81,7 @@ abstract class ReleaseThreeSite extends ReleasedSite {
 
   void requireFinishedRuns(ProcessCluster cluster) throws Exception {
     cluster.attempt("write", dir.resolve("finished-named.jsonl"), "--name", "monday");
-    cluster.attempt("write", dir.resolve("finished.jsonl"));
+    cluster.attempt("write", dir.resolve("finished.jsonl"), "--name", "finished");
     for (String key : List.of("finished-named", "finished")) {
       assertThat(read(cluster.origins.getFirst(), key)).contains("{\"n\":\"3\"}");
     }

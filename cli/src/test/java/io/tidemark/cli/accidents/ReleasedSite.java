@@ -87,6 +87,7 @@ abstract class ReleasedSite {
     NodeProcess origin = cluster.origins.getFirst();
     var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class));
     command.addAll(List.of("write", "--follow", file.toString(), "--name", "lines"));
+    command.add("--resume"); // The file is a copy, with another inode.
     command.addAll(List.of("--origin", origin.url()));
     Path said = dir.resolve("write.log");
     Process writer =

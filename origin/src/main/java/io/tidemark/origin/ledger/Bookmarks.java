@@ -27,6 +27,9 @@ final class Bookmarks {
   /** A finished one tells a client that it has saved this input before. */
   static final int FINISHED_CAP = 20_000;
 
+  /** Named loads keep their notes once they have finished, and push out only each other. */
+  static final int LOADED_CAP = 20_000;
+
   /** For the claims of release 0.2.0, which must forget the same names when applied again. */
   private static final int OLD_FINISHED_CAP = 1000;
 
@@ -41,6 +44,10 @@ final class Bookmarks {
     /** The other log is about to get this note, and a copy may still bring its older one. */
     boolean isHandedOver() {
       return copied == null && receipt.count() == 0;
+    }
+
+    boolean isLoaded() {
+      return Bookmark.isLoaded(last.name(), last.note());
     }
 
     void write(FieldWriter out) {
@@ -59,6 +66,9 @@ final class Bookmarks {
   // In both, the one that has been idle longest comes first.
   private final LinkedHashMap<String, Kept> unfinished = new LinkedHashMap<>();
   private final LinkedHashMap<String, Kept> finished = new LinkedHashMap<>();
+
+  /** How many of the unfinished count against {@link #LOADED_CAP}. */
+  private long loaded;
 
   private long highestSeq;
   private long highestForgotten;
@@ -109,19 +119,36 @@ final class Bookmarks {
 
   private Optional<String> move(
       IdempotencyKey.Marked claim, Receipt receipt, @Nullable Follows copied) {
-    unfinished.remove(claim.name());
+    Kept before = unfinished.remove(claim.name());
+    loaded -= before != null && before.isLoaded() ? 1 : 0;
+    loaded += Bookmark.isLoaded(claim.name(), claim.note()) ? 1 : 0;
     finished.remove(claim.name());
     boolean ends = claim.note().equals(Bookmark.FINISHED);
     var own = ends ? finished : unfinished;
     own.put(claim.name(), new Kept(claim.following(null), receipt, copied));
     highestSeq = Math.max(highestSeq, claim.seq());
     int finishedCap = claim.follows() == null ? OLD_FINISHED_CAP : FINISHED_CAP;
-    if (own.size() <= (ends ? finishedCap : UNFINISHED_CAP)) {
-      return Optional.empty();
+    Optional<Kept> idlest = Optional.empty();
+    if (loaded > LOADED_CAP) {
+      loaded--;
+      // A backup lists them by name, so those from one go in the order of their numbers.
+      idlest =
+          own.values().stream()
+              .filter(Kept::isLoaded)
+              .reduce((first, next) ->
+                  next.last.fingerprint() == SEEDED
+                          && first.last.fingerprint() == SEEDED
+                          && next.last.seq() < first.last.seq()
+                      ? next
+                      : first);
+    } else if (ends ? own.size() > finishedCap : own.size() - loaded > UNFINISHED_CAP) {
+      idlest = own.values().stream().filter(kept -> !kept.isLoaded()).findFirst();
     }
-    IdempotencyKey.Marked idlest = own.pollFirstEntry().getValue().last;
-    highestForgotten = Math.max(highestForgotten, idlest.seq());
-    return Optional.of(idlest.name());
+    idlest.ifPresent(kept -> {
+      own.remove(kept.last.name());
+      highestForgotten = Math.max(highestForgotten, kept.last.seq());
+    });
+    return idlest.map(kept -> kept.last.name());
   }
 
   /** An unknown one counts as finished, with the number 0. */
@@ -221,6 +248,7 @@ final class Bookmarks {
     bookmarks.highestForgotten = in.uint(2);
     in.messages(3, Kept::read).forEach(kept -> bookmarks.unfinished.put(kept.last.name(), kept));
     in.messages(4, Kept::read).forEach(kept -> bookmarks.finished.put(kept.last.name(), kept));
+    bookmarks.loaded = bookmarks.unfinished.values().stream().filter(Kept::isLoaded).count();
     return bookmarks;
   }
 

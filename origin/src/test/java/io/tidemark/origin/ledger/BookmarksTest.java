@@ -137,4 +137,28 @@ class BookmarksTest {
     assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true, false));
     assertThat(read("b").note()).isNull();
   }
+
+  @Test
+  void finishedLoadsPushOutOnlyTheOldestOfThemAlsoAfterARestore() {
+    move("follow/idle", "10");
+    move("load/unfinished", "5");
+    move("load/oldest", "5" + Bookmark.LOADED);
+    move("load/second", "5" + Bookmark.LOADED);
+    for (int load = 2; load < Bookmarks.LOADED_CAP; load++) {
+      move("load/" + load, "5" + Bookmark.LOADED);
+    }
+    restart();
+    move("load/newer", "5" + Bookmark.LOADED);
+    assertThat(read("load/oldest").note()).isNull();
+
+    List<Cursors.Bookmark> backup = bookmarks.cursors();
+    bookmarks = new Bookmarks();
+    backup.forEach(bookmarks::seed);
+    move("load/newest", "5" + Bookmark.LOADED);
+    assertThat(bookmarks.cursors())
+        .extracting(Cursors.Bookmark::name)
+        .hasSize(Bookmarks.LOADED_CAP + 2)
+        .contains("follow/idle", "load/unfinished")
+        .doesNotContain("load/second");
+  }
 }

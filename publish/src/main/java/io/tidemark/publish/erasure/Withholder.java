@@ -28,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,8 @@ public final class Withholder {
 
   private static boolean mayRepeat(IdempotencyKey.Marked claim) {
     return claim.erased() != Erased.SAVE
-        && (claim.name().startsWith(Bookmark.OF_FILE) || claim.name().startsWith(Bookmark.OF_RUN));
+        && Stream.of(Bookmark.OF_FILE, Bookmark.OF_LOAD, Bookmark.OF_RUN)
+            .anyMatch(claim.name()::startsWith);
   }
 
   /** Judges a write once it is known what is withheld. */

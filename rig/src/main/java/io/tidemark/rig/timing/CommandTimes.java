@@ -15,7 +15,7 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
     inputs.writeChanges(site.file("changes.jsonl"));
     Files.writeString(site.file("wide.jsonl"), inputs.putWide());
     sheet.add("publish --wait, the first", site.tidemark("publish table --at 0 --wait"));
-    time("write", "write changes.jsonl --again");
+    time("write", "write changes.jsonl --name changes --again");
     // On standard input, as following a file never ends.
     sheet.time(
         "write --follow",

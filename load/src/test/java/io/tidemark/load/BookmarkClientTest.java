@@ -11,14 +11,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class MarkerTest {
+class BookmarkClientTest {
   private static void moveAfterAnUnansweredTry(RefusedException refusal) {
     Carrier carrier =
         (_, _, onDoubt) -> {
           onDoubt.run();
           return CompletableFuture.failedFuture(refusal);
         };
-    new Marker(carrier, Duration.ofMinutes(1), "write/a").move("1", List.of(Change.delete("k")));
+    new BookmarkClient(carrier, Duration.ofMinutes(1), "write/a")
+        .move("1", List.of(Change.delete("k")));
   }
 
   @Test

@@ -15,40 +15,48 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a followed path, and the files that it has been rotated to in its own folder. */
-final class Folder {
+public final class LogFolder {
   /** The rotated files are in no order. */
-  record Listing(List<FeedFile> rotated, @Nullable FeedFile live) {
+  record Listing(List<LogFile> rotated, @Nullable LogFile live) {
     boolean has(FileId id) {
       return rotated.stream().anyMatch(file -> file.id().equals(id));
     }
 
-    boolean hasPlain(FileId id) {
-      return rotated.stream().anyMatch(file -> file.id().equals(id) && !file.isPacked());
+    private Map<Path, FileId> names() {
+      return Stream.concat(rotated.stream(), Stream.ofNullable(live))
+          .collect(Collectors.toMap(LogFile::path, LogFile::id, (first, _) -> first));
+    }
+
+    /** The others with this file's number or date. */
+    List<LogFile> namesakes(LogFile file) {
+      return rotated.stream()
+          .filter(other -> other.rank().equals(file.rank()) && !other.path().equals(file.path()))
+          .toList();
     }
   }
 
   final Path path;
-  final UnpackedCopies unpacked = new UnpackedCopies();
   private final Path folder;
   private final Pattern rotatedName;
-  private final Companions companions = new Companions();
 
   /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
   private boolean keepsBirths;
 
   private final boolean readsBirths;
 
-  Folder(Path path) {
+  LogFolder(Path path) {
     this(path, true);
   }
 
   /**
    * @param readsBirths false to see the files as a file system with no times of birth shows them
    */
-  Folder(Path path, boolean readsBirths) {
+  LogFolder(Path path, boolean readsBirths) {
     this.readsBirths = readsBirths;
     this.path = path;
     this.folder = path.resolveSibling("");
@@ -65,22 +73,42 @@ final class Folder {
                     Pattern.quote(name.substring(dot))));
   }
 
+  /** The form of a path that names its follower. The file itself may be a link. */
+  public static Path inRealFolder(Path path) throws IOException {
+    return path.resolveSibling("").toRealPath().resolve(path.getFileName());
+  }
+
+  @Nullable LogFile live() throws IOException {
+    learnOfBirths();
+    return describe(path);
+  }
+
   /** Changes when a file is made, renamed or removed. */
   FileTime modified() throws IOException {
     return Files.getLastModifiedTime(folder);
   }
 
+  /**
+   * A file that is renamed while the folder is read may be missed, so it is read until it rests.
+   */
   Listing list() throws IOException {
-    learnOfBirths();
+    for (Listing last = listOnce(); ; ) {
+      Listing next = listOnce();
+      if (next.names().equals(last.names())) {
+        return next;
+      }
+      last = next;
+    }
+  }
+
+  private Listing listOnce() throws IOException {
     // The path comes first: whatever has been rotated away from that file is then listed too.
-    FeedFile live = describe(path);
+    LogFile live = live();
     var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
-    rotated.removeAll(unpacked.among(rotated));
-    rotated.removeAll(companions.among(rotated));
     // The path may be a link to the current dated file. Later dates are then still to come.
-    for (FeedFile target : List.copyOf(rotated)) {
+    for (LogFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
-        rotated.removeIf(file -> file.equals(target) || Order.isLaterDate(file, target));
+        rotated.removeIf(file -> file.equals(target) || RotationOrder.isLaterDate(file, target));
       }
     }
     var ids = new HashSet<FileId>();
@@ -103,18 +131,18 @@ final class Folder {
   }
 
   /** This file, if it has a name here that is neither the path nor that of a rotated file. */
-  @Nullable FeedFile findAside(FileId id) throws IOException {
+  @Nullable LogFile findAside(FileId id) throws IOException {
     return files(entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
         .filter(file -> file.id().mayBe(id))
         .findAny()
         .orElse(null);
   }
 
-  private List<FeedFile> files(Predicate<Path> wanted) throws IOException {
-    var found = new ArrayList<FeedFile>();
+  private List<LogFile> files(Predicate<Path> wanted) throws IOException {
+    var found = new ArrayList<LogFile>();
     try (var entries = Files.newDirectoryStream(folder, wanted::test)) {
       for (Path entry : entries) {
-        FeedFile file = describe(entry);
+        LogFile file = describe(entry);
         if (file != null) {
           found.add(file);
         }
@@ -131,11 +159,11 @@ final class Folder {
 
   private Optional<Matcher> rotation(Path file) {
     Matcher name = rotatedName.matcher(file.getFileName().toString());
-    return name.matches() && !FeedFile.isBackup(file) ? Optional.of(name) : Optional.empty();
+    return name.matches() && !LogFile.isBackup(file) ? Optional.of(name) : Optional.empty();
   }
 
   /** Null unless it is a regular file. */
-  @Nullable FeedFile describe(Path file) throws IOException {
+  @Nullable LogFile describe(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       return null;
     }
@@ -144,24 +172,20 @@ final class Folder {
       long born =
           keepsBirths && readsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
       FileTime modified = time(about, "lastModifiedTime");
-      // Setting a time changes the ctime. So does a rename, which a time of birth does not mind.
-      boolean ownTime =
-          born == 0 ? modified.equals(time(about, "ctime")) : modified.toMillis() >= born / 1000;
-      return new FeedFile(
+      return new LogFile(
           file,
           new FileId(number(about, "ino"), born),
           modified.toMillis(),
           number(about, "size"),
           rank(file),
-          rotation(file).map(name -> name.group(3)).orElse(""),
-          ownTime);
+          rotation(file).map(name -> name.group(3)).orElse(""));
     } catch (NoSuchFileException e) {
       return null;
     }
   }
 
   private Map<String, Object> attributes(Path file) throws IOException {
-    var about = Files.readAttributes(file, "unix:ino,size,ctime,creationTime,lastModifiedTime");
+    var about = Files.readAttributes(file, "unix:ino,size,creationTime,lastModifiedTime");
     keepsBirths |= !time(about, "creationTime").equals(time(about, "lastModifiedTime"));
     return about;
   }

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one bookmark at the origins, and moves it along with the changes that it saves. */
-public final class Marker {
+public final class BookmarkClient {
   /** Another process has moved the bookmark since it was last seen, or a restore has. */
   static final class Moved extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -44,15 +44,19 @@ public final class Marker {
   /** The number that the bookmark had when it was last known to exist; 0 if it never was. */
   private long knownSeq;
 
-  public Marker(Carrier carrier, Duration timeout, String name) {
+  public BookmarkClient(Carrier carrier, Duration timeout, String name) {
     this(carrier, timeout, name, Erased.ASK);
   }
 
-  public Marker(Carrier carrier, Duration timeout, String name, Erased erased) {
+  public BookmarkClient(Carrier carrier, Duration timeout, String name, Erased erased) {
     this.erased = erased;
     this.carrier = carrier;
     this.timeout = timeout;
     this.name = name;
+  }
+
+  public String name() {
+    return name;
   }
 
   public Bookmark read() {
@@ -104,12 +108,31 @@ public final class Marker {
   Saved move(String next, List<Change> changes) {
     Decoder answer = send(seq + 1, next, changes, timeout);
     if (!answer.bool()) {
-      throw new Moved(seen(answer));
+      String left = note;
+      long tried = seq;
+      Bookmark now = seen(answer);
+      // An unknown name has no number of its own, and the one that it was lent can lapse.
+      if (left == null && now.note() == null && now.seq() != tried) {
+        return move(next, changes);
+      }
+      throw new Moved(now);
     }
     knownSeq = ++seq;
     note = next;
     Receipt receipt = Receipt.decode(answer);
     return new Saved(receipt.after() + 1, receipt.after() + receipt.count());
+  }
+
+  /** Gives it this note, whatever it holds. */
+  void set(String next) {
+    for (Bookmark now = read(); !next.equals(now.note()); ) {
+      try {
+        move(next, List.of());
+        return;
+      } catch (Moved moved) {
+        now = moved.now;
+      }
+    }
   }
 
   private Bookmark seen(Decoder answer) {

@@ -1,24 +1,19 @@
 package io.tidemark.load;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
 /**
- * A file in a feed's folder, as it was listed.
+ * A file in a followed path's folder, as it was listed.
  *
  * @param rank what a rotation has put in its name: a number or a date. Empty for any other name
  * @param packing what follows a rotated name, such as {@code .gz}. Empty if nothing does
- * @param ownTime whether its time is that of the last write to it, and was not taken over from
- *     another file
  */
-record FeedFile(
-    Path path,
-    FileId id,
-    long modifiedMillis,
-    long size,
-    String rank,
-    String packing,
-    boolean ownTime) {
+record LogFile(Path path, FileId id, long modifiedMillis, long size, String rank, String packing) {
   private static final Pattern BACKUP_NAME = Pattern.compile(".*(~|\\.(bak|backup|orig|save))");
   private static final Pattern COMPRESSED =
       Pattern.compile("\\.(gz|xz|zst|zstd|bz2|lz|lz4|lzma|lzo|Z|7z|zip|br|sz)");
@@ -36,9 +31,20 @@ record FeedFile(
     return COMPRESSED.matcher(packing).matches();
   }
 
-  /** Whether its time is that of its packing, which says nothing of the age of its lines. */
-  boolean hasTimeOfPacking() {
-    return isPacked() && ownTime;
+  /** For a compressed one, as its gzip trailer states it: modulo 4 GiB. */
+  long unpackedSize() throws IOException {
+    if (!isPacked()) {
+      return size;
+    }
+    try (var file = FileChannel.open(path)) {
+      var trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      file.read(trailer, Math.max(0, size - Integer.BYTES));
+      return Integer.toUnsignedLong(trailer.getInt(0));
+    }
+  }
+
+  boolean unpacksTo(long bytes) throws IOException {
+    return (int) unpackedSize() == (int) bytes;
   }
 
   /** Whether it is named as editors name the original of a file that they have replaced. */

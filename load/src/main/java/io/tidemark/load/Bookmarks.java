@@ -1,0 +1,57 @@
+package io.tidemark.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Opens the bookmarks of one {@code --name}. Their names are stored, and must not change.
+ *
+ * @param name empty if none was given
+ */
+public record Bookmarks(String name, Function<String, BookmarkClient> clients) {
+  BookmarkClient open(String bookmark) {
+    return clients.apply(bookmark);
+  }
+
+  Bookmarks unnamed() {
+    return new Bookmarks("", clients);
+  }
+
+  List<Bookmarks> andUnnamed() {
+    return name.isEmpty() ? List.of(this) : List.of(this, unnamed());
+  }
+
+  BookmarkClient ofLoad() {
+    return open(Bookmark.OF_LOAD + id(new byte[0]));
+  }
+
+  /** Names the bookmark of the last load that read this file. */
+  BookmarkClient ofLoadedFile(Path file) throws IOException {
+    return open(Bookmark.OF_LOAD + unnamed().id(file.toRealPath()));
+  }
+
+  /** Exists once a follower of a file has had this name. */
+  BookmarkClient ofFollowersName() {
+    return open(Bookmark.OF_LOAD + id(Bookmark.OF_FILE.getBytes(UTF_8)));
+  }
+
+  /** The path must have its folder's real path. */
+  public BookmarkClient ofFollower(Path path) {
+    return open(Bookmark.OF_FILE + id(path));
+  }
+
+  ChunkId id(Path path) {
+    return id(path.toString().getBytes(UTF_8));
+  }
+
+  ChunkId id(byte[] subject) {
+    return ChunkId.of(new Encoder().bytes(subject).string(name).toBytes());
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.load;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.core.Change;
+import io.tidemark.core.Encoder;
+import io.tidemark.transfer.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps a load and a follower that are given the same path or name from saving each other's lines.
+ */
+final class LoadedFile {
+  private LoadedFile() {}
+
+  /** Records that the named load reads this file. */
+  static void record(Path file, Bookmarks bookmarks) throws IOException {
+    bookmarks.ofLoadedFile(file).set(bookmarks.ofLoad().name() + Bookmark.LOADED);
+  }
+
+  static void recordFollower(Bookmarks bookmarks) {
+    if (!bookmarks.name().isEmpty()) {
+      bookmarks.ofFollowersName().set(Bookmark.LOADED);
+    }
+  }
+
+  static void requireNoFollowersName(Bookmarks bookmarks) {
+    if (bookmarks.ofFollowersName().read().place() != null) {
+      throw new Failure(
+          "nothing was saved: `write --follow` has saved a file under the name '%s'. If these lines are new work, give them another --name, or use --again"
+              .formatted(bookmarks.name()));
+    }
+  }
+
+  /** Throws if a follower of this path has recorded the file that is there now. */
+  static void requireNotFollowed(Path file, Bookmarks bookmarks) throws IOException {
+    for (Path path : new HashSet<>(List.of(LogFolder.inRealFolder(file), file.toRealPath()))) {
+      requireNotFollowedAt(path, bookmarks);
+    }
+  }
+
+  private static void requireNotFollowedAt(Path path, Bookmarks bookmarks) throws IOException {
+    LogFile live = new LogFolder(path).live();
+    if (live == null) {
+      return;
+    }
+    try (OpenFile content = OpenFile.open(live)) {
+      for (Bookmarks name : bookmarks.andUnnamed()) {
+        String note = name.ofFollower(path).read().place();
+        TailState state = note == null ? null : TailState.lastSure(note);
+        if (state != null
+            && live.id().mayBe(state.current().file())
+            && content.holds(state.current())) {
+          throw new Failure(
+              "nothing was saved: `write --follow %s` has saved this file up to line %d, and saves the rest when it runs. To save all of it once more, use --again"
+                  .formatted(path, state.current().line()));
+        }
+      }
+    }
+  }
+
+  /** A new follower's start, past what a load has saved. Throws unless the user has said so. */
+  static TailState skipLoaded(TailState start, LogFolder folder, Bookmarks bookmarks, Choice choice)
+      throws IOException {
+    LogFile live = folder.live();
+    if (choice == Choice.AGAIN || live == null || !live.id().mayBe(start.current().file())) {
+      return start;
+    }
+    try (OpenFile content = OpenFile.open(live)) {
+      List<Sender.Line> lines = Piece.read(content, start.current(), true).lines();
+      if (lines.isEmpty()) {
+        return start;
+      }
+      Map<Prefix, Boolean> loads = loads(folder.path, lines.getFirst().change(), bookmarks);
+      Prefix saved = longest(loads.keySet(), content, start.current());
+      if (saved.line() == 0) {
+        return start;
+      } else if (!loads.getOrDefault(saved, false)) {
+        throw new Failure(
+            "nothing was saved: a load has saved %s up to line %d, and has not finished. Finish it with `tidemark write`, and then follow with --resume"
+                .formatted(folder.path, saved.line()));
+      } else if (choice == Choice.ASK) {
+        throw new Failure(
+            "nothing was saved: a load has saved the lines of %s up to %d. Add --resume to follow it from there. To save all of it, add --again"
+                .formatted(folder.path, saved.line()));
+      }
+      // It cannot go back to its first line after a restore, as the backup may hold that load.
+      FileOffset offset = after(content, start.current(), saved.line());
+      return new TailState(List.of(offset), start.horizonMillis(), false);
+    }
+  }
+
+  /** What each load of the file has saved, and whether it has finished. */
+  private static Map<Prefix, Boolean> loads(Path file, Change first, Bookmarks bookmarks)
+      throws IOException {
+    var encoded = new Encoder();
+    first.encode(encoded);
+    var loads = new HashMap<Prefix, Boolean>();
+    for (LegacyRuns.Run run : new LegacyRuns(bookmarks, true, encoded.toBytes(), file).list()) {
+      loads.put(run.saved(), run.finished());
+    }
+    var named = new ArrayList<>(List.of(bookmarks.ofLoad()));
+    String last = bookmarks.ofLoadedFile(file).read().place();
+    if (last != null) {
+      named.add(bookmarks.open(last.replace(Bookmark.LOADED, "")));
+    }
+    for (BookmarkClient load : named) {
+      LoadNote note = LoadNote.of(load.read());
+      if (note != null) {
+        loads.put(note.saved(), note.finished());
+      }
+    }
+    return loads;
+  }
+
+  /** The longest of these that the file starts with. */
+  private static Prefix longest(Set<Prefix> prefixes, OpenFile content, FileOffset start)
+      throws IOException {
+    long lastLine = prefixes.stream().mapToLong(Prefix::line).max().orElse(0);
+    var hasher = new Prefix.Hasher();
+    Prefix longest = Prefix.EMPTY;
+    for (FileOffset at = start; at.line() < lastLine; ) {
+      Piece piece = Piece.read(content, at, true);
+      for (Sender.Line line : piece.lines()) {
+        hasher.change(line.number(), line.change());
+        longest = prefixes.contains(hasher.prefix()) ? hasher.prefix() : longest;
+      }
+      if (piece.end().offset() == at.offset()) {
+        break;
+      }
+      at = piece.end();
+    }
+    return longest;
+  }
+
+  private static FileOffset after(OpenFile content, FileOffset start, long line)
+      throws IOException {
+    FileOffset at = start;
+    while (at.line() < line && at.offset() < content.size()) {
+      at = Piece.through(content, at, content.after(at, true), line);
+    }
+    return at;
+  }
+}

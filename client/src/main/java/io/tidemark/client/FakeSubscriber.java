@@ -51,6 +51,7 @@ public final class FakeSubscriber extends TableSubscriber {
 
   private final Table table = new Table(TableSettings.defaults(), STILL);
   private Duration staleness = Duration.ZERO;
+  private volatile boolean closed;
   private volatile Status status = describe();
 
   /** Switches to a new version that has exactly these rows. */
@@ -155,7 +156,13 @@ public final class FakeSubscriber extends TableSubscriber {
   }
 
   @Override
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
   public synchronized void close() {
+    closed = true;
     table.close();
     status = describe();
   }

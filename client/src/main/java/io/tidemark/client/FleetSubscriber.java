@@ -179,6 +179,11 @@ final class FleetSubscriber extends TableSubscriber {
   }
 
   @Override
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     // On an interrupted thread it would neither leave the fleet nor free its table.

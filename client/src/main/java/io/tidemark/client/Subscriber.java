@@ -45,6 +45,7 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * Waits until it is ready.
    *
    * @throws TimeoutException saying what it is still waiting for
+   * @throws IllegalStateException if it is closed first
    */
   void awaitReady(Duration timeout) throws InterruptedException, TimeoutException;
 
@@ -53,6 +54,7 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * Writer} has just saved.
    *
    * @throws TimeoutException saying how far it has come
+   * @throws IllegalStateException if it is closed first
    */
   void awaitPosition(long position, Duration timeout) throws InterruptedException, TimeoutException;
 

@@ -212,7 +212,7 @@ public final class SubscriberBuilder {
   /** Goes by the first origin whose name resolves: that of one which is down may be gone. */
   static Address defaultListen(List<URI> origins) {
     for (URI origin : origins) {
-      var found = new InetSocketAddress(origin.getHost(), 0);
+      var found = new InetSocketAddress(Address.parse(origin.getRawAuthority()).host(), 0);
       if (!found.isUnresolved()) {
         return found.getAddress().isLoopbackAddress() ? Address.ANY_LOOPBACK_PORT : EVERY_INTERFACE;
       }

@@ -27,6 +27,8 @@ abstract sealed class TableSubscriber implements Subscriber
 
   abstract Clock clock();
 
+  abstract boolean isClosed();
+
   /** Whether its log was then still the origins'. A position says nothing in any other log. */
   boolean followedOriginsAt(long nanos) {
     return true;
@@ -79,6 +81,9 @@ abstract sealed class TableSubscriber implements Subscriber
     lock.lock();
     try {
       while (!done.getAsBoolean()) {
+        if (isClosed()) {
+          throw new IllegalStateException("closed before it was " + goal);
+        }
         if (leftNanos <= 0) {
           Health health = status().health();
           throw new TimeoutException(

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
@@ -24,6 +25,21 @@ class FakeSubscriberTest {
           .isInstanceOf(TimeoutException.class)
           .hasMessageContaining("no table has been published");
     }
+  }
+
+  @Test
+  void closingEndsAWait() throws InterruptedException {
+    var table = new FakeSubscriber();
+    Thread waiter = Thread.currentThread();
+    Thread closer =
+        Thread.ofPlatform()
+            .start(() -> {
+              await().until(() -> waiter.getState() == Thread.State.TIMED_WAITING);
+              table.close();
+            });
+    assertThatThrownBy(() -> table.awaitReady(Duration.ofSeconds(30)))
+        .isInstanceOf(IllegalStateException.class);
+    closer.join();
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class FolderLock implements Closeable {
   /**
    * Closing any descriptor of a file drops the process's lock, so a second try must not open it.
+   * Each held folder is noted as a system property with this prefix, which all class loaders see.
    */
-  private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+  private static final String HELD = "tidemark.locked:";
 
   /**
    * What nodes keep, which an earlier release or a copy may have left open to all. The folder
@@ -63,7 +63,7 @@ public final class FolderLock implements Closeable {
   public static FolderLock acquire(Path path) throws IOException {
     FileDisk.createDurably(path);
     Path folder = path.toRealPath();
-    if (!HELD.add(folder)) {
+    if (System.setProperty(HELD + folder, "") != null) {
       throw new InUseException(folder);
     }
     FileChannel channel = null;
@@ -78,7 +78,7 @@ public final class FolderLock implements Closeable {
       if (channel != null) {
         channel.close();
       }
-      HELD.remove(folder);
+      System.clearProperty(HELD + folder);
       throw e;
     }
   }
@@ -99,7 +99,7 @@ public final class FolderLock implements Closeable {
   public synchronized void close() throws IOException {
     if (channel.isOpen()) {
       channel.close();
-      HELD.remove(folder);
+      System.clearProperty(HELD + folder);
     }
   }
 }

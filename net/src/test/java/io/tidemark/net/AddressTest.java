@@ -2,10 +2,23 @@ package io.tidemark.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.net.http.HttpCaller;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AddressTest {
+  @ParameterizedTest
+  @CsvSource({
+    "http://ads_origin:7402, http://ads_origin:7402",
+    "ads_origin, http://ads_origin:80",
+    "http://ann@origin-1:7402/, http://origin-1:7402",
+    "http://[fd00::5], http://[fd00::5]:80",
+    "[fd00::5]:9, http://[fd00::5]:9"
+  })
+  void aServersUrlKeepsItsHostAndPort(String given, String called) {
+    assertThat(HttpCaller.serverUrl(given, false)).hasToString(called);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "pod-1, pod-1:7420",

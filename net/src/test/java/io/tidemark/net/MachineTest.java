@@ -7,8 +7,11 @@ import com.sun.management.ThreadMXBean;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,24 @@ class MachineTest {
           .isInstanceOf(FolderLock.InUseException.class);
     }
     FolderLock.acquire(folder).close();
+  }
+
+  @Test
+  void anotherClassLoaderIsRefusedTheFolderAndGetsItLater() throws Exception {
+    var path = new ArrayList<URL>();
+    for (String entry : System.getProperty("java.class.path").split(":", -1)) {
+      path.add(Path.of(entry).toUri().toURL());
+    }
+    try (var loader =
+        new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      var acquire = loader.loadClass(FolderLock.class.getName()).getMethod("acquire", Path.class);
+      try (var _ = FolderLock.acquire(dir)) {
+        assertThatThrownBy(() -> acquire.invoke(null, dir))
+            .cause()
+            .hasMessageContaining("in use by another node");
+      }
+      ((AutoCloseable) acquire.invoke(null, dir)).close();
+    }
   }
 
   @Test

@@ -52,7 +52,7 @@ public final class HttpCaller implements AutoCloseable {
   public static URI serverUrl(String text, boolean hasCredentials) {
     String scheme = hasCredentials ? "https" : "http";
     URI url = URI.create(text.contains("://") ? text : scheme + "://" + text);
-    if (url.getHost() == null || !url.getScheme().matches("https?")) {
+    if (url.getRawAuthority() == null || !url.getScheme().matches("https?")) {
       throw new IllegalArgumentException("'" + text + "' is not a URL like http://10.0.0.5:7402");
     }
     if (!url.getScheme().equals(scheme)) {
@@ -62,8 +62,10 @@ public final class HttpCaller implements AutoCloseable {
                   ? " must be https, as credentials are given"
                   : " needs --credentials"));
     }
-    int port = url.getPort() >= 0 ? url.getPort() : hasCredentials ? 443 : 80;
-    return URI.create(scheme + "://" + Address.parse(url.getHost() + ":" + port));
+    // URI knows no host or port if the name has an underscore, as a container's often does.
+    String server = url.getRawAuthority().replaceAll("^.*@|:$", "");
+    String port = server.matches(".*:\\d+") ? "" : hasCredentials ? ":443" : ":80";
+    return URI.create(scheme + "://" + Address.parse(server + port));
   }
 
   /** An idle connection to the server, or a new one. */

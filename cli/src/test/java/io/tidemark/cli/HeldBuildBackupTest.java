@@ -105,4 +105,17 @@ class HeldBuildBackupTest {
     restore();
     ok(publish());
   }
+
+
+  @Test
+  void aRestoreBesideAHeldBuildAsksAboutTheGapThatItWasForcedAcross() throws IOException {
+    origin.write(
+        """
+        {"source": "t-0", "after": 0, "through": 9, "changes": [],
+         "unusable": [{"offset": 1, "last": 9, "records": 9, "error": "expired"}]}
+        """);
+    ok(publish("--force=gap", "--hold"));
+    restore();
+    assertThat(publish().err()).contains("--force=gap");
+  }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.seed.CapturedState;
+import java.util.ArrayList;
+import tools.jackson.databind.node.ObjectNode;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
@@ -18,22 +21,46 @@ import tools.jackson.databind.JsonNode;
 /**
  * One state of the followed cluster, with where its sources stood.
  *
- * @param sourceless see {@link Cursors#sourceless}
  * @param cut holds it there
  */
-record Baseline(
-    UUID log,
-    long version,
-    Place place,
-    List<Cursors.Source> sources,
-    List<Cursors.Bookmark> bookmarks,
-    @Nullable Boolean sourceless,
-    String cut) {
+record Baseline(CapturedState captured, String cut) {
   /** A first copy of the largest table takes minutes. A cut that a crash leaves ends by itself. */
   private static final Duration HELD = Duration.ofHours(12);
 
+  UUID log() {
+    return captured.logId();
+  }
+
+  long version() {
+    return captured.version();
+  }
+
   long position() {
-    return place.position();
+    return captured.position();
+  }
+
+  Place place() {
+    return Place.ofChain(position(), captured.chain());
+  }
+
+  List<Cursors.Source> sources() {
+    return captured.cursors().sources().stream()
+        .filter(each -> !each.name().equals(Copy.SOURCE))
+        .map(Baseline::copied)
+        .toList();
+  }
+
+  /** With which a cluster begins to follow from here. */
+  Cursors firstCursors() {
+    var sources = new ArrayList<>(sources());
+    sources.add(
+        new Cursors.Source(
+            Copy.SOURCE, log().toString(), position(), -1, 0, false, place().mark(), Copy.SOURCE, List.of()));
+    return new Cursors(position(), sources, List.of(), bookmarks()).withSourceless(captured.cursors().sourceless());
+  }
+
+  List<Cursors.Bookmark> bookmarks() {
+    return captured.cursors().bookmarks().stream().filter(Copy::isPlace).toList();
   }
 
   static Baseline take(Upstream upstream) {
@@ -52,21 +79,12 @@ record Baseline(
     if (cut.path("version").isNull()) {
       throw new Failure("the followed cluster has no table yet: publish one there first");
     }
-    long version = cut.path("version").asLong();
-    LogCursors head = upstream.cursors();
-    Upstream.requireLog(look.log(), head.logId());
-    Cursors cursors = head.cursors();
-    return new Baseline(
-        look.log(),
-        version,
-        Place.ofChain(cursors.position(), head.chain()),
-        cursors.sources().stream()
-            .filter(each -> !each.name().equals(Copy.SOURCE))
-            .map(Baseline::copied)
-            .toList(),
-        cursors.bookmarks().stream().filter(Copy::isPlace).toList(),
-        cursors.sourceless(),
-        name);
+    var head = (ObjectNode) Replies.tree(upstream.origins().call(Call.get("/v1/cursors")));
+    // Release 0.3.0 names none. The cut's is right if it is still live afterwards, which is checked.
+    head.putIfAbsent("version", cut.path("version"));
+    CapturedState captured = Replies.as(CapturedState.class, head);
+    Upstream.requireLog(look.log(), captured.logId());
+    return new Baseline(captured, name);
   }
 
   /** The call that takes a cut under this name. */

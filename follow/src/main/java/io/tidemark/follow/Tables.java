@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
@@ -36,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private static final String SEED = Copy.SEED;
   private static final List<String> PLACES = List.of("the followed table's line");
-  private static final Duration EXPORT_PATIENCE = Duration.ofMinutes(5);
+  
   private static final Duration TIMEOUT = Duration.ofHours(6);
 
   /**
@@ -53,28 +54,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
             "the followed cluster is changing its version, and following begins once that is done",
             null);
       }
-      var sources = new ArrayList<>(first.sources());
-      // All in one call, which neither a kill nor another follower can come between.
-      sources.add(
-          new Cursors.Source(
-              Copy.SOURCE,
-              first.log().toString(),
-              first.position(),
-              -1,
-              0,
-              false,
-              first.place().mark(),
-              Copy.SOURCE,
-              List.of()));
       first.releaseAt(upstream.origins());
-      Seeding.startRestore(
-          origins,
-          SEED,
-          first.log(),
-          first.version(),
-          new Cursors(first.position(), sources, List.of(), first.bookmarks())
-              .withSourceless(first.sourceless()));
-      seed = get("/v1/seed").path("seed");
+// All in one call, which neither a kill nor another follower can come between.
+Seeding.startRestore(origins, SEED, first.log(), first.version(), first.firstCursors());
+seed = get("/v1/seed").path("seed");
     } else if (!seed.path("id").asString().equals(SEED)) {
       throw new Failure(
           "only an empty cluster can begin to follow another, and this one was seeded");
@@ -159,22 +142,12 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
 
   /** False if the followed cluster no longer has that state. */
   private boolean download(Baseline state, Path file) throws IOException {
-    Call export =
-        WholeLines.counted(Call.get("/v1/export"))
-            .query("at", state.position())
-            .patience(EXPORT_PATIENCE);
-    try (Reply reply = upstream.origins().open(export);
+    try (StateExport export = StateExport.open(upstream.origins(), state.captured());
         var out = Files.newOutputStream(file)) {
-      if (!Long.toString(state.version()).equals(reply.header("Tidemark-Version"))) {
-        return false;
+      if (export != null) {
+        export.rows().transferTo(out);
       }
-      WholeLines.of(reply).transferTo(out);
-      return true;
-    } catch (RefusedException e) {
-      if (!e.code().equals("state_gone")) {
-        throw e;
-      }
-      return false;
+      return export != null;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.publish;
 
+import io.tidemark.origin.ledger.Gate;
+import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.Map;
@@ -9,6 +11,11 @@ record MemorySources(Map<String, Long> standing) implements SourceLedger {
   @Override
   public Cursors cursors() {
     return Cursors.none(0);
+  }
+
+  @Override
+  public Cursors cursorsAfter(Consumer<Gate> commit) {
+    return cursors();
   }
 
   @Override

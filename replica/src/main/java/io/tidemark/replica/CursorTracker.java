@@ -20,6 +20,8 @@ final class CursorTracker {
 
   private final LogReader reader;
   private @Nullable CursorBook book;
+private TableCursors table = new TableCursors(0);
+private @Nullable Cursors manifest;
 
   CursorTracker(LogReader reader) {
     this.reader = reader;
@@ -29,39 +31,20 @@ final class CursorTracker {
   void loaded(@Nullable Cursors offered, boolean sameHistory, long position) {
     if (!sameHistory || book == null || book.position() < position) {
       book = offered == null ? null : new CursorBook(offered);
-    } else if (offered != null) {
-      book = withStarts(book, offered);
-      book.switchTable(offered);
+    table = new TableCursors(offered == null ? 0 : offered.position());
     }
+    manifest = offered;
   }
 
-  /** A commit starts sources, and drops or restores their earlier records, with no batch. */
-  private static CursorBook withStarts(CursorBook book, Cursors offered) {
-    var news = new ArrayList<Cursors.Source>();
-    for (Cursors.Source source : offered.sources()) {
-      Cursors.Source known = book.source(source.name());
-      if (known == null && source.holders().since() > 0) {
-        if (source.lastChange() >= 0) {
-          return new CursorBook(offered); // Those changes are still to come here.
-        }
-        news.add(source);
-      } else if (known != null && known.past() == null && source.past() != null) {
-        news.add(known.with(source.past())); // No batch has come since the origins' upgrade.
-      } else if (known != null
-          && source.holders().since() > 0
-          && source.holders().lacking() != known.holders().lacking()
-          && known.built() <= source.built()) {
-        news.add(known.heldBy(source.holders()));
-      }
-    }
-    book.state(new Cursors(book.position(), news, List.of()));
-    return book;
+  private void apply(CursorBook to, Batch batch, Batch.Contents contents) {
+    to.apply(contents, BatchId.of(batch));
+    table.applied(contents);
   }
 
-  /** The table has applied a batch. */
+/** The table has applied a batch. */
   void applied(Batch batch, Batch.Contents contents) {
     if (book != null && book.position() == batch.after()) {
-      book.apply(contents, BatchId.of(batch));
+      apply(book, batch, contents);
     }
   }
 
@@ -79,7 +62,7 @@ final class CursorTracker {
       }
       slice.add(batch);
       try {
-        book.apply(batch.contents(), BatchId.of(batch));
+        apply(book, batch, batch.contents());
       } catch (MalformedException e) {
         reader.backOff();
       }
@@ -92,8 +75,9 @@ final class CursorTracker {
     return book == null ? EpochHistory.NONE : book.history();
   }
 
-  /** At whichever position they are known; null if they are not. */
+  /** Those of the served version, at whichever position they are known; null if they are not. */
   @Nullable Cursors cursors() {
-    return book == null ? null : book.cursors();
+    if (book == null) { return null; }
+return manifest == null ? book.cursors() : table.join(book.cursors(), manifest);
   }
 }

@@ -65,8 +65,10 @@ final class HttpReads {
             "no_cursors",
             "this subscriber does not know the sources' offsets at its position: it has not caught up since it loaded its table, or release 0.1 wrote that table. Try another");
       }
-      header.putAll(
-          Json.object("log_id", capture.logId().toString(), "cursors", capture.cursors()));
+      Long built = capture.cursors().builtMillis();
+header.put("log_id", capture.logId().toString());
+header.put("age_ms", built == null ? null : Math.max(0, System.currentTimeMillis() - built));
+header.put("cursors", capture.cursors());
     }
     return Response.streaming(
         Response.JSON_LINES,

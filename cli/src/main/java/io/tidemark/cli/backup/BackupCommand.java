@@ -1,5 +1,7 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.seed.CapturedState;
+import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.cli.Action;
@@ -52,9 +54,6 @@ import tools.jackson.databind.JsonNode;
 public final class BackupCommand extends Action {
   private static final int ATTEMPTS = 3;
 
-  /** An origin may first have to sort hours of log, and says nothing meanwhile. */
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
-
   @Mixin ClusterOptions cluster;
 
   @Option(
@@ -81,7 +80,7 @@ public final class BackupCommand extends Action {
     }
     try (Origins origins = cluster.connect()) {
       var folder = new BackupFolder(to);
-      ErasureList list = ErasureTransfer.forBackup(origins, head(origins));
+      ErasureList list = ErasureTransfer.forBackup(origins, StateExport.head(origins));
       folder.writeErasures(list);
       return result(
           Json.object(
@@ -120,110 +119,50 @@ public final class BackupCommand extends Action {
         return backup;
       } catch (IOException | RuntimeException e) {
         folder.discard();
-        // A snapshot that was cut between the two calls lies past the cursors' position.
-        boolean mayPass =
-            e instanceof IOException
-                || (e instanceof RefusedException refusal && refusal.code().equals("state_gone"));
-        if (!mayPass || attempt == ATTEMPTS) {
-          throw e;
+        if (!(e instanceof IOException) || attempt == ATTEMPTS) {
+throw e;
         }
         progress("starting again, after " + Failures.describe(e));
       }
     }
   }
 
-  private static LogCursors head(Origins origins) {
-    return Replies.as(LogCursors.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
-  }
-
-  /** A commit changes these with no batch, so the position and the chain do not show it. */
-  private static Map<String, Holders> starts(LogCursors head) {
-    return head.cursors().sources().stream()
-        .filter(source -> source.holders().since() > 0)
-        .collect(Collectors.toMap(Cursors.Source::name, Cursors.Source::holders));
-  }
-
   private static Backup fromOrigins(Origins origins, BackupFolder folder) throws IOException {
-    LogCursors head = head(origins);
+    CapturedState state = StateExport.head(origins);
+    Instant taken = Instant.now();
     Integer erased = null;
-    if (head.cursors().lastErasure() != null) {
-      ErasureList list = ErasureTransfer.forBackup(origins, head);
+    if (state.cursors().lastErasure() != null) {
+      ErasureList list = ErasureTransfer.forBackup(origins, state);
       folder.writeErasures(list);
       erased = list.size();
     }
-    Call export =
-        WholeLines.counted(Call.get("/v1/export"))
-            .query("at", head.cursors().position())
-            .query("chain", head.chain())
-            .patience(PATIENCE);
-    try (Reply reply = origins.open(export)) {
-      // Asked of the origin that sends the rows, in case the addresses lead to two clusters.
-      JsonNode own = Replies.tree(origins.callAt(reply.server(), Call.get("/v1/seed")));
-      if (!own.path("log_id").asString().equals(head.logId().toString())) {
-        throw new Failure("the origins do not all have one log: check --origin");
+    try (StateExport export = StateExport.open(origins, state)) {
+      if (export == null) {
+        throw new IOException("the origins took a new version or snapshot as the backup began");
       }
-      if (!starts(head).equals(starts(head(origins)))) {
-        throw new IOException("a version was committed as the backup began");
-      }
-      long version = Long.parseLong(Objects.requireNonNull(reply.header("Tidemark-Version")));
-      long builtNanos = System.nanoTime() - 1_000_000 * TableAge.millis(origins, reply.server());
-      long rows = folder.writeRows(WholeLines.of(reply));
-      return describe(
-          head, version, rows, erased, (System.nanoTime() - builtNanos) / 1_000_000, reply);
+      return write(export, taken, erased, folder);
     }
   }
 
   private Backup fromDump(Origins node, BackupFolder folder) throws IOException {
-    Call dump = Call.get("/v1/dump").query("cursors", true);
-    // After a disaster it may be rebuilding from its disk. One that does not answer is not awaited.
-    if (!Replies.tree(node.call(Call.get("/v1/status"))).path("ready").asBoolean(true)) {
-      progress("waiting for the subscriber to be ready");
-      dump = dump.retryFor(PATIENCE);
-    }
-    try (Reply reply = node.open(dump)) {
-      var lines = new BufferedInputStream(reply.body());
-      JsonNode header = Replies.tree(firstLine(lines));
-      long rows = folder.writeRows(WholeLines.exactly(header.path("rows").asLong(), lines));
-      var at = Replies.as(LogCursors.class, header);
-      Long built = at.cursors().builtMillis();
-      return describe(
-          at,
-          header.path("version").asLong(),
-          rows,
-          null,
-          built == null ? null : Math.max(0, System.currentTimeMillis() - built),
-          reply);
+    try (StateExport export = StateExport.ofSubscriber(node, this::progress)) {
+      return write(export, Instant.now(), null, folder);
     }
   }
 
-  private static byte[] firstLine(InputStream in) throws IOException {
-    var line = new ByteArrayOutputStream();
-    for (int next = in.read(); next != '\n'; next = in.read()) {
-      if (next < 0) {
-        throw new EOFException("the dump ended in its first line");
-      }
-      line.write(next);
-    }
-    return line.toByteArray();
-  }
-
-  private static Backup describe(
-      LogCursors at,
-      long version,
-      long rows,
-      @Nullable Integer erased,
-      @Nullable Long ageMs,
-      Reply reply) {
+  private static Backup write(
+      StateExport export, Instant taken, @Nullable Integer erased, BackupFolder folder) throws IOException {
+    CapturedState state = export.state();
     return new Backup(
         Backup.FORMAT,
-        at.logId(),
-        version,
-        at.cursors().position(),
-        rows,
-        Instant.now().toString(),
-        reply.server().toString(),
-        at.cursors(),
+        state.logId(),
+        state.version(),
+        state.position(),
+        folder.writeRows(export.rows()),
+        taken.toString(),
+        export.reply().server().toString(),
+        state.cursors(),
         erased,
-        ageMs);
+        state.ageMs());
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.api.seed.CapturedState;
+import io.tidemark.origin.ledger.Gate;
+import java.util.function.Consumer;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
@@ -321,6 +324,14 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   synchronized Cursors cursors(int fingerprints) {
     return ledger.cursors(fingerprints);
+  }
+
+  synchronized CapturedState liveState() {
+    return ledger.liveState();
+  }
+
+  synchronized Cursors cursorsAfter(Consumer<Gate> commit) {
+    return ledger.cursorsAfter(commit);
   }
 
   synchronized Cursors bookmarks(boolean finishedToo) {

@@ -1,5 +1,7 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.api.seed.CapturedState;
+import io.tidemark.origin.ledger.Gate;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.FieldWriter;
@@ -399,6 +401,16 @@ public final class Consensus {
   /** See {@link io.tidemark.origin.ledger.Ledger#cursors}. */
   public Cursors cursors(int fingerprints) {
     return applier.cursors(fingerprints);
+  }
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#liveState}. */
+  public CapturedState liveState() {
+    return applier.liveState();
+  }
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#cursorsAfter}. */
+  public Cursors cursorsAfter(Consumer<Gate> commit) {
+    return applier.cursorsAfter(commit);
   }
 
   /** See {@link io.tidemark.origin.ledger.Ledger#bookmarks}. */

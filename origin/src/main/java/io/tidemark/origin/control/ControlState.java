@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
@@ -166,6 +167,17 @@ public final class ControlState implements ReplicatedState {
   public List<Stamped> versions() {
     VersionHistory history = control().history();
     return history.all().stream().map(version -> stamped(version.number(), history)).toList();
+  }
+
+  @Override
+  public long liveVersion() {
+    return control().history().live().map(Published::number).orElse(CapturedState.NO_VERSION);
+  }
+
+  @Override
+  public @Nullable Long liveAgeMillis(long nowMillis) {
+    VersionHistory history = control().history();
+    return history.live().map(live -> history.ageMillis(live, nowMillis)).orElse(null);
   }
 
   @Override

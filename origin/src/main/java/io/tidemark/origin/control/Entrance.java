@@ -1,29 +1,40 @@
 package io.tidemark.origin.control;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.Premises;
 import java.util.Objects;
 
 /** Takes the next version through the ledger's {@link Gate}, in the entry that commits it. */
-record Entrance(VersionHistory history, Gate gate) {
+public record Entrance(VersionHistory history, Gate gate) {
   /** Throws {@link RefusedException} before anything has changed, or not at all. */
   void pass(Command.Commit commit) {
     Terms terms = commit.version().terms();
     Premises premises = commit.premises();
     if (premises != null) {
-      gate.admit(judge(terms, premises));
+      judge(terms, premises);
+    }
+    admit(terms, premises);
+  }
+
+  /** Has the effects of a commit, without its checks. A rollback has no premises. */
+  public void admit(Terms terms, @Nullable Premises premises) {
+    if (premises != null) {
+      gate.admit(build(terms, premises));
     } else if (terms.rollbackOf() != 0) {
       gate.restore(history.buildBehind(terms.rollbackOf()), history.next());
     }
   }
 
-  Gate.Build judge(Terms terms, Premises premises) {
+  private Gate.Build build(Terms terms, Premises premises) {
     Basis basis = Objects.requireNonNullElse(terms.basis(), new Basis(0, null, 0, ""));
-    var build = new Gate.Build(history.next(), terms.id(), basis.at(), basis.offsets(), premises);
-    Gate.Refusal refusal = gate.judge(build);
+    return new Gate.Build(history.next(), terms.id(), basis.at(), basis.offsets(), premises);
+  }
+
+  void judge(Terms terms, Premises premises) {
+    Gate.Refusal refusal = gate.judge(build(terms, premises));
     if (refusal != null) {
       throw new RefusedException(refusal.code(), refusal.message());
     }
-    return build;
   }
 }

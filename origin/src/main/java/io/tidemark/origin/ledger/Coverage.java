@@ -219,8 +219,17 @@ final class Coverage {
 
   /** With the replays that this build has not passed. */
   SourcePast past(Timeline timeline, LongSupplier build) {
+    return past(timeline, floor(), build);
+  }
+
+  private SourcePast past(Timeline timeline, long unread, LongSupplier build) {
     return new SourcePast(
-        timeline.generation(), timeline.reused(), floor(), holders, built, replayedFor(build));
+        timeline.generation(), timeline.reused(), unread, holders, built, replayedFor(build));
+  }
+
+  /** The same, and with a floor that only later builds were forced below. */
+  SourcePast pastForBackup(Timeline timeline, long build) {
+    return past(timeline, waivedBy > build ? floor : floor(), () -> build);
   }
 
   static Coverage of(SourcePast past) {

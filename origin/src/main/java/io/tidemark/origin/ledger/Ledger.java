@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.seed.CapturedState;
+import java.util.HexFormat;
+import java.util.function.Consumer;
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -478,10 +481,31 @@ public final class Ledger {
 
   /** The cursors at the head, with at most this many fingerprints for each named writer. */
   public Cursors cursors(int fingerprints) {
-    return senders()
+    return cursors(senders(), fingerprints);
+  }
+
+  private Cursors cursors(Senders senders, int fingerprints) {
+    return senders
         .cursors(head, fingerprints)
         .withLastErasure(control.lastErasure(), erasings)
         .withEpochs(epochs.stated());
+  }
+
+  /** The live version at the head, with all its cursors. */
+  public CapturedState liveState() {
+    return new CapturedState(
+        Objects.requireNonNull(logId),
+        control.liveVersion(),
+        cursors(Integer.MAX_VALUE),
+        HexFormat.of().toHexDigits(chain),
+        control.liveAgeMillis(wallMillis));
+  }
+
+  /** The cursors for a new version's manifest, as its commit would leave them. It changes nothing. */
+  public Cursors cursorsAfter(Consumer<Gate> commit) {
+    Sources trial = sources.copy();
+    commit.accept(new LedgerGate(trial, seed, head, wallMillis, _ -> {}));
+    return cursors(new Senders(trial, feeds, writers, bookmarks, handover, trial::build), 1);
   }
 
   /** The cursors at the head with nothing but bookmarks. */

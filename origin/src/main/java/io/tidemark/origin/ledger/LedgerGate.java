@@ -254,13 +254,17 @@ record LedgerGate(
   }
 
   static boolean isMarked(Source source) {
-    return source.kept().stream().anyMatch(kept -> kept.record().error().equals(ROLLED_BACK));
+    return source.kept().stream().anyMatch(LedgerGate::isRolledBack);
+  }
+
+  static boolean isRolledBack(SetAside.Kept kept) {
+    return kept.record().error().equals(ROLLED_BACK);
   }
 
   private void unmark(Source source) {
     List<Long> ids =
         source.kept().stream()
-            .filter(kept -> kept.record().error().equals(ROLLED_BACK))
+            .filter(LedgerGate::isRolledBack)
             .map(SetAside.Kept::id)
             .toList();
     if (!ids.isEmpty()) {

@@ -2,6 +2,7 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
+import io.tidemark.api.seed.CapturedState;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -77,6 +78,16 @@ public interface ReplicatedState {
   /** Oldest first. Their stamps are whole until this release has published a build. */
   default List<Stamped> versions() {
     return List.of();
+  }
+
+  /** {@link CapturedState#NO_VERSION} if none is live. */
+  default long liveVersion() {
+    return CapturedState.NO_VERSION;
+  }
+
+  /** How long ago the live table was built; null if there is none. */
+  default @Nullable Long liveAgeMillis(long nowMillis) {
+    return null;
   }
 
   /** The build whose table is live; {@link Long#MAX_VALUE} if none is. */

@@ -391,12 +391,15 @@ final class Sources {
   /** Every source's past, which says whether a build has started it. */
   Map<String, SourcePast> starts() {
     var starts = new TreeMap<String, SourcePast>();
-    byName.forEach((name, source) -> starts.put(name, past(source, () -> Long.MAX_VALUE)));
+    byName.forEach((name, source) -> starts.put(name, past(source, false, () -> Long.MAX_VALUE)));
     return starts;
   }
 
-  private SourcePast past(Source source, LongSupplier build) {
-    return coverages.getOrDefault(source.name(), new Coverage()).past(source.timeline(), build);
+  private SourcePast past(Source source, boolean whole, LongSupplier build) {
+    Coverage coverage = coverages.getOrDefault(source.name(), new Coverage());
+    return whole
+        ? coverage.pastForBackup(source.timeline(), build.getAsLong())
+        : coverage.past(source.timeline(), build);
   }
 
   /** The sources whose cursors depend on which build is live. */
@@ -440,8 +443,15 @@ final class Sources {
         source.retired(),
         source.timeline().mark(),
         feed,
-        SetAside.waiting(source.kept(), whole),
-        !level.has(SENDER_HISTORY) || !upgraded ? null : past(source, build));
+        SetAside.waiting(whole ? source.kept() : counted(source), whole),
+        !level.has(SENDER_HISTORY) || !upgraded ? null : past(source, whole, build));
+  }
+
+  /** A restore marks by itself what a rollback has dropped, and could not find that in a sum. */
+  private List<SetAside.Kept> counted(Source source) {
+    return level.has(FeatureLevel.NUMBERED_FIELDS)
+        ? source.kept().stream().filter(kept -> !LedgerGate.isRolledBack(kept)).toList()
+        : source.kept();
   }
 
   /** Takes over the sources of a former log, and what it says of changes that have none. */
@@ -487,6 +497,11 @@ final class Sources {
 
   List<Source> list() {
     return List.copyOf(byName.values());
+  }
+
+  /** One that can be changed without effect on this. */
+  Sources copy() {
+    return read(FieldReader.of(FieldWriter.toBytes(this::write)));
   }
 
   void write(FieldWriter out) {

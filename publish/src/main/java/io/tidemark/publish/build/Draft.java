@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.control.Entrance;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
@@ -173,8 +175,10 @@ public final class Draft implements AutoCloseable {
   /** Makes the chunks durable on a majority, and publishes the version on its caller's word. */
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
-    Cursors cursors =
-        Foresight.of(site.sources().cursors(), number, terms, site.versions().history())
+    // A subscriber can be backed up as soon as it serves the table, before any batch tells of it.
+VersionHistory history = site.versions().history();
+Cursors cursors =
+        site.sources().cursorsAfter(gate -> new Entrance(history, gate).admit(terms, premises))
             .withBuilt(site.sources().builtMillis(terms.rollbackOf()) - terms.ageMillis());
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.ledger.Gate;
+import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
 import java.util.Map;
 
@@ -8,8 +10,11 @@ public interface SourceLedger {
   /** The offset at which each stands. */
   Map<String, Long> offsets();
 
-  /** At the head, as a manifest carries them. */
+  /** At the head. */
   Cursors cursors();
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#cursorsAfter}. */
+  Cursors cursorsAfter(Consumer<Gate> commit);
 
   /** See {@link Cursors#builtMillis}, for a version; now if there is no such version. */
   long builtMillis(long version);

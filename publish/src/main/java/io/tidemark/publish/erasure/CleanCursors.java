@@ -1,5 +1,6 @@
 package io.tidemark.publish.erasure;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Unusable;
 import io.tidemark.origin.control.Erasures;
@@ -18,13 +19,14 @@ import java.util.stream.Stream;
 public final class CleanCursors {
   private CleanCursors() {}
 
-  public static Cursors take(Supplier<Cursors> head, BuildSite site) {
+  public static CapturedState take(Supplier<CapturedState> head, BuildSite site) {
     while (true) {
       Erasures before = site.erasures().state();
-      Cursors cursors = head.get();
+      CapturedState state = head.get();
+Cursors cursors = state.cursors();
       boolean anyCopy = waiting(cursors).anyMatch(Unusable::hasCopy);
       if (!anyCopy || cursors.lastErasure() == null) {
-        return cursors;
+        return state;
       }
       var job = new Job();
       try (var _ = new LogLease(site, job)) {
@@ -33,8 +35,8 @@ public final class CleanCursors {
         if (Objects.equals(before.list(), after.list())) {
           var mentions = new Mentions(waiting(cursors));
           new StoredErasures(site, job).at(after, cursors.position(), mentions::seek);
-          return cursors.withSources(
-              cursors.sources().stream().map(source -> source.redacted(mentions::names)).toList());
+          return state.with(cursors.withSources(
+              cursors.sources().stream().map(source -> source.redacted(mentions::names)).toList()));
         }
       }
     }

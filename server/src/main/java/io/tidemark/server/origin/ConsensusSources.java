@@ -1,5 +1,7 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.origin.ledger.Gate;
+import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.member.Origin;
@@ -12,6 +14,11 @@ record ConsensusSources(Origin origin, boolean awaitsRestore) implements SourceL
   @Override
   public Cursors cursors() {
     return origin.consensus().cursors(1);
+  }
+
+  @Override
+  public Cursors cursorsAfter(Consumer<Gate> commit) {
+    return origin.consensus().cursorsAfter(commit);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
@@ -67,19 +68,17 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   }
 
   private Response cursors(Request request) {
-    UUID logId = sync();
-    if (awaited() != null) {
+    sync();
+if (awaited() != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
     }
     request.hold(heapBytes(member.cursors(0)));
-    Cursors cursors;
-    try {
-      cursors = CleanCursors.take(() -> member.cursors(Integer.MAX_VALUE), site);
-    } catch (RuntimeException e) {
+    CapturedState answer;
+try {
+answer = CleanCursors.take(member::liveState, site);
+} catch (RuntimeException e) {
       throw Errors.explain(e);
     }
-    String chain = ExportRoutes.chainAt(cursors.position(), site);
-    var answer = new LogCursors(logId, cursors, chain);
     return Response.streaming(Response.JSON, out -> Json.write(out, answer));
   }
 

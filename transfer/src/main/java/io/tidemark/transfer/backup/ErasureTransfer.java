@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -35,19 +36,15 @@ public final class ErasureTransfer {
    * The list at these cursors or later, with where the sources then stood. A standby's says how far
    * it has the followed log's.
    */
-  public static ErasureList forBackup(Origins origins, LogCursors head) throws IOException {
-    ErasureList list = fetch(origins, head.logId(), head.cursors().position());
+  public static ErasureList forBackup(Origins origins, CapturedState head) throws IOException {
+    ErasureList list = fetch(origins, head.logId(), head.position());
+    Cursors later = StateExport.head(origins).cursors();
     var offsets = new HashMap<String, Long>();
-    for (JsonNode source : get(origins, "/v1/sources").path("sources")) {
-      offsets.put(source.path("name").asString(), source.path("offset").asLong());
-    }
+    later.sources().forEach(source -> offsets.put(source.name(), source.offset()));
     offsets.remove(Copy.SOURCE);
     offsets.put("", list.position());
-    Replies.as(LogCursors.class, get(origins, "/v1/cursors"))
-        .cursors()
-        .writers()
-        .forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
-    JsonNode seed = get(origins, "/v1/seed").path("seed");
+    later.writers().forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
+JsonNode seed = get(origins, "/v1/seed").path("seed");
     Cursors.Source copy =
         head.cursors().sources().stream()
             .filter(source -> source.name().equals(Copy.SOURCE))

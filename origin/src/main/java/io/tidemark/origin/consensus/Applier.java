@@ -302,6 +302,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.wouldTake(claim);
   }
 
+  @Override
+  public synchronized Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
+    return ledger.keptRefusal(save);
+  }
+
   synchronized long lastSeq(String writer) {
     return ledger.lastSeq(writer);
   }

@@ -14,19 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param mark the new {@link Timeline#mark}. Without one, a write that moves the source clears it
  * @param exclusive whether sources under another name, apart from its last {@code -PART}, must not
  *     share the identity
+ * @param attempt a refused record is tried anew only under a higher one: see {@link Refusals}
  */
 public record FeedNotes(
     @Nullable Long generation,
     @Nullable String mark,
     boolean exclusive,
     FieldCounts passedOver,
-    List<Unusable> unusable) {
-  public static final FeedNotes NONE =
+    List<Unusable> unusable, long attempt) {
+ public static final FeedNotes NONE =
       new FeedNotes(null, null, false, FieldCounts.NONE, List.of());
+
+  /** For a first attempt. */
+  public FeedNotes(@Nullable Long generation, @Nullable String mark, boolean exclusive, FieldCounts passedOver, List<Unusable> unusable) {
+    this(generation, mark, exclusive, passedOver, unusable, 0);
+  }
+
+  public FeedNotes withUnusable(List<Unusable> others) {
+    return new FeedNotes(generation, mark, exclusive, passedOver, others, attempt);
+  }
 
   /** Without what only a saved write needs, so that a refused one stays small in Raft's log. */
   FeedNotes bare() {
-    return new FeedNotes(generation, null, exclusive, FieldCounts.NONE, List.of());
+    return new FeedNotes(generation, null, exclusive, FieldCounts.NONE, List.of(), attempt);
   }
 
   /** About how many bytes it adds to an entry. */
@@ -37,6 +47,7 @@ public record FeedNotes(
   void write(FieldWriter out) {
     out.optionalUint(1, generation).optionalString(2, mark).bool(3, exclusive);
     out.message(4, passedOver, FieldCounts::write).messages(5, unusable, Unusable::write);
+out.uint(6, attempt);
   }
 
   static FeedNotes read(FieldReader in) {
@@ -45,7 +56,7 @@ public record FeedNotes(
         in.optionalString(2),
         in.bool(3),
         in.message(4, FieldCounts::read),
-        in.messages(5, Unusable::read));
+        in.messages(5, Unusable::read), in.uint(6));
   }
 
   /** As releases up to 0.3.0 stored it. */

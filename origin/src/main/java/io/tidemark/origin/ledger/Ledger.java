@@ -132,7 +132,9 @@ public final class Ledger {
           settled = new Replays(sources).settle(resolve, save.parts());
         } else if (settled == null && save.claim() instanceof IdempotencyKey.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
-        }
+} else if (settled == null) {
+settled = refusals.earlier(save);
+}
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
@@ -214,6 +216,11 @@ public final class Ledger {
     return settle(claim, new Entry(logId, wallMillis, namedWriters, List.of())) == null;
   }
 
+  /** The refusal that an earlier try of a source's write has left for it, or null. */
+  public Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
+    return refusals.earlier(save);
+  }
+
   private @Nullable Outcome settle(IdempotencyKey claim, Entry entry) {
     if (seed != null && !seed.finished()) {
       return RestorePoint.UNFINISHED;
@@ -239,7 +246,7 @@ public final class Ledger {
   private Outcome decline(Proposal.Decline decline, Entry entry) {
     Outcome settled = settle(decline.claim(), entry);
     if (settled == null && sources.level().has(SENDER_HISTORY)) {
-      refusals.add(decline.claim(), decline.refusal());
+      refusals.add(decline);
     }
     return Objects.requireNonNullElse(settled, decline.refusal());
   }

@@ -71,8 +71,23 @@ public sealed interface Proposal {
   /**
    * A write that the leader turned down. It still goes through the ledger, which alone knows
    * whether it is a retry of a saved one.
+   *
+   * @param fingerprint of a source's changes through the first at fault; otherwise 0
    */
-  record Decline(IdempotencyKey claim, Outcome.Refused refusal) implements Proposal {
+  record Decline(IdempotencyKey claim, Outcome.Refused refusal, long fingerprint) implements Proposal {
+    public Decline(IdempotencyKey claim, Outcome.Refused refusal) {
+      this(claim, refusal, 0);
+    }
+
+    /** For a write that a row cannot take. The refusal's number is the first change at fault. */
+    public static Decline forRow(Save save, Outcome.Refused refusal) {
+      long fingerprint =
+          save.claim instanceof IdempotencyKey.Offsets
+              ? Refusals.fingerprints(save)[(int) refusal.number()]
+              : 0;
+      return new Decline(save.claim, refusal, fingerprint);
+    }
+
     public Decline {
       if (claim instanceof IdempotencyKey.Offsets c) {
         claim =
@@ -186,7 +201,7 @@ public sealed interface Proposal {
               2,
               to ->
                   to.message(1, p.claim, IdempotencyKey::write)
-                      .message(2, p.refusal, Outcome.Refused::writeFields));
+                      .message(2, p.refusal, Outcome.Refused::writeFields).fixed(3, p.fingerprint));
       case OpenWriter p -> out.message(3, to -> to.fixed(1, p.drawn));
       case Beat p ->
           out.message(
@@ -237,7 +252,7 @@ public sealed interface Proposal {
               in.bool(5));
       case 2 ->
           new Decline(
-              in.message(1, IdempotencyKey::read), in.message(2, Outcome.Refused::readFields));
+              in.message(1, IdempotencyKey::read), in.message(2, Outcome.Refused::readFields), in.fixed(3));
       case 3 -> new OpenWriter(in.fixed(1));
       case 4 ->
           new Beat(

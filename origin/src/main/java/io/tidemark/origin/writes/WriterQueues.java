@@ -110,6 +110,11 @@ public final class WriterQueues {
     /** Whether the ledger would take the claim, if nothing came before it. */
     boolean isNext(IdempotencyKey claim);
 
+    /** See {@link io.tidemark.origin.ledger.Ledger#keptRefusal}. */
+    default Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
+      return null;
+    }
+
     /** Whether {@link #isSpent} may wait for a large entry, which a caller's thread must not. */
     default boolean isBusy() {
       return false;
@@ -333,6 +338,10 @@ public final class WriterQueues {
     }
     recent.headIs(applied.head());
     Outcome.Refused refusal = applied.isSpent(claim) ? Router.BUSY : lackOfDisk(first.save);
+    if (refusal == null) {
+      // The ledger would refuse it too, but only after its rows had swayed other writers' checks.
+      refusal = applied.keptRefusal(first.save);
+    }
     if (refusal == null) {
       refusal = wouldOvertakeCopy(first) ? COPY_BEHIND : isAhead(queue) ? OWN_BACKLOG : null;
       if (refusal != null && clock.nanos() - first.atNanos < PATIENCE.toNanos()) {

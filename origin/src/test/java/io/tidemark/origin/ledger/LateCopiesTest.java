@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
@@ -61,13 +63,47 @@ class LateCopiesTest {
     assertThat(member.refusal(save(new IdempotencyKey.Numbered("w", 1, 7)))).isNull();
   }
 
+  private static Proposal.Save tryOf(long attempt, String... keys) {
+    var notes = new FeedNotes(null, null, false, FieldCounts.NONE, List.of(), attempt);
+    var claim = new IdempotencyKey.Offsets("s", -1, keys.length - 1, 0, "", notes);
+    var write =
+        new Write(
+            Stream.of(keys).map(key -> Change.increment(key, "n", 1)).toList(),
+            "s",
+            LongStream.range(0, keys.length).boxed().toList());
+    return new Proposal.Save(claim, List.of(write), false, List.of());
+  }
+
+  private void refuse(Proposal.Save save, int change) {
+    member.apply(Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change)));
+  }
+
   @Test
-  @ExpectedToFail("the copy is just like a source's new try, after the row was mended")
   void aSourcesRefusedWriteIsNotSavedLater() {
-    var claim = new IdempotencyKey.Offsets("s", -1, 0, 0, "");
-    refuse(claim, Reason.NOT_A_NUMBER);
-    var write = new Write(List.of(Change.increment("k", "n", 1)), "s", List.of(0L));
-    member.apply(new Proposal.Save(claim, List.of(write), false, List.of()));
+    refuse(tryOf(0, "k"), 0);
+    member.apply(tryOf(0, "k"));
     assertThat(member.ledger.head()).isZero();
+  }
+
+  @Test
+  void norIsAShorterOrLongerTryWithThatRecordThroughIdleWritesAndRestarts() {
+    refuse(tryOf(0, "a", "k", "b"), 1);
+    assertThat(member.refusal(tryOf(0))).isNull();
+    restart();
+
+    assertThat(member.refusal(tryOf(0, "a", "k"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(0, "a", "k", "b", "c"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(0, "mended", "k", "b"))).isNull();
+  }
+
+  @Test
+  void onlyAnAttemptAboveAllThatWereRefusedIsJudgedAnew() {
+    refuse(tryOf(3, "k"), 0);
+    refuse(tryOf(1, "k"), 0);
+    restart();
+
+    assertThat(member.refusal(tryOf(2, "k"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(3, "k"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(4, "k"))).isNull();
   }
 }

@@ -251,7 +251,6 @@ public final class Withholder {
         claim.through(),
         claim.setAside() + doubtful.size(),
         claim.identity(),
-        new FeedNotes(
-            notes.generation(), notes.mark(), notes.exclusive(), notes.passedOver(), bare));
+        notes.withUnusable(bare));
   }
 }

@@ -21,7 +21,7 @@ import tools.jackson.core.JsonToken;
 /** Reads the fields of a source's write that become its {@link FeedNotes}. */
 final class NotesBody {
   static final Set<String> FIELDS =
-      Set.of("generation", "rewind", "mark", "exclusive", "passed_over", "unusable");
+      Set.of("generation", "rewind", "mark", "exclusive", "passed_over", "unusable", "attempt");
 
   private static final int MESSAGE_LENGTH = 300;
 
@@ -34,13 +34,15 @@ final class NotesBody {
   private @Nullable String mark;
   private boolean exclusive;
   private boolean rewind;
-  private long bytes;
+  private long attempt;
+private long bytes;
 
   /** Reads the value of one of the {@link #FIELDS}. */
   void read(String field, JsonParser in) {
     switch (field) {
       case "generation" -> generation = ChangeJson.readLong(in, field);
-      case "rewind" -> rewind = flag(in, field);
+      case "attempt" -> attempt = ChangeJson.readLong(in, field);
+case "rewind" -> rewind = flag(in, field);
       case "exclusive" -> exclusive = flag(in, field);
       case "mark" -> mark = text(in, field).isEmpty() ? "" : name(in, "source's mark");
       case "passed_over" -> readPassedOver(in);
@@ -62,6 +64,9 @@ final class NotesBody {
     if (after < -1 || through < -1 || (through < after && !rewind)) {
       throw new FormatException("after must be at least -1, and through at least after");
     }
+    if (attempt < 0 || attempt == Long.MAX_VALUE) {
+      throw new FormatException("attempt counts from 0, and must leave room for a higher one");
+    }
     if (rewind && (generation == null || through >= after)) {
       throw new FormatException("a rewind needs the source's generation, and through below after");
     }
@@ -76,7 +81,7 @@ final class NotesBody {
     if (uncopied > 0) {
       unusable.add(Unusable.notKept(after + 1, through, uncopied));
     }
-    return new FeedNotes(generation, mark, exclusive, passedOver, List.copyOf(unusable));
+    return new FeedNotes(generation, mark, exclusive, passedOver, List.copyOf(unusable), attempt);
   }
 
   private void readPassedOver(JsonParser in) {

@@ -1,0 +1,48 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.transfer.Replies;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A try that was held up comes after its retry was refused, and after the row was mended. */
+class SourceAttemptsTest {
+  private static final String ADD = "{'op':'increment','key':'u','name':'n','by':1,'offset':0}";
+
+  private static String write(long through, String fields, String changes) {
+    return "{'source':'s','after':-1,'through':%d,%s'changes':[%s]}"
+        .formatted(through, fields, changes)
+        .replace('\'', '"');
+  }
+
+  private static RefusedException refusal(OneOrigin origin, String write) {
+    var refusal = catchThrowableOfType(RefusedException.class, () -> origin.write(write));
+    assertThat(refusal).as(write).isNotNull();
+    return refusal;
+  }
+
+  @Test
+  void aRefusedRecordIsSavedOnlyByAHigherAttempt(@TempDir Path dir) throws IOException {
+    try (var origin = new OneOrigin(dir, "{\"key\":\"u\",\"tags\":{\"n\":\"text\"}}")) {
+      assertThat(refusal(origin, write(0, "", ADD)).code()).isEqualTo("not_a_number");
+      origin.write(
+          "{'writer':'w','seq':1,'changes':[{'op':'put','key':'u','tags':{'n':5}}]}"
+              .replace('\'', '"'));
+
+      RefusedException late =
+          refusal(origin, write(1, "", ADD + ",{'op':'delete','key':'k','offset':1}"));
+      assertThat(late.code()).isEqualTo("not_a_number");
+      assertThat(late).hasMessageContaining("\"attempt\": 1");
+      assertThat(Replies.tree(late.body()).at("/faults/0/change").asInt(-1)).isZero();
+      assertThat(refusal(origin, write(0, "'attempt':-1,", ADD)).code()).isEqualTo("bad_request");
+
+      origin.write(write(0, "'attempt':1,", ADD));
+      assertThat(origin.rows()).containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"6\"}}");
+    }
+  }
+}

@@ -96,6 +96,23 @@ class OldCopiesTest {
     ok(lost.run("publish", input));
   }
 
+  @Test
+  void norDoesOneThatWasCutFromALostVersionThoughNoChangeWasLost() throws IOException {
+    publish(lost, "dora");
+    Path input = dir.resolve("input");
+    ok(lost.run("cut", "--stamp", input));
+    ok(lost.run("export", "--stamp", input, "--output", input.resolve("rows.jsonl")));
+
+    for (Outcome refused :
+        List.of(
+            copy.run("publish", input, "--force"),
+            copy.run("export", "--stamp", input),
+            copy.run("log", "--after-stamp", input))) {
+      assertThat(refused.err()).contains("went back to older copies");
+    }
+    ok(lost.run("publish", input));
+  }
+
   @ParameterizedTest
   @CsvSource({"2", "3"})
   void aFollowerStopsAtALogThatHasTakenOtherChanges(int others) throws IOException {
@@ -182,6 +199,43 @@ class OldCopiesTest {
       assertThat(restored.rows())
           .as("written after an erasure that both have")
           .contains(row("shared").strip());
+    }
+  }
+
+  @Test
+  void aListThatIsFarBehindASubscribersBackupCostsNoRowThatWasWrittenAgain() throws Exception {
+    write(lost, Change.erase("ann"), add("ann"));
+    ok(lost.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+    try (var writer = Writer.connect(List.of(lost.url()))) {
+      for (int i = 0; i < 130; i++) {
+        writer.write(List.of(Change.erase("other-" + i))).join();
+      }
+    }
+    Path backup = backUp(lost, "backup", true);
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", dir.resolve("list")));
+      assertThat(restored.rows()).contains(row("ann").strip());
+    }
+  }
+
+  @ParameterizedTest(name = "the backup is of the standby's history: {0}")
+  @CsvSource({"true", "false"})
+  void aStandbysListKnowsFromWhichHistoryItCopiedAnErasure(boolean same) throws Exception {
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      Object[] follow = {"follow", "--from", lost.url(), "--until-end"};
+      ok(standby.run(follow));
+      write(lost, Change.erase("ann"), add("ann"));
+      ok(standby.run(follow));
+      ok(standby.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+    }
+    write(copy, add("carl"), add("carl"), add("carl"));
+    Path backup = backUp(same ? lost : copy, "backup", true);
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", dir.resolve("list")));
+      assertThat(restored.rows().contains(row("ann").strip())).isEqualTo(same);
+      assertThat(restored.rows()).contains(row("shared").strip());
     }
   }
 

@@ -56,7 +56,7 @@ record Baseline(CapturedState captured, String cut) {
     sources.add(
         new Cursors.Source(
             Copy.SOURCE, log().toString(), position(), -1, 0, false, place().mark(), Copy.SOURCE, List.of()));
-    return new Cursors(position(), sources, List.of(), bookmarks()).withSourceless(captured.cursors().sourceless());
+    return new Cursors(position(), sources, List.of(), bookmarks()).withSourceless(captured.cursors().sourceless()).withEpochs(captured.cursors().epochs());
   }
 
   List<Cursors.Bookmark> bookmarks() {

@@ -1,5 +1,8 @@
 package io.tidemark.follow;
 
+import io.tidemark.core.Epoch;
+import io.tidemark.core.Cursors;
+import io.tidemark.transfer.backup.Seeding;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -21,7 +24,8 @@ final class Copier {
   private static final Duration RETRY_LIMIT = Duration.ofSeconds(10);
 
   private final Upstream upstream;
-  private final WriteSender writeSender;
+  private final Origins origins;
+private final WriteSender writeSender;
   private final ClusterFollower.Options options;
   private final FileBookmarks bookmarks;
   private final RunBookmarks runs;
@@ -45,6 +49,7 @@ final class Copier {
     this.writeSender = writeSender;
     this.place = place;
     this.options = options;
+this.origins = origins;
     bookmarks = new FileBookmarks(upstream);
     runs = new RunBookmarks(upstream, new Upstream(origins));
   }
@@ -87,8 +92,8 @@ final class Copier {
           });
       try (Reply log = upstream.log(look, position, through)) {
         // Only now, or the origin could go back between the check and the changes.
-        place.require(upstream, look);
-        LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
+        noteEpochs(look, place.require(upstream, look));
+LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
     } else {
@@ -132,5 +137,13 @@ final class Copier {
         () -> {});
     place = end;
     sent = standings;
+  }
+
+
+  /** Before their changes are copied, so that a list of erased keys here names their history. */
+  private void noteEpochs(Upstream.Look look, List<Epoch> begun) {
+    if (!begun.isEmpty()) {
+      Seeding.startRestore(origins, Copy.SEED, look.log(), 0, Cursors.none(place.position()).withEpochs(begun));
+    }
   }
 }

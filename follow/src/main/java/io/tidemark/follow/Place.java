@@ -1,5 +1,7 @@
 package io.tidemark.follow;
 
+import io.tidemark.core.Epoch;
+import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +39,19 @@ record Place(long position, String mark) {
    * passes: the changes after it are then gone too, or there are none.
    *
    * @param look one that began after this place was reached
+   * @return the epochs that have begun since
    */
-  void require(Upstream upstream, Upstream.Look look) {
+  List<Epoch> require(Upstream upstream, Upstream.Look look) {
     if (look.head() < position) {
       throw lost("ends at position " + look.head());
     }
-    if (hasChain()) {
-      JsonNode answer = upstream.chain(look, position);
-      if (answer.path("head").asLong() < position) {
-        throw lost("has gone back");
-      } else if (answer.hasNonNull("chain")
-          && !mark.equals(CHAIN + answer.path("chain").asString())) {
-        throw lost("holds other changes than it did");
-      }
+    JsonNode answer = upstream.chain(look, position);
+    if (answer.path("head").asLong() < position) {
+      throw lost("has gone back");
+    } else if (hasChain() && answer.hasNonNull("chain") && !mark.equals(CHAIN + answer.path("chain").asString())) {
+      throw lost("holds other changes than it did");
     }
+    return answer.path("epochs").valueStream().map(each -> Replies.as(Epoch.class, each)).toList();
   }
 
   private Failure lost(String how) {

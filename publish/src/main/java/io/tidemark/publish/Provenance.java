@@ -1,5 +1,7 @@
 package io.tidemark.publish;
 
+import io.tidemark.core.Point;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
@@ -24,6 +26,29 @@ public final class Provenance {
   }
 
   /**
+   * Refuses a point that this log has not come through. The caller has waited for the origin to be
+   * current. A point so old that its epoch is forgotten passes.
+   *
+   * @param point null if the caller has none
+   */
+  public static void checkPoint(@Nullable String point, BuildSite site) {
+    if (point == null) {
+      return;
+    }
+    Point stamped = Point.parse(point);
+    EpochHistory history = site.sources().history();
+    if (stamped.index() > history.index() || history.relate(stamped) == EpochHistory.Relation.FORKED) {
+      throw abandoned("the stamp");
+    }
+  }
+
+  private static RefusedException abandoned(String what) {
+    return new RefusedException(
+        "another_history",
+        what + " was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut");
+  }
+
+  /**
    * Refuses a position that was taken from changes which this log has since lost. One whose changes
    * the log has dropped passes, and is refused by whoever needs them.
    *
@@ -35,11 +60,8 @@ public final class Provenance {
     }
     String own = position > head ? "" : Chains.text(position, head, site);
     if (own != null && !own.equals(chain)) {
-      throw new RefusedException(
-          "another_history",
-          "position %d was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut"
-              .formatted(position));
-    }
+      throw abandoned("position " + position);
+}
   }
 
   /**

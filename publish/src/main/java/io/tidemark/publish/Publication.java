@@ -75,7 +75,8 @@ public final class Publication implements Closeable {
       // In this order, whatever a source sends later lies after the position that was checked.
       long head = job.await(site.versions().sync());
       Provenance.checkLog(request.logId(), site);
-      Provenance.checkChain(request.at(), request.chain(), head, site);
+      Provenance.checkPoint(request.point(), site);
+Provenance.checkChain(request.at(), request.chain(), head, site);
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
 import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
@@ -16,6 +17,11 @@ record MemorySources(Map<String, Long> standing) implements SourceLedger {
   @Override
   public Cursors cursorsAfter(Consumer<Gate> commit) {
     return cursors();
+  }
+
+  @Override
+  public EpochHistory history() {
+    return EpochHistory.NONE;
   }
 
   @Override

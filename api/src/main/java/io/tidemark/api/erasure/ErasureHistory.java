@@ -1,5 +1,9 @@
 package io.tidemark.api.erasure;
 
+import io.tidemark.core.Epoch;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Features;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param seeded in a standby's backup, stands for the erasures that came with its seed
  * @param offsets in a backup, where each source and named writer stood at the list's position or
  *     later. That position has the empty name. Release 0.2.0 noted none
+ * @param epochs in a backup, those that led to the list's position. Earlier releases noted none
+ * @param followedEpochs in a standby's backup, the same for the log that it follows
  */
 public record ErasureHistory(
     long since,
@@ -27,19 +33,21 @@ public record ErasureHistory(
     List<Watch> watches,
     @Nullable ErasureEvent seeded,
     Map<String, Long> offsets,
-    Withheld withheld) {
-  private static final Comparator<ErasureEvent> ORDER =
+    Withheld withheld, List<Epoch> epochs, List<Epoch> followedEpochs) {
+ private static final Comparator<ErasureEvent> ORDER =
       Comparator.comparingLong(ErasureEvent::through);
 
   public ErasureHistory {
     events = List.copyOf(events);
     watches = List.copyOf(watches);
     offsets = Map.copyOf(offsets);
+epochs = List.copyOf(epochs);
+followedEpochs = List.copyOf(followedEpochs);
   }
 
   /** Of a list that knows nothing up to a position. */
   public static ErasureHistory from(long since, Withheld withheld) {
-    return new ErasureHistory(since, List.of(), List.of(), null, Map.of(), withheld);
+    return new ErasureHistory(since, List.of(), List.of(), null, Map.of(), withheld, List.of(), List.of());
   }
 
   /** The write that holds a position; null if none is noted. */
@@ -67,27 +75,31 @@ public record ErasureHistory(
   }
 
   public ErasureHistory withWatches(List<Watch> all) {
-    return new ErasureHistory(since, events, all, seeded, offsets, withheld);
+    return new ErasureHistory(since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
   }
 
   public ErasureHistory plus(List<ErasureEvent> later) {
     List<ErasureEvent> all = Stream.concat(events.stream(), later.stream()).toList();
-    return new ErasureHistory(since, all, watches, seeded, offsets, withheld);
+    return new ErasureHistory(since, all, watches, seeded, offsets, withheld, epochs, followedEpochs);
   }
 
   void encode(Encoder out) {
     out.varint(since).list(events, ErasureEvent::encode).list(watches, Watch::encode);
     Screen.encode(offsets, out.optional(seeded, ErasureEvent::encode));
     withheld.encode(out);
+new FieldWriter(out).messages(1, epochs, Epoch::write).messages(2, followedEpochs, Epoch::write);
   }
 
+  /** Numbered fields follow what release 0.3.0 stored, up to the decoder's end. */
   static ErasureHistory decode(Decoder in) {
+    long since = in.varint();
+    List<ErasureEvent> events = in.list(ErasureEvent::decode);
+    List<Watch> watches = in.list(Watch::decode);
+    ErasureEvent seeded = in.optional(ErasureEvent::decode);
+    Map<String, Long> offsets = Screen.offsets(in);
+    Withheld withheld = Withheld.decode(in);
+    FieldReader fields = Features.checked(in.fields());
     return new ErasureHistory(
-        in.varint(),
-        in.list(ErasureEvent::decode),
-        in.list(Watch::decode),
-        in.optional(ErasureEvent::decode),
-        Screen.offsets(in),
-        Withheld.decode(in));
+        since, events, watches, seeded, offsets, withheld, fields.messages(1, Epoch::read), fields.messages(2, Epoch::read));
   }
 }

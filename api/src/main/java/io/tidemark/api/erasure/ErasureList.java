@@ -309,7 +309,7 @@ public final class ErasureList {
     long sum = Decoder.whole(stream.readNBytes(Long.BYTES + 1), Decoder::i64);
     Decoder.require(sum == checked.getChecksum().getValue(), "a list of erasures is damaged");
     ErasureHistory erasureHistory =
-        old ? ErasureHistory.from(position, Withheld.NONE) : readRest(new Decoder(rest));
+        old ? ErasureHistory.from(position, Withheld.NONE) : ErasureHistory.decode(new Decoder(rest));
     var list = new ErasureList(logId, position, secret, followed, erasureHistory, entries);
     for (int i = 1; i < size; i++) {
       Decoder.require(
@@ -318,10 +318,4 @@ public final class ErasureList {
     return list;
   }
 
-  /** Numbered fields may follow the history. */
-  private static ErasureHistory readRest(Decoder in) {
-    var history = ErasureHistory.decode(in);
-    Features.checked(in.fields());
-    return history;
-  }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.Point;
 import io.tidemark.core.Limits;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochs for some sources, the leader epoch of the record at the offset
  * @param ageMs how long ago the table was built, if another cluster has served it
  * @param cut the name of the cut at {@code at}, if a stamp file gives it
+ * @param point that at which the cut was taken, if a stamp file gives it
  */
 public record PublishRequest(
     String id,
@@ -35,7 +37,7 @@ public record PublishRequest(
     @Nullable Long followed,
     @Nullable Map<String, Integer> epochs,
     @Nullable Long ageMs,
-    @Nullable String cut) {
+    @Nullable String cut, @Nullable String point) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -51,7 +53,10 @@ public record PublishRequest(
     if (ageMs != null && (ageMs < 0 || ageMs > System.currentTimeMillis())) {
       throw new IllegalArgumentException("an age must be 0 or more, and start after 1970");
     }
-    files = List.copyOf(files);
+    if (point != null) {
+Point.parse(point);
+}
+files = List.copyOf(files);
     force = Set.copyOf(force);
   }
 
@@ -81,9 +86,7 @@ public record PublishRequest(
         null,
         null,
         null,
-        null,
-        null);
-  }
+        null, null, null); }
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
@@ -101,8 +104,7 @@ public record PublishRequest(
         chain,
         version,
         epochs,
-        ageMs,
-        cut);
+        ageMs, cut, point);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -128,8 +130,7 @@ public record PublishRequest(
         null,
         null,
         null,
-        ageMs,
-        null);
+        ageMs, null, null);
   }
 
   public boolean forces(Guess guess) {

@@ -86,7 +86,7 @@ public final class AdoptCommand extends Action {
 
   private static String changes(@Nullable Long newer) {
     if (newer == null) {
-      return "This cluster was not restored from their log, so how many changes they would give up is unknown.";
+      return "This cluster was not restored from a backup that is known to be of their history, so how many changes they would give up is unknown.";
     }
     return newer == 0
         ? "They would give up no changes."

@@ -54,18 +54,19 @@ abstract class LinesCommand extends Action {
   /** The log that the stamp files name. */
   private @Nullable String logId;
 
-  /** The chains that the stamp files give, by the names of their parameters. */
-  private final Map<String, @Nullable String> chains = new TreeMap<>();
+  /** The chains and points that the stamp files give, by the names of their parameters. */
+  private final Map<String, @Nullable String> ties = new TreeMap<>();
 
   /** The position to read up to: the stamp's, or the one typed with a flag. */
   final @Nullable Long end(@Nullable Long typed, String flag) throws IOException {
     if (stamp != null && typed != null) {
       throw usage("give only one of --stamp and " + flag);
     }
-    return stamp == null ? typed : Long.valueOf(position(stamp, "chain"));
+    return stamp == null ? typed : Long.valueOf(position(stamp, ""));
   }
 
-  final long position(Path stampPath, String chainParameter) throws IOException {
+  /** {@code prefix} starts the names of the parameters that tie the position to its history. */
+final long position(Path stampPath, String prefix) throws IOException {
     StampFile file = StampFile.read(stampPath);
     if (file.offsets() != null) {
       throw new Failure(stampPath + " has offsets, which are no one position of the log");
@@ -73,15 +74,16 @@ abstract class LinesCommand extends Action {
       throw new Failure("the two stamps were cut from different logs");
     }
     logId = file.logId();
-    chains.put(chainParameter, file.chain());
+    ties.put(prefix + "chain", file.chain());
+ties.put(prefix + "point", file.point());
     return file.position();
   }
 
   /** Copies the answer to the output, and returns the exit code. */
   final int print(Call plain) throws IOException {
     Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
-    for (var chain : chains.entrySet()) {
-      call = call.query(chain.getKey(), chain.getValue());
+    for (var tie : ties.entrySet()) {
+      call = call.query(tie.getKey(), tie.getValue());
     }
     try (Origins origins = cluster.connect()) {
       origins.call(Call.get("/readyz")); // Passes over a frozen origin quickly.

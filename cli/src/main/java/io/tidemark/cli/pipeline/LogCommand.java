@@ -43,7 +43,7 @@ public final class LogCommand extends LinesCommand {
     }
     long after =
         afterStamp != null
-            ? position(afterStamp, "after_chain")
+            ? position(afterStamp, "after_")
             : Objects.requireNonNull(typedAfter);
     Long through = end(typedThrough, "--through");
     if (after < 0 || (through != null && through < after)) {

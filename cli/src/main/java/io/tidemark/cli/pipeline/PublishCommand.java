@@ -200,7 +200,7 @@ public final class PublishCommand extends Action {
       throw usage(
           "the build has no stamp: copy into its folder the _stamp.json that `tidemark cut --stamp` wrote, or give --stamp PATH, --at P (0 for a first table that reflects no change) or --at-offsets FILE");
     } else if (file == null) {
-      return new StampFile(null, null, at == null ? 0 : at, null, typed, Map.of(), null);
+      return new StampFile(null, null, at == null ? 0 : at, null, null, typed, Map.of(), null);
     } else if ((beside != null && !beside.placesAs(file))
         || (at != null && at != file.position())
         || (typed != null && !typed.equals(file.offsets()))) {
@@ -236,7 +236,7 @@ public final class PublishCommand extends Action {
         null,
         stamp.epochs(),
         null,
-        stamp.cut());
+        stamp.cut(), stamp.point());
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

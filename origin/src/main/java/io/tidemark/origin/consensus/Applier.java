@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.origin.ledger.Gate;
 import java.util.function.Consumer;
@@ -331,7 +332,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.cursors(fingerprints);
   }
 
-  synchronized CapturedState liveState() {
+  synchronized EpochHistory history() {
+return ledger.history();
+}
+
+synchronized CapturedState liveState() {
     return ledger.liveState();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.consensus.raft.Status;
@@ -403,7 +404,12 @@ public final class Consensus {
     return applier.cursors(fingerprints);
   }
 
-  /** See {@link io.tidemark.origin.ledger.Ledger#liveState}. */
+  /** See {@link io.tidemark.origin.ledger.Ledger#history}. */
+public EpochHistory history() {
+return applier.history();
+}
+
+/** See {@link io.tidemark.origin.ledger.Ledger#liveState}. */
   public CapturedState liveState() {
     return applier.liveState();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import java.util.OptionalLong;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -41,29 +42,46 @@ public final class Adoption {
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
             .toList();
     List<Group> groups = groups(waiting);
-    boolean known = groups.isEmpty() || (seed != null && allSeeded(groups, seed));
-    long newer = 0;
     int onNewerVersion = 0;
     for (Group group : groups) {
       if (seed != null && seed.formerLog().equals(group.logId())) {
-        newer = Math.max(newer, group.furthest().position() - seed.formerPosition());
         boolean later =
             seed.formerVersion() > 0 && group.furthest().version() > seed.formerVersion();
         onNewerVersion += later ? group.subscribers() : 0;
       }
     }
     return new AdoptionCost(
-        logId, waiting.size(), known ? newer : null, onNewerVersion, choose(groups), groups);
+        logId, waiting.size(), givenUp(waiting, seed), onNewerVersion, choose(groups), groups);
   }
 
-  private static boolean allSeeded(List<Group> groups, RestorePoint seed) {
-    return groups.stream().allMatch(group -> seed.formerLog().equals(group.logId()));
+  /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
+  private static @Nullable Long givenUp(List<Report> waiting, @Nullable RestorePoint seed) {
+    long most = 0;
+    for (Report report : waiting) {
+      Health health = report.health();
+      if (!hasTable(health)) {
+        continue;
+      } else if (seed == null || !seed.formerLog().equals(health.logId())) {
+        return null;
+      }
+      OptionalLong shared =
+          EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()).sharedPosition(health.history());
+      if (shared.isEmpty() && seed.formerPosition() > 0 && health.position() > 0) {
+        return null;
+      }
+      most = Math.max(most, health.position() - shared.orElse(0));
+    }
+    return most;
+  }
+
+  private static boolean hasTable(Health health) {
+    return health.logId() != null && health.position() >= 0;
   }
 
   private static List<Group> groups(List<Report> waiting) {
     var groups = new ArrayList<Group>();
     waiting.stream()
-        .filter(report -> report.health().logId() != null && report.health().position() >= 0)
+        .filter(report -> hasTable(report.health()))
         .collect(Collectors.groupingBy(Kind::of))
         .forEach((kind, alike) ->
             histories(alike)

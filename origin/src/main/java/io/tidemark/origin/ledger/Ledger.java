@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.api.seed.CapturedState;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -382,8 +383,11 @@ settled = refusals.earlier(save);
     if (seed == null || !seed.id().equals(startRestore.id())) {
       return RestorePoint.notEmpty(seed, head);
     }
+    if (sources.level().has(FeatureLevel.NUMBERED_FIELDS)) {
+      seed = seed.withEpochsOf(startRestore.cursors());
+    }
     if (!seed.finished()) {
-      senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
+ senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
   }
@@ -428,6 +432,11 @@ settled = refusals.earlier(save);
   /** The Raft index of the last entry applied; -1 before the first. */
   public long index() {
     return index;
+  }
+
+  /** The point of the last entry applied, with the epochs that led there. */
+  public EpochHistory history() {
+    return epochs.history();
   }
 
   public long head() {

@@ -138,7 +138,7 @@ public sealed interface Proposal {
    */
   record OnlyErasures(long after, long through) implements Proposal {}
 
-  /** Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. */
+  /** Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. Once it is finished, only their epochs count. */
   record StartRestore(String id, UUID formerLog, Cursors cursors, long version)
       implements Proposal {
     /** With rows of an unknown version. */

@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Cursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastDirectWrite the position of the latest change with no source that was not copied from
  *     a followed cluster, erasures aside; 0 if there is none
  * @param lastDirectErasure the same for a write with an erasure, whatever its source
+ * @param formerEpochs those that led to the former position, or to as far as a standby has copied
  */
 public record RestorePoint(
     String id,
@@ -26,8 +30,8 @@ public record RestorePoint(
     long formerVersion,
     boolean finished,
     long lastDirectWrite,
-    long lastDirectErasure) {
-  static final Outcome UNFINISHED =
+    long lastDirectErasure, List<Epoch> formerEpochs) {
+ static final Outcome UNFINISHED =
       new Outcome.Refused(
           Outcome.Reason.SEEDING,
           "the cluster is being restored, and takes writes once that is done; send the same write again");
@@ -58,9 +62,7 @@ public record RestorePoint(
         startRestore.formerLog(),
         startRestore.cursors().position(),
         startRestore.version(),
-        false,
-        0,
-        0);
+        false, 0, 0, List.of());
   }
 
   /** A standby goes on past its seed, so only a restore's says what came from the former log. */
@@ -70,7 +72,18 @@ public record RestorePoint(
 
   RestorePoint finish() {
     return new RestorePoint(
-        id, formerLog, formerPosition, formerVersion, true, lastDirectWrite, lastDirectErasure);
+        id, formerLog, formerPosition, formerVersion, true, lastDirectWrite, lastDirectErasure, formerEpochs);
+  }
+
+  /** With these epochs of the former log, in place of any that were said to begin as late. */
+  RestorePoint withEpochsOf(Cursors former) {
+    if (formerEpochs.containsAll(former.epochs())) {
+      return this;
+    }
+    long from = Math.min(former.position(), former.epochs().getFirst().after());
+    List<Epoch> earlier = formerEpochs.stream().filter(epoch -> epoch.after() < from).toList();
+    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, lastDirectWrite, lastDirectErasure,
+        EpochHistory.append(earlier, former.epochs()));
   }
 
   /** After a write that was not copied, and ends at this position. */
@@ -81,17 +94,18 @@ public record RestorePoint(
   }
 
   RestorePoint withDirect(long write, long erasure) {
-    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, write, erasure);
+    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, write, erasure, formerEpochs);
   }
 
   void write(FieldWriter out) {
     out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
     out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
+out.messages(8, formerEpochs, Epoch::write);
   }
 
   static RestorePoint read(FieldReader in) {
     return new RestorePoint(
-        in.string(1), in.uuid(2), in.uint(3), in.uint(4), in.bool(5), in.uint(6), in.uint(7));
+        in.string(1), in.uuid(2), in.uint(3), in.uint(4), in.bool(5), in.uint(6), in.uint(7), in.messages(8, Epoch::read));
   }
 
   /**
@@ -103,7 +117,7 @@ public record RestorePoint(
     long position = in.varint();
     boolean finished = in.bool();
     return old
-        ? new RestorePoint(id, log, position, 0, finished, 0, 0)
-        : new RestorePoint(id, log, position, in.varint(), finished, in.varint(), in.varint());
+        ? new RestorePoint(id, log, position, 0, finished, 0, 0, List.of())
+        : new RestorePoint(id, log, position, in.varint(), finished, in.varint(), in.varint(), List.of());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
 import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
@@ -10,7 +11,10 @@ public interface SourceLedger {
   /** The offset at which each stands. */
   Map<String, Long> offsets();
 
-  /** At the head. */
+  /** See {@link io.tidemark.origin.ledger.Ledger#history}. */
+EpochHistory history();
+
+/** At the head. */
   Cursors cursors();
 
   /** See {@link io.tidemark.origin.ledger.Ledger#cursorsAfter}. */

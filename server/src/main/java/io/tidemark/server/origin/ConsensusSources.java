@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
 import java.util.function.Consumer;
 import io.tidemark.core.Cursors;
@@ -19,6 +20,11 @@ record ConsensusSources(Origin origin, boolean awaitsRestore) implements SourceL
   @Override
   public Cursors cursorsAfter(Consumer<Gate> commit) {
     return origin.consensus().cursorsAfter(commit);
+  }
+
+  @Override
+  public EpochHistory history() {
+    return origin.consensus().history();
   }
 
   @Override

@@ -61,7 +61,8 @@ public record CutRoutes(BuildSite site) {
                 .hold(name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ofMillis(millis)));
     var fields = describe(cut);
     fields.put("chain", ExportRoutes.chainAt(cut.position(), site));
-    return Response.json(fields);
+    fields.put("point", site.sources().history().head().toString());
+return Response.json(fields);
   }
 
   /** Records that the cuts at a position were read, which a later publish's stamp is checked by. */

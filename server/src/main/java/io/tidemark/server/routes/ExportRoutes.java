@@ -81,7 +81,8 @@ public final class ExportRoutes {
       throw ApiException.badRequest("the range ends before it starts");
     }
     read(request, through, head);
-    checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
+    checked(() -> Provenance.checkPoint(request.query("after_point"), site));
+checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
     new CutRoutes(site).markRead(through);
     var export =
         new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
@@ -98,7 +99,7 @@ public final class ExportRoutes {
             "head",
             head,
             "chain",
-            position < 0 || position > head ? null : chainAt(position, head, site)));
+            position < 0 || position > head ? null : chainAt(position, head, site), "epochs", site.sources().history().epochs().stream().filter(epoch -> epoch.after() >= position && epoch.after() < head).toList()));
   }
 
   /** The chain at a position that was the head just now; null if it is no longer known. */
@@ -122,7 +123,8 @@ public final class ExportRoutes {
     }
     checked(() -> {
       Provenance.checkLog(request.query("log_id"), site);
-      Provenance.checkChain(position, request.query("chain"), head, site);
+      Provenance.checkPoint(request.query("point"), site);
+Provenance.checkChain(position, request.query("chain"), head, site);
     });
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Cursors;
 import io.tidemark.formats.Json;
 import java.time.Duration;
@@ -29,10 +30,20 @@ public record Backup(
     @Nullable Integer erasures,
     @Nullable Long ageMs) {
   static final int OLDEST_FORMAT = 1;
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   public Backup withErasures(int keys) {
     return new Backup(format, logId, version, position, rows, taken, from, cursors, keys, ageMs);
+  }
+
+  /** The point of its last change, with the epochs that led there. */
+  EpochHistory history() {
+    return cursors.history();
+  }
+
+  /** See {@link Cursors#lastErasure}; -1 if no key was ever erased. */
+  long lastErasure() {
+    return Objects.requireNonNullElse(cursors.lastErasure(), -1L);
   }
 
   /** How long ago its table was built, at least. */

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.Epoch;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
@@ -51,7 +52,8 @@ JsonNode seed = get(origins, "/v1/seed").path("seed");
             .findAny()
             .orElse(null);
     ErasureHistory erasureHistory = list.erasureHistory();
-    if (copy == null
+    List<Epoch> epochs = before(list.position(), later.epochs());
+if (copy == null
         || !seed.path("id").asString("").equals(Copy.SEED)
         || !seed.path("finished").asBoolean()) {
       return list.with(
@@ -59,9 +61,7 @@ JsonNode seed = get(origins, "/v1/seed").path("seed");
               erasureHistory.since(),
               erasureHistory.events(),
               erasureHistory.watches(),
-              null,
-              offsets,
-              erasureHistory.withheld()));
+              null, offsets, erasureHistory.withheld(), epochs, List.of()));
     }
     // The log does not say which of the erasures up to there were copied.
     long direct = seed.path("last_direct_erasure").asLong(0);
@@ -75,22 +75,21 @@ JsonNode seed = get(origins, "/v1/seed").path("seed");
                 erasureHistory.since(),
                 events,
                 erasureHistory.watches(),
-                seeded(origins, seed),
-                offsets,
-                erasureHistory.withheld()));
+                seeded(head, seed), offsets, erasureHistory.withheld(), epochs, before(copy.offset(), List.of(Replies.as(Epoch[].class, seed.path("former_epochs"))))));
   }
 
   /**
    * A seed's list can be ahead of its position, but a standby that has a table has copied those
    * erasures again.
    */
-  private static @Nullable ErasureEvent seeded(Origins origins, JsonNode seed) {
-    JsonNode first = get(origins, "/v1/versions").at("/versions/0/published");
-    long position = seed.path("former_position").asLong();
-    return first.isString()
-        ? new ErasureEvent(
-            0, 0, 0, new BatchId(0, Instant.parse(first.asString()).toEpochMilli()), position)
-        : null;
+  private static @Nullable ErasureEvent seeded(CapturedState head, JsonNode seed) {
+    return head.version() == CapturedState.NO_VERSION
+        ? null
+        : new ErasureEvent(0, 0, 0, new BatchId(0, 0), seed.path("former_position").asLong());
+  }
+
+  private static List<Epoch> before(long position, List<Epoch> epochs) {
+    return epochs.stream().filter(epoch -> epoch.after() < position).toList();
   }
 
   private static JsonNode get(Origins origins, String path) {

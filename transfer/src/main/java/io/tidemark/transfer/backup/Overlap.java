@@ -1,5 +1,9 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -14,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a list of erased keys and a backup have in common. Equal log ids do not make their positions
- * comparable: origins that go back to old copies of their disks use positions again. In doubt the
- * backup does not hold an erasure, so that its row goes.
+ * comparable: origins that go back to old copies of their disks use positions again. The backup
+ * reflects just those erasures that lie before the two histories part.
  *
  * @param holds whether the backup's rows reflect the erasure at a position of the list
- * @param forked whether the two are of different histories of one log
+ * @param forked whether either has an erasure at a position where the other has another change
  * @param whole whether the list has every erasure that the backup holds
  */
 record Overlap(LongPredicate holds, boolean forked, boolean whole) {
@@ -30,98 +34,54 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
    * @param own the backup's, which may be the very same list
    */
   static Overlap of(ErasureList list, Backup backup, @Nullable ErasureList own) {
-    ErasureHistory erasureHistory = list.erasureHistory();
-    long last = lastErasure(backup);
-    boolean reachesLast = list.position() >= last;
-    ErasureEvent atLast =
-        erasureHistory.events().stream()
-            .filter(one -> one.batchEnd() == last)
-            .findAny()
-            .orElse(null);
-    boolean lacksLast =
-        reachesLast
-            && last > erasureHistory.since()
-            && (atLast == null || !isIn(atLast, backup, own));
-    // Position 1 also stands for an erasure that a restore has carried out.
-    boolean strays =
-        list.entries()
-                .mapToLong(ErasureList.Entry::position)
-                .anyMatch(at -> at > Math.max(last, last < 0 ? 0 : 1) && at <= backup.position())
-            || erasureHistory.events().stream()
-                .anyMatch(one -> one.through() <= backup.position() && !isIn(one, backup, own));
-    boolean forked = lacksLast || strays;
-    long shared = own == null ? sharedThrough(erasureHistory, backup) : Long.MAX_VALUE;
-    LongPredicate holds =
-        position -> {
-          ErasureEvent event = erasureHistory.at(position);
-          if (event == null) {
-            return position == 0
-                || position > erasureHistory.since()
-                || (!forked && position <= backup.position());
-          }
-          // Only the backup's own list says where two histories part.
-          return event.batchEnd() <= shared
-              && isIn(event, backup, own)
-              && (!forked || isKnownTo(own, event));
-        };
-    boolean whole = reachesLast && !lacksLast && (!forked || last <= 0 || atLast != null);
-    return new Overlap(holds, forked, whole);
+    ErasureHistory noted = list.erasureHistory();
+    OptionalLong byPoints =
+        backup.history().sharedPosition(EpochHistory.ofChange(noted.epochs(), list.position()));
+    long shared = byPoints.orElseGet(() -> EarlierOverlap.sharedPosition(list, backup, own));
+    long last = backup.lastErasure();
+    boolean forked =
+        (shared < last && (last <= list.position() || byPoints.orElse(last) < list.position()))
+            || erasesBetween(list, shared, backup.position());
+    return new Overlap(at -> at <= shared || isInherited(at, noted), forked, last <= shared);
   }
 
-  /**
-   * How far chains show a subscriber's backup to be of the list's history. Release 0.2.0 has none.
-   */
-  private static long sharedThrough(ErasureHistory erasureHistory, Backup backup) {
-    var erasings = Set.copyOf(backup.cursors().erasings());
-    return erasings.isEmpty()
-        ? Long.MAX_VALUE
-        : erasureHistory.events().stream()
-            .filter(one -> erasings.contains(new Erasing(one.batchEnd(), one.batch())))
-            .mapToLong(ErasureEvent::batchEnd)
-            .max()
-            .orElse(0);
+  /** Whether the list has an erase or unerase after one position and up to another. */
+  static boolean erasesBetween(ErasureList list, long after, long through) {
+    ErasureHistory noted = list.erasureHistory();
+    return LongStream.concat(
+            noted.events().stream().mapToLong(ErasureEvent::through),
+            list.entries().mapToLong(ErasureList.Entry::position).filter(at -> !isInherited(at, noted)))
+        .anyMatch(at -> after < at && at <= through);
   }
 
-  private static long lastErasure(Backup backup) {
-    return Objects.requireNonNullElse(backup.cursors().lastErasure(), -1L);
+  /** Whether a restore carried the erasure out before the log began. It then has position 0 or 1. */
+  private static boolean isInherited(long position, ErasureHistory noted) {
+    return position == 0 || (position > noted.since() && noted.at(position) == null);
   }
 
-  private static boolean isKnownTo(@Nullable ErasureList list, ErasureEvent event) {
-    return list != null && event.after() >= list.erasureHistory().since();
-  }
-
-  /** False if the write cannot be in the backup's history. */
-  private static boolean isIn(ErasureEvent event, Backup backup, @Nullable ErasureList own) {
-    List<Erasing> erasings = backup.cursors().erasings();
-    BatchId last = erasings.isEmpty() ? null : erasings.getLast().batch();
-    if (event.batchEnd() > lastErasure(backup)) {
-      return false;
-    } else if (own != null && isKnownTo(own, event)) {
-      ErasureEvent its = own.erasureHistory().at(event.through());
-      return its != null && its.batch().equals(event.batch());
-    }
-    return last == null
-        || (event.batchEnd() == lastErasure(backup)
-            ? event.batch().equals(last)
-            : event.batch().savedAtMillis() <= last.savedAtMillis());
-  }
-
-  /**
-   * For the list of a standby that had copied the backup's log so far. It must have copied an
-   * erasure before the backup was taken, or that could be of a later history.
-   */
+  /** For the list of a standby that had copied the backup's log so far. */
   static Overlap ofStandby(ErasureList list, long copied, Backup backup) {
-    long takenMillis = Instant.parse(backup.taken()).toEpochMilli();
+    ErasureHistory noted = list.erasureHistory();
+    List<Epoch> epochs = noted.followedEpochs();
+    // One that has no epoch in common with a history that is known from its start shares nothing.
+    // Otherwise an earlier release noted none, and positions are all there is to go by.
+    boolean bothWhole = isWhole(epochs) && isWhole(backup.cursors().epochs());
+    long shared =
+        backup.history()
+            .sharedPosition(EpochHistory.ofChange(epochs, copied))
+            .orElse(bothWhole ? 0 : Math.min(copied, backup.position()));
     LongPredicate holds =
         position -> {
-          ErasureEvent event =
-              position == 0 ? list.erasureHistory().seeded() : list.erasureHistory().at(position);
+          ErasureEvent event = position == 0 ? noted.seeded() : noted.at(position);
           return event != null
-              && lastErasure(backup) >= 0
+              && backup.lastErasure() >= 0
               && event.followed() != ErasureEvent.NOT_COPIED
-              && event.followed() <= backup.position()
-              && event.batch().savedAtMillis() <= takenMillis;
+              && event.followed() <= shared;
         };
-    return new Overlap(holds, false, copied >= lastErasure(backup));
+    return new Overlap(holds, false, backup.lastErasure() <= shared);
+  }
+
+  private static boolean isWhole(List<Epoch> epochs) {
+    return !epochs.isEmpty() && epochs.getFirst().after() == 0;
   }
 }

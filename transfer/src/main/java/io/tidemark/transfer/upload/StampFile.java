@@ -1,5 +1,6 @@
 package io.tidemark.transfer.upload;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.formats.BytesJson;
@@ -29,6 +30,7 @@ import tools.jackson.core.JsonToken;
  * @param logId the log that the position is in
  * @param cut the name of the cut at that position
  * @param chain the log's chain at that position
+ * @param point that of the log's history at which the cut was taken
  * @param offsets for each source, the last offset in the build
  * @param epochs for some of those, the leader epoch of that record in Kafka
  * @param rows how many the job wrote
@@ -37,7 +39,7 @@ public record StampFile(
     @Nullable String logId,
     @Nullable String cut,
     long position,
-    @Nullable String chain,
+    @Nullable String chain, @Nullable String point,
     @Nullable Map<String, Long> offsets,
     Map<String, Integer> epochs,
     @Nullable Long rows) {
@@ -45,7 +47,7 @@ public record StampFile(
   public static final String NAME = "_stamp.json";
 
   private static final int OLDEST_FORMAT = 1;
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final int MAX_BYTES = 8 << 20;
   private static final String OFFSETS_SHAPE =
       "offsets must be one JSON object, such as {\"tags-0\": 930, \"tags-1\": 877}";
@@ -86,7 +88,7 @@ public record StampFile(
             other.logId,
             other.cut,
             other.position,
-            other.chain,
+            other.chain, other.point,
             other.offsets,
             other.epochs,
             rows));
@@ -96,10 +98,10 @@ public record StampFile(
   public void writeInto(Path folder) throws IOException {
     Path partial = Files.createDirectories(folder).resolve("." + NAME + "." + UUID.randomUUID());
     var fields = Json.object("format", FORMAT, "log_id", logId, "cut", cut, "position", position);
-    if (chain != null) {
-      fields.put("chain", chain);
-    }
-    Files.write(partial, Json.bytes(fields));
+    fields.put("chain", chain);
+fields.put("point", point);
+fields.values().removeIf(Objects::isNull);
+Files.write(partial, Json.bytes(fields));
     DurableFiles.rename(partial, folder.resolve(NAME));
   }
 
@@ -118,6 +120,7 @@ public record StampFile(
     String cut = null;
     Long position = null;
     String chain = null;
+String point = null;
     Map<String, Long> offsets = null;
     Map<String, Long> epochs = Map.of();
     Long rows = null;
@@ -137,7 +140,8 @@ public record StampFile(
         case "log_id" -> logId = text(in, field);
         case "cut" -> cut = text(in, field);
         case "chain" -> chain = text(in, field);
-        case "position" -> position = ChangeJson.readLong(in, "position");
+        case "point" -> point = text(in, field);
+case "position" -> position = ChangeJson.readLong(in, "position");
         case "rows" -> rows = ChangeJson.readLong(in, "rows");
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
@@ -149,7 +153,7 @@ public record StampFile(
       throw new FormatException(SHAPE);
     }
     return new StampFile(
-        logId, cut, position == null ? 0 : position, chain, offsets, known(epochs, offsets), rows);
+        logId, cut, position == null ? 0 : position, chain, point, offsets, known(epochs, offsets), rows);
   }
 
   /** Kafka gives -1 for an epoch that it does not know. */

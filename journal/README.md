@@ -22,6 +22,9 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The origins' tables](origin-tables.md) | The next version is staged beside the live one, from its snapshot, before the commit |
 | [Stalls during a publish](origin-stalls.md) | Large files are deleted in steps, and the heap starts at 1 GiB |
 | [Backup](backup.md) | Rows as JSON Lines with the cursors at their position, from the origins or a subscriber |
+| [A captured state](captured-state.md) | An origin reads version and cursors in one step, and a manifest has the cursors that a trial of its commit leaves |
+| [Points in backups](points-in-backups.md) | Stamps, backups and lists of erased keys name their history, and no clock compares them |
+| [A source's attempts](source-attempts.md) | A refusal holds for every write that begins with the same changes, until the source raises `attempt` |
 | [Assumptions](assumptions.md) | Seven faults that leave no evidence are stated as assumptions. A committer's `_SUCCESS` was the one new trace found |
 | [Following](following.md) | One cluster copies another through its public export and log, so no node speaks an old wire |
 | [The way back](way-back.md) | A source in the old cluster stands for the writes that reach it only in a build |

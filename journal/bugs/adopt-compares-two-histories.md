@@ -6,6 +6,6 @@
 
 **Cause.** Going back to old copies keeps the log id and is marked nowhere.
 
-**Open.** No fix was tried, for lack of time.
+**Fix**, in 0.4.0. [Backups name their history](../points-in-backups.md).
 
-**Test.** `known-issues/src/test/old-copies/adopt-compares-two-histories.py` is expected to fail.
+**Test.** `known-issues/src/test/old-copies/adopt-compares-two-histories.py` now holds.

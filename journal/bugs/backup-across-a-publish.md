@@ -11,3 +11,5 @@
 **Test.** `BackupTest.aBackupAcrossAPublish…`.
 
 **Cost.** One more request.
+
+**Replaced in 0.4.0** by [one captured value](../captured-state.md), as this fix covered only the starts of sources.

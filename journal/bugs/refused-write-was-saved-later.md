@@ -13,3 +13,5 @@
 **Test.** `LateCopiesTest`, `MarkerTest`.
 
 **Cost.** An HTTP writer that mends the row must fill the refused number, and send the changes under the next. The ledger keeps up to 10,000 refusals.
+
+**Since 0.4.0** a source has [an attempt number](../source-attempts.md), and its refusals are kept too.

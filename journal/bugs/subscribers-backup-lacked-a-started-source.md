@@ -13,3 +13,5 @@
 **Test.** `BackupTest.aSubscribersBackupHasTheSourceThatItsTableStarted`. The script counted 210 before the fix, and 110 with it.
 
 **Cost.** Until the next change, a subscriber's backup may still call records `rolled_back` that a later build has brought again.
+
+**Replaced in 0.4.0** by [one captured value](../captured-state.md), as this fix covered only the starts of sources.

@@ -258,7 +258,7 @@ class BackupTest {
   void aLaterFormatOrAMissingListOfErasuresIsRefused() throws Exception {
     for (var edit :
         List.of(
-            List.of("\"format\" : 2", "\"format\" : 3", "backup format 3"),
+            List.of("\"format\" : 3", "\"format\" : 4", "backup format 4"),
             List.of("\"erasures\" : null", "\"erasures\" : 1", "erasures.bin is missing"))) {
       Path json = copy().resolve("backup.json");
       String before = sha256(json);

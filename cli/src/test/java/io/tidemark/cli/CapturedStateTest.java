@@ -72,7 +72,8 @@ class CapturedStateTest {
 
   private Outcome publish(String... more) {
     Stream<Object> words =
-        Stream.of("publish", dir.resolve("night.jsonl"), "--at-offsets", dir.resolve("offsets.json"));
+        Stream.of(
+            "publish", dir.resolve("night.jsonl"), "--at-offsets", dir.resolve("offsets.json"));
     return origin.run(Stream.concat(words, Stream.of(more)).toArray());
   }
 

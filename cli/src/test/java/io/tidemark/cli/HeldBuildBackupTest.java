@@ -106,7 +106,6 @@ class HeldBuildBackupTest {
     ok(publish());
   }
 
-
   @Test
   void aRestoreBesideAHeldBuildAsksAboutTheGapThatItWasForcedAcross() throws IOException {
     origin.write(

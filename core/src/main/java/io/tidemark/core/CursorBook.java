@@ -31,11 +31,6 @@ public final class CursorBook {
     builtMillis = start.builtMillis();
   }
 
-  /** Goes on with the table of a manifest that has these cursors. */
-  public void switchTable(Cursors offered) {
-    builtMillis = offered.builtMillis();
-  }
-
   /** Moves past the batch that follows {@link #position}. */
   public void apply(Batch.Contents batch) {
     apply(batch, null);

@@ -342,7 +342,9 @@ public record Cursors(
               slice(bookmarks, from, most),
               null,
               sourceless,
-              List.of(), from == 0 ? epochs : List.of(), slice(feeds, from, most),
+              List.of(),
+              from == 0 ? epochs : List.of(),
+              slice(feeds, from, most),
               slice(standings, from, most),
               null));
     }

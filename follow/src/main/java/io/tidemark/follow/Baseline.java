@@ -1,9 +1,6 @@
 package io.tidemark.follow;
 
 import io.tidemark.api.seed.CapturedState;
-import java.util.ArrayList;
-import tools.jackson.databind.node.ObjectNode;
-import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -13,10 +10,11 @@ import io.tidemark.core.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One state of the followed cluster, with where its sources stood.
@@ -55,8 +53,18 @@ record Baseline(CapturedState captured, String cut) {
     var sources = new ArrayList<>(sources());
     sources.add(
         new Cursors.Source(
-            Copy.SOURCE, log().toString(), position(), -1, 0, false, place().mark(), Copy.SOURCE, List.of()));
-    return new Cursors(position(), sources, List.of(), bookmarks()).withSourceless(captured.cursors().sourceless()).withEpochs(captured.cursors().epochs());
+            Copy.SOURCE,
+            log().toString(),
+            position(),
+            -1,
+            0,
+            false,
+            place().mark(),
+            Copy.SOURCE,
+            List.of()));
+    return new Cursors(position(), sources, List.of(), bookmarks())
+        .withSourceless(captured.cursors().sourceless())
+        .withEpochs(captured.cursors().epochs());
   }
 
   List<Cursors.Bookmark> bookmarks() {
@@ -80,7 +88,8 @@ record Baseline(CapturedState captured, String cut) {
       throw new Failure("the followed cluster has no table yet: publish one there first");
     }
     var head = (ObjectNode) Replies.tree(upstream.origins().call(Call.get("/v1/cursors")));
-    // Release 0.3.0 names none. The cut's is right if it is still live afterwards, which is checked.
+    // Release 0.3.0 names none. The cut's is right if it is still live afterwards, which is
+    // checked.
     head.putIfAbsent("version", cut.path("version"));
     CapturedState captured = Replies.as(CapturedState.class, head);
     Upstream.requireLog(look.log(), captured.logId());

@@ -1,18 +1,18 @@
 package io.tidemark.follow;
 
-import io.tidemark.core.Epoch;
-import io.tidemark.core.Cursors;
-import io.tidemark.transfer.backup.Seeding;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.client.write.WriteSender;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Epoch;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.WholeLines;
+import io.tidemark.transfer.backup.Seeding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +25,7 @@ final class Copier {
 
   private final Upstream upstream;
   private final Origins origins;
-private final WriteSender writeSender;
+  private final WriteSender writeSender;
   private final ClusterFollower.Options options;
   private final FileBookmarks bookmarks;
   private final RunBookmarks runs;
@@ -49,7 +49,7 @@ private final WriteSender writeSender;
     this.writeSender = writeSender;
     this.place = place;
     this.options = options;
-this.origins = origins;
+    this.origins = origins;
     bookmarks = new FileBookmarks(upstream);
     runs = new RunBookmarks(upstream, new Upstream(origins));
   }
@@ -93,7 +93,7 @@ this.origins = origins;
       try (Reply log = upstream.log(look, position, through)) {
         // Only now, or the origin could go back between the check and the changes.
         noteEpochs(look, place.require(upstream, look));
-LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
+        LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
     } else {
@@ -139,11 +139,11 @@ LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch
     sent = standings;
   }
 
-
   /** Before their changes are copied, so that a list of erased keys here names their history. */
   private void noteEpochs(Upstream.Look look, List<Epoch> begun) {
     if (!begun.isEmpty()) {
-      Seeding.startRestore(origins, Copy.SEED, look.log(), 0, Cursors.none(place.position()).withEpochs(begun));
+      Seeding.startRestore(
+          origins, Copy.SEED, look.log(), 0, Cursors.none(place.position()).withEpochs(begun));
     }
   }
 }

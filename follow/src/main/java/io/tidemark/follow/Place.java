@@ -1,8 +1,8 @@
 package io.tidemark.follow;
 
 import io.tidemark.core.Epoch;
-import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -48,7 +48,9 @@ record Place(long position, String mark) {
     JsonNode answer = upstream.chain(look, position);
     if (answer.path("head").asLong() < position) {
       throw lost("has gone back");
-    } else if (hasChain() && answer.hasNonNull("chain") && !mark.equals(CHAIN + answer.path("chain").asString())) {
+    } else if (hasChain()
+        && answer.hasNonNull("chain")
+        && !mark.equals(CHAIN + answer.path("chain").asString())) {
       throw lost("holds other changes than it did");
     }
     return answer.path("epochs").valueStream().map(each -> Replies.as(Epoch.class, each)).toList();

@@ -1,6 +1,5 @@
 package io.tidemark.follow;
 
-import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
@@ -10,22 +9,19 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.http.Reply;
-import io.tidemark.core.Cursors;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
-import io.tidemark.transfer.WholeLines;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.Seeding;
+import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.transfer.backup.TableAge;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -37,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private static final String SEED = Copy.SEED;
   private static final List<String> PLACES = List.of("the followed table's line");
-  
+
   private static final Duration TIMEOUT = Duration.ofHours(6);
 
   /**
@@ -55,9 +51,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
             null);
       }
       first.releaseAt(upstream.origins());
-// All in one call, which neither a kill nor another follower can come between.
-Seeding.startRestore(origins, SEED, first.log(), first.version(), first.firstCursors());
-seed = get("/v1/seed").path("seed");
+      // All in one call, which neither a kill nor another follower can come between.
+      Seeding.startRestore(origins, SEED, first.log(), first.version(), first.firstCursors());
+      seed = get("/v1/seed").path("seed");
     } else if (!seed.path("id").asString().equals(SEED)) {
       throw new Failure(
           "only an empty cluster can begin to follow another, and this one was seeded");

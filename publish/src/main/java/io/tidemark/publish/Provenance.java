@@ -1,8 +1,8 @@
 package io.tidemark.publish;
 
-import io.tidemark.core.Point;
-import io.tidemark.core.EpochHistory;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Point;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
@@ -37,7 +37,8 @@ public final class Provenance {
     }
     Point stamped = Point.parse(point);
     EpochHistory history = site.sources().history();
-    if (stamped.index() > history.index() || history.relate(stamped) == EpochHistory.Relation.FORKED) {
+    if (stamped.index() > history.index()
+        || history.relate(stamped) == EpochHistory.Relation.FORKED) {
       throw abandoned("the stamp");
     }
   }
@@ -45,7 +46,8 @@ public final class Provenance {
   private static RefusedException abandoned(String what) {
     return new RefusedException(
         "another_history",
-        what + " was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut");
+        what
+            + " was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut");
   }
 
   /**
@@ -61,7 +63,7 @@ public final class Provenance {
     String own = position > head ? "" : Chains.text(position, head, site);
     if (own != null && !own.equals(chain)) {
       throw abandoned("position " + position);
-}
+    }
   }
 
   /**

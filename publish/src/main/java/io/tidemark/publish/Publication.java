@@ -76,7 +76,7 @@ public final class Publication implements Closeable {
       long head = job.await(site.versions().sync());
       Provenance.checkLog(request.logId(), site);
       Provenance.checkPoint(request.point(), site);
-Provenance.checkChain(request.at(), request.chain(), head, site);
+      Provenance.checkChain(request.at(), request.chain(), head, site);
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);

@@ -1,11 +1,11 @@
 package io.tidemark.publish;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
-import java.util.function.Consumer;
-import io.tidemark.core.Cursors;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The sources of a {@link MemoryLog}. */
 record MemorySources(Map<String, Long> standing) implements SourceLedger {

@@ -6,8 +6,6 @@ import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.MalformedException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,8 @@ final class CursorTracker {
 
   private final LogReader reader;
   private @Nullable CursorBook book;
-private TableCursors table = new TableCursors(0);
-private @Nullable Cursors manifest;
+  private TableCursors table = new TableCursors(0);
+  private @Nullable Cursors manifest;
 
   CursorTracker(LogReader reader) {
     this.reader = reader;
@@ -31,7 +29,7 @@ private @Nullable Cursors manifest;
   void loaded(@Nullable Cursors offered, boolean sameHistory, long position) {
     if (!sameHistory || book == null || book.position() < position) {
       book = offered == null ? null : new CursorBook(offered);
-    table = new TableCursors(offered == null ? 0 : offered.position());
+      table = new TableCursors(offered == null ? 0 : offered.position());
     }
     manifest = offered;
   }
@@ -41,7 +39,7 @@ private @Nullable Cursors manifest;
     table.applied(contents);
   }
 
-/** The table has applied a batch. */
+  /** The table has applied a batch. */
   void applied(Batch batch, Batch.Contents contents) {
     if (book != null && book.position() == batch.after()) {
       apply(book, batch, contents);
@@ -77,7 +75,9 @@ private @Nullable Cursors manifest;
 
   /** Those of the served version, at whichever position they are known; null if they are not. */
   @Nullable Cursors cursors() {
-    if (book == null) { return null; }
-return manifest == null ? book.cursors() : table.join(book.cursors(), manifest);
+    if (book == null) {
+      return null;
+    }
+    return manifest == null ? book.cursors() : table.join(book.cursors(), manifest);
   }
 }

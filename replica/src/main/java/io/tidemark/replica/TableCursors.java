@@ -40,8 +40,8 @@ final class TableCursors {
   }
 
   /**
-   * The cursors of the manifest's version at the log's position. They are the manifest's own, at its
-   * later position, while the log has yet to bring a source as far as the build has read it.
+   * The cursors of the manifest's version at the log's position. They are the manifest's own, at
+   * its later position, while the log has yet to bring a source as far as the build has read it.
    */
   Cursors join(Cursors logged, Cursors manifest) {
     boolean reached = logged.position() >= manifest.position();

@@ -1,18 +1,18 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Span;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Write;
-import io.tidemark.core.Change;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Batch;
+import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
+import io.tidemark.core.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorTrackerTest {
   private static Cursors at(long position, Cursors.Source source) {
@@ -30,7 +30,6 @@ class CursorTrackerTest {
 
     assertThat(tracker.cursors().sources()).containsExactly(known.with(past));
   }
-
 
   private static Cursors.Source source(long offset, long floor, long built, Span replayed) {
     return Cursors.Source.at("t", "", offset)

@@ -66,9 +66,9 @@ final class HttpReads {
             "this subscriber does not know the sources' offsets at its position: it has not caught up since it loaded its table, or release 0.1 wrote that table. Try another");
       }
       Long built = capture.cursors().builtMillis();
-header.put("log_id", capture.logId().toString());
-header.put("age_ms", built == null ? null : Math.max(0, System.currentTimeMillis() - built));
-header.put("cursors", capture.cursors());
+      header.put("log_id", capture.logId().toString());
+      header.put("age_ms", built == null ? null : Math.max(0, System.currentTimeMillis() - built));
+      header.put("cursors", capture.cursors());
     }
     return Response.streaming(
         Response.JSON_LINES,

@@ -1,12 +1,12 @@
 package io.tidemark.api.erasure;
 
-import io.tidemark.core.Epoch;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Features;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.Features;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -33,21 +33,24 @@ public record ErasureHistory(
     List<Watch> watches,
     @Nullable ErasureEvent seeded,
     Map<String, Long> offsets,
-    Withheld withheld, List<Epoch> epochs, List<Epoch> followedEpochs) {
- private static final Comparator<ErasureEvent> ORDER =
+    Withheld withheld,
+    List<Epoch> epochs,
+    List<Epoch> followedEpochs) {
+  private static final Comparator<ErasureEvent> ORDER =
       Comparator.comparingLong(ErasureEvent::through);
 
   public ErasureHistory {
     events = List.copyOf(events);
     watches = List.copyOf(watches);
     offsets = Map.copyOf(offsets);
-epochs = List.copyOf(epochs);
-followedEpochs = List.copyOf(followedEpochs);
+    epochs = List.copyOf(epochs);
+    followedEpochs = List.copyOf(followedEpochs);
   }
 
   /** Of a list that knows nothing up to a position. */
   public static ErasureHistory from(long since, Withheld withheld) {
-    return new ErasureHistory(since, List.of(), List.of(), null, Map.of(), withheld, List.of(), List.of());
+    return new ErasureHistory(
+        since, List.of(), List.of(), null, Map.of(), withheld, List.of(), List.of());
   }
 
   /** The write that holds a position; null if none is noted. */
@@ -75,19 +78,23 @@ followedEpochs = List.copyOf(followedEpochs);
   }
 
   public ErasureHistory withWatches(List<Watch> all) {
-    return new ErasureHistory(since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
+    return new ErasureHistory(
+        since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
   }
 
   public ErasureHistory plus(List<ErasureEvent> later) {
     List<ErasureEvent> all = Stream.concat(events.stream(), later.stream()).toList();
-    return new ErasureHistory(since, all, watches, seeded, offsets, withheld, epochs, followedEpochs);
+    return new ErasureHistory(
+        since, all, watches, seeded, offsets, withheld, epochs, followedEpochs);
   }
 
   void encode(Encoder out) {
     out.varint(since).list(events, ErasureEvent::encode).list(watches, Watch::encode);
     Screen.encode(offsets, out.optional(seeded, ErasureEvent::encode));
     withheld.encode(out);
-new FieldWriter(out).messages(1, epochs, Epoch::write).messages(2, followedEpochs, Epoch::write);
+    new FieldWriter(out)
+        .messages(1, epochs, Epoch::write)
+        .messages(2, followedEpochs, Epoch::write);
   }
 
   /** Numbered fields follow what release 0.3.0 stored, up to the decoder's end. */
@@ -100,6 +107,13 @@ new FieldWriter(out).messages(1, epochs, Epoch::write).messages(2, followedEpoch
     Withheld withheld = Withheld.decode(in);
     FieldReader fields = Features.checked(in.fields());
     return new ErasureHistory(
-        since, events, watches, seeded, offsets, withheld, fields.messages(1, Epoch::read), fields.messages(2, Epoch::read));
+        since,
+        events,
+        watches,
+        seeded,
+        offsets,
+        withheld,
+        fields.messages(1, Epoch::read),
+        fields.messages(2, Epoch::read));
   }
 }

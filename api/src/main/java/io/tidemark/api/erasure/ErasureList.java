@@ -2,7 +2,6 @@ package io.tidemark.api.erasure;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Features;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -309,7 +308,9 @@ public final class ErasureList {
     long sum = Decoder.whole(stream.readNBytes(Long.BYTES + 1), Decoder::i64);
     Decoder.require(sum == checked.getChecksum().getValue(), "a list of erasures is damaged");
     ErasureHistory erasureHistory =
-        old ? ErasureHistory.from(position, Withheld.NONE) : ErasureHistory.decode(new Decoder(rest));
+        old
+            ? ErasureHistory.from(position, Withheld.NONE)
+            : ErasureHistory.decode(new Decoder(rest));
     var list = new ErasureList(logId, position, secret, followed, erasureHistory, entries);
     for (int i = 1; i < size; i++) {
       Decoder.require(
@@ -317,5 +318,4 @@ public final class ErasureList {
     }
     return list;
   }
-
 }

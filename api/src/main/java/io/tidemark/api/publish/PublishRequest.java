@@ -1,7 +1,7 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.Point;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Point;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +37,8 @@ public record PublishRequest(
     @Nullable Long followed,
     @Nullable Map<String, Integer> epochs,
     @Nullable Long ageMs,
-    @Nullable String cut, @Nullable String point) {
+    @Nullable String cut,
+    @Nullable String point) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -54,9 +55,9 @@ public record PublishRequest(
       throw new IllegalArgumentException("an age must be 0 or more, and start after 1970");
     }
     if (point != null) {
-Point.parse(point);
-}
-files = List.copyOf(files);
+      Point.parse(point);
+    }
+    files = List.copyOf(files);
     force = Set.copyOf(force);
   }
 
@@ -86,7 +87,10 @@ files = List.copyOf(files);
         null,
         null,
         null,
-        null, null, null); }
+        null,
+        null,
+        null);
+  }
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
@@ -104,7 +108,9 @@ files = List.copyOf(files);
         chain,
         version,
         epochs,
-        ageMs, cut, point);
+        ageMs,
+        cut,
+        point);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -130,7 +136,9 @@ files = List.copyOf(files);
         null,
         null,
         null,
-        ageMs, null, null);
+        ageMs,
+        null,
+        null);
   }
 
   public boolean forces(Guess guess) {

@@ -5,9 +5,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One state of the table, which is a version at the cursors' position, with the cursors that go with
- * its rows. A version's commit moves cursors and no position, so a node reads all this in one step,
- * and nobody puts it together from several answers.
+ * One state of the table, which is a version at the cursors' position, with the cursors that go
+ * with its rows. A version's commit moves cursors and no position, so a node reads all this in one
+ * step, and nobody puts it together from several answers.
  *
  * @param chain the log's at that position; null from a subscriber
  * @param ageMs how long ago the version's table was built; null if that is unknown

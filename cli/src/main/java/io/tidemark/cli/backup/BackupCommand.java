@@ -1,46 +1,27 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.api.seed.CapturedState;
-import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
-import io.tidemark.client.RefusedException;
-import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.client.http.Reply;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Holders;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Grant;
-import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.Replies;
-import io.tidemark.transfer.WholeLines;
 import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
 import io.tidemark.transfer.backup.ErasureTransfer;
-import io.tidemark.transfer.backup.TableAge;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
+import io.tidemark.transfer.backup.StateExport;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** Writes one exact state to a folder, from the origins or from a subscriber. */
 @Command(
@@ -120,7 +101,7 @@ public final class BackupCommand extends Action {
       } catch (IOException | RuntimeException e) {
         folder.discard();
         if (!(e instanceof IOException) || attempt == ATTEMPTS) {
-throw e;
+          throw e;
         }
         progress("starting again, after " + Failures.describe(e));
       }
@@ -151,7 +132,8 @@ throw e;
   }
 
   private static Backup write(
-      StateExport export, Instant taken, @Nullable Integer erased, BackupFolder folder) throws IOException {
+      StateExport export, Instant taken, @Nullable Integer erased, BackupFolder folder)
+      throws IOException {
     CapturedState state = export.state();
     return new Backup(
         Backup.FORMAT,

@@ -63,7 +63,8 @@ public final class CutCommand extends Action {
               cut.path("log_id").asString(),
               cut.path("name").asString(),
               cut.path("position").asLong(),
-              cut.path("chain").stringValue(null), cut.path("point").stringValue(null),
+              cut.path("chain").stringValue(null),
+              cut.path("point").stringValue(null),
               null,
               Map.of(),
               null)

@@ -66,7 +66,7 @@ abstract class LinesCommand extends Action {
   }
 
   /** {@code prefix} starts the names of the parameters that tie the position to its history. */
-final long position(Path stampPath, String prefix) throws IOException {
+  final long position(Path stampPath, String prefix) throws IOException {
     StampFile file = StampFile.read(stampPath);
     if (file.offsets() != null) {
       throw new Failure(stampPath + " has offsets, which are no one position of the log");
@@ -75,7 +75,7 @@ final long position(Path stampPath, String prefix) throws IOException {
     }
     logId = file.logId();
     ties.put(prefix + "chain", file.chain());
-ties.put(prefix + "point", file.point());
+    ties.put(prefix + "point", file.point());
     return file.position();
   }
 

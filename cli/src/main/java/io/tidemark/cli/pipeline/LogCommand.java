@@ -42,9 +42,7 @@ public final class LogCommand extends LinesCommand {
       throw usage("give one of --after A and --after-stamp PATH");
     }
     long after =
-        afterStamp != null
-            ? position(afterStamp, "after_")
-            : Objects.requireNonNull(typedAfter);
+        afterStamp != null ? position(afterStamp, "after_") : Objects.requireNonNull(typedAfter);
     Long through = end(typedThrough, "--through");
     if (after < 0 || (through != null && through < after)) {
       throw usage("--after must be 0 or more, and --through no less than that");

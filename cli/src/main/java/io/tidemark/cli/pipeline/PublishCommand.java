@@ -236,7 +236,8 @@ public final class PublishCommand extends Action {
         null,
         stamp.epochs(),
         null,
-        stamp.cut(), stamp.point());
+        stamp.cut(),
+        stamp.point());
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

@@ -1,14 +1,12 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.EpochHistory;
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.origin.ledger.Gate;
-import java.util.function.Consumer;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Point;
@@ -20,6 +18,7 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Feeds;
+import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Ledger;
 import io.tidemark.origin.ledger.Moment;
@@ -38,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -333,10 +333,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   }
 
   synchronized EpochHistory history() {
-return ledger.history();
-}
+    return ledger.history();
+  }
 
-synchronized CapturedState liveState() {
+  synchronized CapturedState liveState() {
     return ledger.liveState();
   }
 

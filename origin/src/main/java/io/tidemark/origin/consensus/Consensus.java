@@ -1,10 +1,9 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.EpochHistory;
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.origin.ledger.Gate;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -17,6 +16,7 @@ import io.tidemark.origin.consensus.peers.PeerClocks;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.PeerRequest;
 import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
@@ -405,11 +405,11 @@ public final class Consensus {
   }
 
   /** See {@link io.tidemark.origin.ledger.Ledger#history}. */
-public EpochHistory history() {
-return applier.history();
-}
+  public EpochHistory history() {
+    return applier.history();
+  }
 
-/** See {@link io.tidemark.origin.ledger.Ledger#liveState}. */
+  /** See {@link io.tidemark.origin.ledger.Ledger#liveState}. */
   public CapturedState liveState() {
     return applier.liveState();
   }

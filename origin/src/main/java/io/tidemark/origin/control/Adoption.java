@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,7 +65,8 @@ public final class Adoption {
         return null;
       }
       OptionalLong shared =
-          EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()).sharedPosition(health.history());
+          EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition())
+              .sharedPosition(health.history());
       if (shared.isEmpty() && seed.formerPosition() > 0 && health.position() > 0) {
         return null;
       }

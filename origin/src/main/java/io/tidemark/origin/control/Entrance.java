@@ -1,9 +1,9 @@
 package io.tidemark.origin.control;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.Premises;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the next version through the ledger's {@link Gate}, in the entry that commits it. */
 public record Entrance(VersionHistory history, Gate gate) {

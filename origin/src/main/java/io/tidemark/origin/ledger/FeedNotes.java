@@ -21,12 +21,18 @@ public record FeedNotes(
     @Nullable String mark,
     boolean exclusive,
     FieldCounts passedOver,
-    List<Unusable> unusable, long attempt) {
- public static final FeedNotes NONE =
+    List<Unusable> unusable,
+    long attempt) {
+  public static final FeedNotes NONE =
       new FeedNotes(null, null, false, FieldCounts.NONE, List.of());
 
   /** For a first attempt. */
-  public FeedNotes(@Nullable Long generation, @Nullable String mark, boolean exclusive, FieldCounts passedOver, List<Unusable> unusable) {
+  public FeedNotes(
+      @Nullable Long generation,
+      @Nullable String mark,
+      boolean exclusive,
+      FieldCounts passedOver,
+      List<Unusable> unusable) {
     this(generation, mark, exclusive, passedOver, unusable, 0);
   }
 
@@ -47,7 +53,7 @@ public record FeedNotes(
   void write(FieldWriter out) {
     out.optionalUint(1, generation).optionalString(2, mark).bool(3, exclusive);
     out.message(4, passedOver, FieldCounts::write).messages(5, unusable, Unusable::write);
-out.uint(6, attempt);
+    out.uint(6, attempt);
   }
 
   static FeedNotes read(FieldReader in) {
@@ -56,7 +62,8 @@ out.uint(6, attempt);
         in.optionalString(2),
         in.bool(3),
         in.message(4, FieldCounts::read),
-        in.messages(5, Unusable::read), in.uint(6));
+        in.messages(5, Unusable::read),
+        in.uint(6));
   }
 
   /** As releases up to 0.3.0 stored it. */

@@ -1,12 +1,9 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.EpochHistory;
-import io.tidemark.api.seed.CapturedState;
-import java.util.HexFormat;
-import java.util.function.Consumer;
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
@@ -14,6 +11,7 @@ import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Erasing;
 import io.tidemark.core.Features;
 import io.tidemark.core.FieldReader;
@@ -27,11 +25,13 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
@@ -133,9 +133,9 @@ public final class Ledger {
           settled = new Replays(sources).settle(resolve, save.parts());
         } else if (settled == null && save.claim() instanceof IdempotencyKey.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
-} else if (settled == null) {
-settled = refusals.earlier(save);
-}
+        } else if (settled == null) {
+          settled = refusals.earlier(save);
+        }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
@@ -387,7 +387,7 @@ settled = refusals.earlier(save);
       seed = seed.withEpochsOf(startRestore.cursors());
     }
     if (!seed.finished()) {
- senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
+      senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
   }
@@ -517,7 +517,9 @@ settled = refusals.earlier(save);
         control.liveAgeMillis(wallMillis));
   }
 
-  /** The cursors for a new version's manifest, as its commit would leave them. It changes nothing. */
+  /**
+   * The cursors for a new version's manifest, as its commit would leave them. It changes nothing.
+   */
   public Cursors cursorsAfter(Consumer<Gate> commit) {
     Sources trial = sources.copy();
     commit.accept(new LedgerGate(trial, seed, head, wallMillis, _ -> {}));

@@ -263,10 +263,7 @@ record LedgerGate(
 
   private void unmark(Source source) {
     List<Long> ids =
-        source.kept().stream()
-            .filter(LedgerGate::isRolledBack)
-            .map(SetAside.Kept::id)
-            .toList();
+        source.kept().stream().filter(LedgerGate::isRolledBack).map(SetAside.Kept::id).toList();
     if (!ids.isEmpty()) {
       sources.resolve(new IdempotencyKey.Resolve(source.name(), ids));
       moved.accept(source.name());

@@ -74,7 +74,8 @@ public sealed interface Proposal {
    *
    * @param fingerprint of a source's changes through the first at fault; otherwise 0
    */
-  record Decline(IdempotencyKey claim, Outcome.Refused refusal, long fingerprint) implements Proposal {
+  record Decline(IdempotencyKey claim, Outcome.Refused refusal, long fingerprint)
+      implements Proposal {
     public Decline(IdempotencyKey claim, Outcome.Refused refusal) {
       this(claim, refusal, 0);
     }
@@ -138,7 +139,10 @@ public sealed interface Proposal {
    */
   record OnlyErasures(long after, long through) implements Proposal {}
 
-  /** Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. Once it is finished, only their epochs count. */
+  /**
+   * Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. Once it is
+   * finished, only their epochs count.
+   */
   record StartRestore(String id, UUID formerLog, Cursors cursors, long version)
       implements Proposal {
     /** With rows of an unknown version. */
@@ -201,7 +205,8 @@ public sealed interface Proposal {
               2,
               to ->
                   to.message(1, p.claim, IdempotencyKey::write)
-                      .message(2, p.refusal, Outcome.Refused::writeFields).fixed(3, p.fingerprint));
+                      .message(2, p.refusal, Outcome.Refused::writeFields)
+                      .fixed(3, p.fingerprint));
       case OpenWriter p -> out.message(3, to -> to.fixed(1, p.drawn));
       case Beat p ->
           out.message(
@@ -252,7 +257,9 @@ public sealed interface Proposal {
               in.bool(5));
       case 2 ->
           new Decline(
-              in.message(1, IdempotencyKey::read), in.message(2, Outcome.Refused::readFields), in.fixed(3));
+              in.message(1, IdempotencyKey::read),
+              in.message(2, Outcome.Refused::readFields),
+              in.fixed(3));
       case 3 -> new OpenWriter(in.fixed(1));
       case 4 ->
           new Beat(

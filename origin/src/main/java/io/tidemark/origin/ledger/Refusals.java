@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Write;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * be mended, and a copy of the write may still lie in a paused origin or a proxy. It gets the same
  * refusal, so that "nothing was saved" stays true.
  *
- * <p>A source's tries begin alike but may end at different offsets, so its refusal holds for every write that begins with the same changes, through the one at fault. It has no number to fill, and gets a new verdict by raising {@link FeedNotes#attempt}.
+ * <p>A source's tries begin alike but may end at different offsets, so its refusal holds for every
+ * write that begins with the same changes, through the one at fault. It has no number to fill, and
+ * gets a new verdict by raising {@link FeedNotes#attempt}.
  */
 final class Refusals {
   static final int CAP = 10_000;
@@ -38,7 +40,7 @@ final class Refusals {
 
   private record Kept(Outcome.Refused refusal, long attempt) {}
 
-/** By fingerprint. The sender that was refused longest ago comes first. */
+  /** By fingerprint. The sender that was refused longest ago comes first. */
   private final LinkedHashMap<String, Map<Long, Kept>> bySender = new LinkedHashMap<>();
 
   private int count;
@@ -46,9 +48,10 @@ final class Refusals {
   /** For a claim that is its sender's next. */
   Outcome.@Nullable Refused earlier(IdempotencyKey claim) {
     Sent sent = count == 0 ? null : Sent.of(claim);
-    Kept kept = sent == null ? null : bySender.getOrDefault(sent.sender, Map.of()).get(sent.fingerprint);
-Outcome.Refused refusal = kept == null ? null : kept.refusal;
-return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
+    Kept kept =
+        sent == null ? null : bySender.getOrDefault(sent.sender, Map.of()).get(sent.fingerprint);
+    Outcome.Refused refusal = kept == null ? null : kept.refusal;
+    return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
         ? refusal
         : new Outcome.Refused(
             refusal.reason(),
@@ -103,11 +106,15 @@ return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
     Sent sent = Sent.of(decline.claim());
     if (sent != null && FINAL.contains(refusal.reason())) {
       put(sent, new Kept(refusal, 0));
-    } else if (decline.claim() instanceof IdempotencyKey.Offsets claim && decline.fingerprint() != 0) {
+    } else if (decline.claim() instanceof IdempotencyKey.Offsets claim
+        && decline.fingerprint() != 0) {
       // Another try need not have the later records at fault.
       var first =
           new Outcome.Refused(
-              refusal.reason(), refusal.message(), refusal.number(), refusal.faults().stream().limit(1).toList());
+              refusal.reason(),
+              refusal.message(),
+              refusal.number(),
+              refusal.faults().stream().limit(1).toList());
       put(new Sent(sender(claim), decline.fingerprint()), new Kept(first, claim.notes().attempt()));
     }
     if (count > CAP) {
@@ -130,7 +137,8 @@ return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
     Sent sent = Sent.of(claim);
     if (sent != null) {
       forget(sent.sender);
-    } else if (claim instanceof IdempotencyKey.Offsets source && source.through() != source.after()) {
+    } else if (claim instanceof IdempotencyKey.Offsets source
+        && source.through() != source.after()) {
       forget(sender(source));
     }
   }
@@ -146,7 +154,10 @@ return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
             out.message(
                 1,
                 to ->
-                    to.string(1, sender).fixed(2, fingerprint).message(3, kept.refusal::writeFields).uint(4, kept.attempt))));
+                    to.string(1, sender)
+                        .fixed(2, fingerprint)
+                        .message(3, kept.refusal::writeFields)
+                        .uint(4, kept.attempt))));
   }
 
   static Refusals read(FieldReader in) {

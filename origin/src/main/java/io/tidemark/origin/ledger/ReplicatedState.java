@@ -1,8 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
-import io.tidemark.api.seed.CapturedState;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

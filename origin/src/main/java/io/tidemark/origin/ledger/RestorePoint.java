@@ -1,10 +1,10 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.Cursors;
-import io.tidemark.api.write.Copy;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Write;
@@ -30,8 +30,9 @@ public record RestorePoint(
     long formerVersion,
     boolean finished,
     long lastDirectWrite,
-    long lastDirectErasure, List<Epoch> formerEpochs) {
- static final Outcome UNFINISHED =
+    long lastDirectErasure,
+    List<Epoch> formerEpochs) {
+  static final Outcome UNFINISHED =
       new Outcome.Refused(
           Outcome.Reason.SEEDING,
           "the cluster is being restored, and takes writes once that is done; send the same write again");
@@ -62,7 +63,10 @@ public record RestorePoint(
         startRestore.formerLog(),
         startRestore.cursors().position(),
         startRestore.version(),
-        false, 0, 0, List.of());
+        false,
+        0,
+        0,
+        List.of());
   }
 
   /** A standby goes on past its seed, so only a restore's says what came from the former log. */
@@ -72,7 +76,14 @@ public record RestorePoint(
 
   RestorePoint finish() {
     return new RestorePoint(
-        id, formerLog, formerPosition, formerVersion, true, lastDirectWrite, lastDirectErasure, formerEpochs);
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        true,
+        lastDirectWrite,
+        lastDirectErasure,
+        formerEpochs);
   }
 
   /** With these epochs of the former log, in place of any that were said to begin as late. */
@@ -82,7 +93,14 @@ public record RestorePoint(
     }
     long from = Math.min(former.position(), former.epochs().getFirst().after());
     List<Epoch> earlier = formerEpochs.stream().filter(epoch -> epoch.after() < from).toList();
-    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, lastDirectWrite, lastDirectErasure,
+    return new RestorePoint(
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        finished,
+        lastDirectWrite,
+        lastDirectErasure,
         EpochHistory.append(earlier, former.epochs()));
   }
 
@@ -94,18 +112,26 @@ public record RestorePoint(
   }
 
   RestorePoint withDirect(long write, long erasure) {
-    return new RestorePoint(id, formerLog, formerPosition, formerVersion, finished, write, erasure, formerEpochs);
+    return new RestorePoint(
+        id, formerLog, formerPosition, formerVersion, finished, write, erasure, formerEpochs);
   }
 
   void write(FieldWriter out) {
     out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
     out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
-out.messages(8, formerEpochs, Epoch::write);
+    out.messages(8, formerEpochs, Epoch::write);
   }
 
   static RestorePoint read(FieldReader in) {
     return new RestorePoint(
-        in.string(1), in.uuid(2), in.uint(3), in.uint(4), in.bool(5), in.uint(6), in.uint(7), in.messages(8, Epoch::read));
+        in.string(1),
+        in.uuid(2),
+        in.uint(3),
+        in.uint(4),
+        in.bool(5),
+        in.uint(6),
+        in.uint(7),
+        in.messages(8, Epoch::read));
   }
 
   /**
@@ -118,6 +144,7 @@ out.messages(8, formerEpochs, Epoch::write);
     boolean finished = in.bool();
     return old
         ? new RestorePoint(id, log, position, 0, finished, 0, 0, List.of())
-        : new RestorePoint(id, log, position, in.varint(), finished, in.varint(), in.varint(), List.of());
+        : new RestorePoint(
+            id, log, position, in.varint(), finished, in.varint(), in.varint(), List.of());
   }
 }

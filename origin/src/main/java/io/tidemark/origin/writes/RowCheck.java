@@ -171,7 +171,8 @@ final class RowCheck implements AutoCloseable {
 
   private Proposal decline(Receipt.Fault first, List<Receipt.Fault> all) {
     Reason reason = Reason.valueOf(first.outcome().name());
-    return Proposal.Decline.forRow(save, new Outcome.Refused(reason, first.message(), first.change(), all));
+    return Proposal.Decline.forRow(
+        save, new Outcome.Refused(reason, first.message(), first.change(), all));
   }
 
   private boolean passes(Risk risk) {

@@ -117,20 +117,24 @@ class AdoptionTest {
   void aBuildThatIsNewerThanTheBackupsIsCountedAsGivenUp() {
     heard("a", LOST, 2, 100, 9_000, false);
     heard("b", LOST, 2, 100, 9_000, false);
-    assertThat(cost(new RestorePoint("id", LOST, 100, 1, true, 0, 0, List.of(FIRST))).onNewerVersion())
+    assertThat(
+            cost(new RestorePoint("id", LOST, 100, 1, true, 0, 0, List.of(FIRST))).onNewerVersion())
         .isEqualTo(2);
     assertThat(cost(new RestorePoint("id", LOST, 90, 2, true, 0, 0, List.of(FIRST))))
         .extracting(AdoptionCost::onNewerVersion, AdoptionCost::changesGivenUp)
         .containsExactly(0, 10L);
-    assertThat(cost(new RestorePoint("follow", LOST, 90, 1, true, 0, 0, List.of(FIRST))).changesGivenUp()).isNull();
+    assertThat(
+            cost(new RestorePoint("follow", LOST, 90, 1, true, 0, 0, List.of(FIRST)))
+                .changesGivenUp())
+        .isNull();
   }
-
 
   @Test
   void changesAreCountedFromWhereTheFleetsHistoryPartsFromTheBackups() {
     heard("a", LOST, 1, EpochHistory.ofChange(List.of(FIRST, new Epoch(2, 9, 40)), 50), 0, false);
 
-    assertThat(cost(new RestorePoint("id", LOST, 90, 1, true, 0, 0, List.of(FIRST))).changesGivenUp())
+    assertThat(
+            cost(new RestorePoint("id", LOST, 90, 1, true, 0, 0, List.of(FIRST))).changesGivenUp())
         .isEqualTo(10);
     assertThat(cost(new RestorePoint("id", LOST, 90, 1, true, 0, 0, List.of())).changesGivenUp())
         .as("a backup of release 0.2.0 names no history")

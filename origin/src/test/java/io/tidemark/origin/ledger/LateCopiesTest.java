@@ -1,7 +1,5 @@
 package io.tidemark.origin.ledger;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
@@ -9,8 +7,9 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write is refused, its row is mended, and a copy that was held up passes the leader's check. */
 class LateCopiesTest {
@@ -75,7 +74,8 @@ class LateCopiesTest {
   }
 
   private void refuse(Proposal.Save save, int change) {
-    member.apply(Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change)));
+    member.apply(
+        Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change)));
   }
 
   @Test

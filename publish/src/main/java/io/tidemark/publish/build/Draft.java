@@ -1,14 +1,14 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.control.Entrance;
-import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
+import io.tidemark.origin.control.Entrance;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.store.Scan;
@@ -176,9 +176,10 @@ public final class Draft implements AutoCloseable {
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
     job.report("syncing its chunks", 0);
     // A subscriber can be backed up as soon as it serves the table, before any batch tells of it.
-VersionHistory history = site.versions().history();
-Cursors cursors =
-        site.sources().cursorsAfter(gate -> new Entrance(history, gate).admit(terms, premises))
+    VersionHistory history = site.versions().history();
+    Cursors cursors =
+        site.sources()
+            .cursorsAfter(gate -> new Entrance(history, gate).admit(terms, premises))
             .withBuilt(site.sources().builtMillis(terms.rollbackOf()) - terms.ageMillis());
     var transfers = new ArrayList<Transfer>();
     for (int i = 0; i < manifests.size(); i++) {

@@ -1,10 +1,10 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
-import java.util.function.Consumer;
-import io.tidemark.core.Cursors;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The sources, as a publish that is stamped with offsets needs them. */
 public interface SourceLedger {
@@ -12,9 +12,9 @@ public interface SourceLedger {
   Map<String, Long> offsets();
 
   /** See {@link io.tidemark.origin.ledger.Ledger#history}. */
-EpochHistory history();
+  EpochHistory history();
 
-/** At the head. */
+  /** At the head. */
   Cursors cursors();
 
   /** See {@link io.tidemark.origin.ledger.Ledger#cursorsAfter}. */

@@ -23,7 +23,7 @@ public final class CleanCursors {
     while (true) {
       Erasures before = site.erasures().state();
       CapturedState state = head.get();
-Cursors cursors = state.cursors();
+      Cursors cursors = state.cursors();
       boolean anyCopy = waiting(cursors).anyMatch(Unusable::hasCopy);
       if (!anyCopy || cursors.lastErasure() == null) {
         return state;
@@ -35,8 +35,11 @@ Cursors cursors = state.cursors();
         if (Objects.equals(before.list(), after.list())) {
           var mentions = new Mentions(waiting(cursors));
           new StoredErasures(site, job).at(after, cursors.position(), mentions::seek);
-          return state.with(cursors.withSources(
-              cursors.sources().stream().map(source -> source.redacted(mentions::names)).toList()));
+          return state.with(
+              cursors.withSources(
+                  cursors.sources().stream()
+                      .map(source -> source.redacted(mentions::names))
+                      .toList()));
         }
       }
     }

@@ -1,13 +1,13 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
-import java.util.function.Consumer;
-import io.tidemark.core.Cursors;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The ledger's sources, for publishing. */

@@ -62,7 +62,7 @@ public record CutRoutes(BuildSite site) {
     var fields = describe(cut);
     fields.put("chain", ExportRoutes.chainAt(cut.position(), site));
     fields.put("point", site.sources().history().head().toString());
-return Response.json(fields);
+    return Response.json(fields);
   }
 
   /** Records that the cuts at a position were read, which a later publish's stamp is checked by. */

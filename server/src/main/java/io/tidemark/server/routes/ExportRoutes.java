@@ -82,7 +82,7 @@ public final class ExportRoutes {
     }
     read(request, through, head);
     checked(() -> Provenance.checkPoint(request.query("after_point"), site));
-checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
+    checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
     new CutRoutes(site).markRead(through);
     var export =
         new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
@@ -99,7 +99,11 @@ checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, s
             "head",
             head,
             "chain",
-            position < 0 || position > head ? null : chainAt(position, head, site), "epochs", site.sources().history().epochs().stream().filter(epoch -> epoch.after() >= position && epoch.after() < head).toList()));
+            position < 0 || position > head ? null : chainAt(position, head, site),
+            "epochs",
+            site.sources().history().epochs().stream()
+                .filter(epoch -> epoch.after() >= position && epoch.after() < head)
+                .toList()));
   }
 
   /** The chain at a position that was the head just now; null if it is no longer known. */
@@ -124,7 +128,7 @@ checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, s
     checked(() -> {
       Provenance.checkLog(request.query("log_id"), site);
       Provenance.checkPoint(request.query("point"), site);
-Provenance.checkChain(position, request.query("chain"), head, site);
+      Provenance.checkChain(position, request.query("chain"), head, site);
     });
   }
 

@@ -35,14 +35,14 @@ final class NotesBody {
   private boolean exclusive;
   private boolean rewind;
   private long attempt;
-private long bytes;
+  private long bytes;
 
   /** Reads the value of one of the {@link #FIELDS}. */
   void read(String field, JsonParser in) {
     switch (field) {
       case "generation" -> generation = ChangeJson.readLong(in, field);
       case "attempt" -> attempt = ChangeJson.readLong(in, field);
-case "rewind" -> rewind = flag(in, field);
+      case "rewind" -> rewind = flag(in, field);
       case "exclusive" -> exclusive = flag(in, field);
       case "mark" -> mark = text(in, field).isEmpty() ? "" : name(in, "source's mark");
       case "passed_over" -> readPassedOver(in);

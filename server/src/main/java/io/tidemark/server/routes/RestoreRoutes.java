@@ -69,14 +69,14 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
 
   private Response cursors(Request request) {
     sync();
-if (awaited() != null) {
+    if (awaited() != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + awaited());
     }
     request.hold(heapBytes(member.cursors(0)));
     CapturedState answer;
-try {
-answer = CleanCursors.take(member::liveState, site);
-} catch (RuntimeException e) {
+    try {
+      answer = CleanCursors.take(member::liveState, site);
+    } catch (RuntimeException e) {
       throw Errors.explain(e);
     }
     return Response.streaming(Response.JSON, out -> Json.write(out, answer));

@@ -1,7 +1,7 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.formats.Json;
 import java.time.Duration;
 import java.time.Instant;

@@ -7,7 +7,9 @@ import io.tidemark.core.Erasing;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
-/** Compares a list and a backup that have no epoch in common, as when an earlier release took one. */
+/**
+ * Compares a list and a backup that have no epoch in common, as when an earlier release took one.
+ */
 final class EarlierOverlap {
   private EarlierOverlap() {}
 
@@ -27,7 +29,9 @@ final class EarlierOverlap {
     return new Erasing(event.batchEnd(), event.batch());
   }
 
-  /** Release 0.2.0 noted no batches, so its positions count unless the other side contradicts them. */
+  /**
+   * Release 0.2.0 noted no batches, so its positions count unless the other side contradicts them.
+   */
   private static long unnoted(ErasureList list, Backup backup) {
     ErasureHistory noted = list.erasureHistory();
     long last = backup.lastErasure();
@@ -40,6 +44,7 @@ final class EarlierOverlap {
     if (last < 0 || lacksLast || Overlap.erasesBetween(list, newest, backup.position())) {
       return 0;
     }
-    return Math.min(newest, backup.cursors().erasings().isEmpty() ? list.position() : noted.since());
+    return Math.min(
+        newest, backup.cursors().erasings().isEmpty() ? list.position() : noted.since());
   }
 }

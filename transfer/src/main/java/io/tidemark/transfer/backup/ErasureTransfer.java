@@ -1,25 +1,23 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.Epoch;
-import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Screen;
-import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Epoch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.UUID;
@@ -45,7 +43,7 @@ public final class ErasureTransfer {
     offsets.remove(Copy.SOURCE);
     offsets.put("", list.position());
     later.writers().forEach(writer -> offsets.put(Screen.ofWriter(writer.name()), writer.seq()));
-JsonNode seed = get(origins, "/v1/seed").path("seed");
+    JsonNode seed = get(origins, "/v1/seed").path("seed");
     Cursors.Source copy =
         head.cursors().sources().stream()
             .filter(source -> source.name().equals(Copy.SOURCE))
@@ -53,7 +51,7 @@ JsonNode seed = get(origins, "/v1/seed").path("seed");
             .orElse(null);
     ErasureHistory erasureHistory = list.erasureHistory();
     List<Epoch> epochs = before(list.position(), later.epochs());
-if (copy == null
+    if (copy == null
         || !seed.path("id").asString("").equals(Copy.SEED)
         || !seed.path("finished").asBoolean()) {
       return list.with(
@@ -61,7 +59,11 @@ if (copy == null
               erasureHistory.since(),
               erasureHistory.events(),
               erasureHistory.watches(),
-              null, offsets, erasureHistory.withheld(), epochs, List.of()));
+              null,
+              offsets,
+              erasureHistory.withheld(),
+              epochs,
+              List.of()));
     }
     // The log does not say which of the erasures up to there were copied.
     long direct = seed.path("last_direct_erasure").asLong(0);
@@ -75,7 +77,13 @@ if (copy == null
                 erasureHistory.since(),
                 events,
                 erasureHistory.watches(),
-                seeded(head, seed), offsets, erasureHistory.withheld(), epochs, before(copy.offset(), List.of(Replies.as(Epoch[].class, seed.path("former_epochs"))))));
+                seeded(head, seed),
+                offsets,
+                erasureHistory.withheld(),
+                epochs,
+                before(
+                    copy.offset(),
+                    List.of(Replies.as(Epoch[].class, seed.path("former_epochs"))))));
   }
 
   /**

@@ -1,19 +1,14 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.Epoch;
-import io.tidemark.core.EpochHistory;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.core.BatchId;
-import io.tidemark.core.Erasing;
-import java.time.Instant;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +45,15 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
     ErasureHistory noted = list.erasureHistory();
     return LongStream.concat(
             noted.events().stream().mapToLong(ErasureEvent::through),
-            list.entries().mapToLong(ErasureList.Entry::position).filter(at -> !isInherited(at, noted)))
+            list.entries()
+                .mapToLong(ErasureList.Entry::position)
+                .filter(at -> !isInherited(at, noted)))
         .anyMatch(at -> after < at && at <= through);
   }
 
-  /** Whether a restore carried the erasure out before the log began. It then has position 0 or 1. */
+  /**
+   * Whether a restore carried the erasure out before the log began. It then has position 0 or 1.
+   */
   private static boolean isInherited(long position, ErasureHistory noted) {
     return position == 0 || (position > noted.since() && noted.at(position) == null);
   }
@@ -67,7 +66,8 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
     // Otherwise an earlier release noted none, and positions are all there is to go by.
     boolean bothWhole = isWhole(epochs) && isWhole(backup.cursors().epochs());
     long shared =
-        backup.history()
+        backup
+            .history()
             .sharedPosition(EpochHistory.ofChange(epochs, copied))
             .orElse(bothWhole ? 0 : Math.min(copied, backup.position()));
     LongPredicate holds =

@@ -34,7 +34,8 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
   }
 
   /** Null if the origins have since gone on to another version, or to a later snapshot. */
-  public static @Nullable StateExport open(Origins origins, CapturedState state) throws IOException {
+  public static @Nullable StateExport open(Origins origins, CapturedState state)
+      throws IOException {
     Call export =
         WholeLines.counted(Call.get("/v1/export"))
             .query("log_id", state.logId())
@@ -60,7 +61,8 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
   }
 
   /** The state that a subscriber serves. */
-  public static StateExport ofSubscriber(Origins node, Consumer<String> progress) throws IOException {
+  public static StateExport ofSubscriber(Origins node, Consumer<String> progress)
+      throws IOException {
     Call dump = Call.get("/v1/dump").query("cursors", true);
     // After a disaster it may be rebuilding from its disk. One that does not answer is not awaited.
     if (!Replies.tree(node.call(Call.get("/v1/status"))).path("ready").asBoolean(true)) {
@@ -91,7 +93,6 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
     }
     return line.toByteArray();
   }
-
 
   @Override
   public void close() {

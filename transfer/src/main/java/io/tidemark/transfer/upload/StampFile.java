@@ -1,6 +1,5 @@
 package io.tidemark.transfer.upload;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.formats.BytesJson;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -39,7 +39,8 @@ public record StampFile(
     @Nullable String logId,
     @Nullable String cut,
     long position,
-    @Nullable String chain, @Nullable String point,
+    @Nullable String chain,
+    @Nullable String point,
     @Nullable Map<String, Long> offsets,
     Map<String, Integer> epochs,
     @Nullable Long rows) {
@@ -88,7 +89,8 @@ public record StampFile(
             other.logId,
             other.cut,
             other.position,
-            other.chain, other.point,
+            other.chain,
+            other.point,
             other.offsets,
             other.epochs,
             rows));
@@ -99,9 +101,9 @@ public record StampFile(
     Path partial = Files.createDirectories(folder).resolve("." + NAME + "." + UUID.randomUUID());
     var fields = Json.object("format", FORMAT, "log_id", logId, "cut", cut, "position", position);
     fields.put("chain", chain);
-fields.put("point", point);
-fields.values().removeIf(Objects::isNull);
-Files.write(partial, Json.bytes(fields));
+    fields.put("point", point);
+    fields.values().removeIf(Objects::isNull);
+    Files.write(partial, Json.bytes(fields));
     DurableFiles.rename(partial, folder.resolve(NAME));
   }
 
@@ -120,7 +122,7 @@ Files.write(partial, Json.bytes(fields));
     String cut = null;
     Long position = null;
     String chain = null;
-String point = null;
+    String point = null;
     Map<String, Long> offsets = null;
     Map<String, Long> epochs = Map.of();
     Long rows = null;
@@ -141,7 +143,7 @@ String point = null;
         case "cut" -> cut = text(in, field);
         case "chain" -> chain = text(in, field);
         case "point" -> point = text(in, field);
-case "position" -> position = ChangeJson.readLong(in, "position");
+        case "position" -> position = ChangeJson.readLong(in, "position");
         case "rows" -> rows = ChangeJson.readLong(in, "rows");
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
@@ -153,7 +155,14 @@ case "position" -> position = ChangeJson.readLong(in, "position");
       throw new FormatException(SHAPE);
     }
     return new StampFile(
-        logId, cut, position == null ? 0 : position, chain, point, offsets, known(epochs, offsets), rows);
+        logId,
+        cut,
+        position == null ? 0 : position,
+        chain,
+        point,
+        offsets,
+        known(epochs, offsets),
+        rows);
   }
 
   /** Kafka gives -1 for an epoch that it does not know. */

@@ -46,7 +46,7 @@ lets the recorded hash stand for a file where there are no times of birth, or af
 ### Wrong guesses
 
 - **A follower that looked within the last minute has watched.** An old test of three rotations in a pause of 10 s lost a file. After 2 s it now needs evidence, such as an older file that is still there.
-- **A compressed file is no older than its plain one.** All 766 simulated stories passed. Real logrotate 3.21 gives a compressed *copy* the time of the truncated file, so the copy was not recognised. It is now known by having just appeared, with the same size.
+- **A compressed file is no older than its plain one.** All simulated stories passed, with 600 seeds. Real logrotate 3.21 gives a compressed *copy* the time of the truncated file, so the copy was not recognised. It is now known by having just appeared, with the same size.
 - **A renamed file keeps its inode.** `renamecopy` renames, copies and removes.
 - **A compressed file whose plain one was just listed is old.** Not if that one was a copy that awaited its truncation.
 
@@ -54,6 +54,9 @@ With those mended, 32 of 36 real runs (18 configurations of logrotate, distinct 
 The other four had `olddir` and one line over and over, and stopped with a question. Taking a much shorter new file for a rotation would mend those,
 and would double a file that someone trims to its last lines. In an earlier run one of those four skipped a file unasked. Its log was not kept. The likely
 cause is that the follower was held up while the file was truncated and refilled with the same bytes, which leaves no trace in the folder.
+
+Two followers of one file at once saved every line once in 6 of 6 runs, and so did one that was killed across every third rotation. It asked each time, but with
+`delaycompress` never. In 22 runs a follower of release 0.3.0 went through six rotations, and the new one went on from its bookmark unasked.
 
 ## What stays an assumption
 

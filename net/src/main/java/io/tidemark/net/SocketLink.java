@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
@@ -28,6 +29,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final NettyLoop loop;
   private final FrameQueue queue;
   private final FrameReader reader;
+  private final SocketDelay delay;
   private final boolean tls;
   private final UUID cluster;
   private final Membership membership;
@@ -51,6 +53,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     this.queue = new FrameQueue(own.plane());
     this.reader = new FrameReader(own.plane(), frameLimit);
     this.tls = own.tls();
+    this.delay = new SocketDelay(tls);
     this.cluster = own.cluster();
     this.membership = membership;
     this.memory = budget.share();
@@ -136,6 +139,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       return;
     }
     queue.add(frame);
+    delay.onSent(frame.length);
     String objection = objection();
     if (objection == null) {
       flushSoon();
@@ -150,6 +154,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public long queuedBytes() {
     return queue.bytes() + writingBytes;
+  }
+
+  @Override
+  public long sendDelayNanos() {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? delay.nanos(socket, queuedBytes())
+        : 0;
   }
 
   /** After the current task, so that its frames leave together and no callback runs inside it. */

@@ -103,6 +103,47 @@ class TransportTest {
   }
 
   @Test
+  void bytesAreDelayedUntilThePeersKernelHasThemAndNoLonger() throws Exception {
+    answerWith(server.streamEnv(), Plane.STREAM, _ -> new byte[1]);
+    var inbox = new Inbox();
+    Link link = send(Plane.STREAM, inbox, new byte[1]);
+    inbox.next();
+    var thaw = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+    var frozen = new CompletableFuture<Void>();
+    server
+        .streamEnv()
+        .loop()
+        .execute(() -> {
+          frozen.complete(null);
+          thaw.join();
+        });
+    frozen.join();
+    Env env = client.streamEnv();
+
+    env.loop().execute(() -> link.send(new byte[100]));
+    await().until(() -> on(env, link::sendDelayNanos) == 0);
+
+    // Small frames, until the peer's buffer is full and some wait in this machine's kernel alone.
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofSeconds(50))
+        .until(() ->
+            on(
+                env,
+                () -> {
+                  long nanos = link.sendDelayNanos();
+                  if (nanos == 0) {
+                    link.send(new byte[32 << 10]);
+                  }
+                  return nanos > Duration.ofMillis(500).toNanos();
+                }));
+    assertThat(on(env, link::queuedBytes)).isZero();
+
+    thaw.complete(null);
+    await().until(() -> on(env, link::sendDelayNanos) == 0);
+  }
+
+  @Test
   void framesOfEverySizeArriveWholeAndInOrder() throws Exception {
     var random = new Random(Seed.fresh());
     byte[][] frames = new byte[400][];

@@ -3,6 +3,7 @@ package io.tidemark.simkit;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.io.SendTimes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,6 +30,7 @@ final class SimLink implements Link {
   private final Simulation sim;
   private final SimProcess process;
   private final Deque<byte[]> queue = new ArrayDeque<>();
+  private final SendTimes sendTimes = new SendTimes();
   private State state = State.OPEN;
   private @Nullable Receiver receiver;
   private @Nullable SimLink peer;
@@ -36,6 +38,7 @@ final class SimLink implements Link {
   private long queuedBytes;
   private int firstFrameSentBytes;
   private long unreadBytes;
+  private long travellingBytes;
   private long lastArrivalNanos;
   private boolean waiting;
   private boolean owesDrained;
@@ -51,7 +54,9 @@ final class SimLink implements Link {
   public void send(byte[] frame) {
     if (state == State.OPEN) {
       queue.add(frame);
-      queuedBytes += sim.network().bytesOf(frame);
+      int bytes = sim.network().bytesOf(frame);
+      queuedBytes += bytes;
+      sendTimes.onSent(bytes, sim.nanos());
       pump();
       owesDrained |= !queue.isEmpty();
     }
@@ -60,6 +65,15 @@ final class SimLink implements Link {
   @Override
   public long queuedBytes() {
     return queuedBytes;
+  }
+
+  @Override
+  public long sendDelayNanos() {
+    if (peer == null || sendTimes.isSettled()) {
+      return 0;
+    }
+    long ageNanos = sendTimes.ageNanos(queuedBytes + travellingBytes, sim.nanos());
+    return Math.max(0, ageNanos - sim.network().distanceNanos(host(), peer.host()));
   }
 
   @Override
@@ -167,6 +181,7 @@ final class SimLink implements Link {
     firstFrameSentBytes += bytes;
     queuedBytes -= bytes;
     unreadBytes += bytes;
+    travellingBytes += bytes;
     boolean last = firstFrameSentBytes == frameBytes;
     if (last) {
       queue.remove();
@@ -204,7 +219,14 @@ final class SimLink implements Link {
         lastArrivalNanos,
         () -> {
           if (to.process.isAlive()) {
-            to.host().adapter().receive(bytes, () -> to.process.at(sim.nanos(), onRead));
+            to.host()
+                .adapter()
+                .receive(
+                    bytes,
+                    () -> {
+                      travellingBytes -= bytes;
+                      to.process.at(sim.nanos(), onRead);
+                    });
           } else if (to.host().isPowered() && !sim.network().isBlocked(to.host(), host())) {
             fail("connection reset");
           } else {

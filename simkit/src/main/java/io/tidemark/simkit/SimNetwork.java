@@ -109,7 +109,11 @@ public final class SimNetwork {
   }
 
   long delayNanos(SimHost from, SimHost to) {
-    return delayNanos.applyAsLong(from, to) + sim.random().nextLong(jitterNanos + 1);
+    return distanceNanos(from, to) + sim.random().nextLong(jitterNanos + 1);
+  }
+
+  long distanceNanos(SimHost from, SimHost to) {
+    return delayNanos.applyAsLong(from, to);
   }
 
   boolean isBlocked(SimHost from, SimHost to) {

@@ -49,6 +49,11 @@ public record TappedLink(Link link, BiConsumer<byte[], Link> tap) implements Lin
   }
 
   @Override
+  public long sendDelayNanos() {
+    return link.sendDelayNanos();
+  }
+
+  @Override
   public boolean peerMayBe(Role role) {
     return link.peerMayBe(role);
   }

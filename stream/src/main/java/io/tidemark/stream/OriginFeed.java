@@ -222,6 +222,11 @@ public final class OriginFeed extends LocalFeed {
     return children.following();
   }
 
+  /** How many subscribers wait for it to have room for them. */
+  public int waitingChildren() {
+    return children.waiting();
+  }
+
   /** What is wrong with the disk; null if nothing is. */
   public @Nullable String problem() {
     return log.problem();

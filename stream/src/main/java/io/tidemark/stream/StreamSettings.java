@@ -21,7 +21,6 @@ import java.time.Duration;
  * @param askedBytesPerSecond what a standby spends on children whose primary is late
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
- * @param originSubscribers how many subscribers an origin admits while the cluster has relays
  */
 public record StreamSettings(
     long windowBytes,
@@ -32,8 +31,7 @@ public record StreamSettings(
     Duration patience,
     long askedBytesPerSecond,
     long historyBytesPerSecond,
-    long sealedChanges,
-    int originSubscribers) {
+    long sealedChanges) {
 
   public static StreamSettings defaults() {
     return new StreamSettings(
@@ -45,8 +43,7 @@ public record StreamSettings(
         Duration.ofMillis(80),
         16 << 20,
         32 << 20,
-        1 << 17,
-        32);
+        1 << 17);
   }
 
   /** The same with other sizes, which lets a short log reach the rare paths. */
@@ -60,8 +57,7 @@ public record StreamSettings(
         patience,
         askedBytesPerSecond,
         historyBytesPerSecond,
-        sealedChanges,
-        originSubscribers);
+        sealedChanges);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -79,8 +75,7 @@ public record StreamSettings(
         patience,
         askedBytesPerSecond,
         historyBytesPerSecond,
-        sealedChanges,
-        originSubscribers);
+        sealedChanges);
   }
 
   /** The size of the window in a node of this role. */

@@ -217,21 +217,6 @@ class FailoverTest {
   }
 
   @Test
-  void withEveryRelayDeadTheOriginsAdmitOnlyAFew() {
-    var tree = new Tree(2, 110);
-    tree.origins.changesPerStep = 1;
-    tree.hosts("relay").forEach(SimHost::kill);
-    tree.sim.runFor(seconds(5));
-    assertThat(tree.origins.feeds.values())
-        .allSatisfy(
-            feed -> assertThat(feed.children()).isBetween(1, Tree.SMALL.originSubscribers()));
-
-    tree.startRelay("relay-0");
-    tree.awaitLive();
-    tree.await(() -> tree.childrenOf("relay-0").size() == 110, seconds(30));
-  }
-
-  @Test
   void manyRelaysFormTwoLevelsThatSurviveTheLossOfAZonesFeeders() {
     var tree = new Tree(30, 15);
     tree.origins.changesPerStep = 1;

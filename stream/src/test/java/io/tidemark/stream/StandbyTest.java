@@ -177,8 +177,7 @@ class StandbyTest {
             usual.patience(),
             bytesPerSecond,
             usual.historyBytesPerSecond(),
-            usual.sealedChanges(),
-            usual.originSubscribers()));
+            usual.sealedChanges()));
   }
 
   /** Four seconds in which the origins keep stalling for long enough that every child asks. */

@@ -29,6 +29,14 @@ public interface Link {
   /** Bytes sent but not yet taken by the operating system. Senders bound this. */
   long queuedBytes();
 
+  /**
+   * For how long the oldest bytes that have not reached the peer's machine have waited, beyond what
+   * the distance takes. It is exact only to the time since it was last asked.
+   */
+  default long sendDelayNanos() {
+    return 0;
+  }
+
   /** Whether the peer's credentials let it act in this role. Always true without TLS. */
   boolean peerMayBe(Role role);
 

@@ -39,7 +39,9 @@ final class Mishaps {
     actions.put("freeze-relay", _ -> strike(busiestRelay()).freeze());
     actions.put("kill-leader", _ -> strike(leader()).kill());
     actions.put("freeze-leader", _ -> strike(leader()).freeze());
-    actions.put("kill-half-relays", _ -> killHalfTheRelays());
+    actions.put("kill-half-relays", _ -> killRelays(cluster.members(Kind.RELAY).size() / 2));
+    actions.put("kill-all-relays", _ -> killRelays(cluster.members(Kind.RELAY).size()));
+    actions.put("freeze-all-relays", _ -> freeze(cluster.members(Kind.RELAY)));
     actions.put(
         "freeze-subscribers", count -> freezeSubscribers(Integer.parseInt(count.getFirst())));
     for (Ailments.Ailment ailment : Ailments.Ailment.values()) {
@@ -89,14 +91,17 @@ final class Mishaps {
 
   /** Unlike killed ones, they return with a state that they must serve while they catch up. */
   private void freezeSubscribers(int count) throws IOException {
-    for (Member subscriber : cluster.subscribers().subList(0, count)) {
-      strike(subscriber).freeze();
+    freeze(cluster.subscribers().subList(0, count));
+  }
+
+  private void freeze(List<Member> members) throws IOException {
+    for (Member member : members) {
+      strike(member).freeze();
     }
   }
 
-  private void killHalfTheRelays() {
-    List<Member> relays = cluster.members(Kind.RELAY);
-    List<Member> victims = relays.subList(0, relays.size() / 2);
+  private void killRelays(int count) {
+    List<Member> victims = cluster.members(Kind.RELAY).subList(0, count);
     struck.addAll(victims);
     victims.parallelStream().forEach(Member::kill);
   }

@@ -7,6 +7,7 @@ import java.util.StringJoiner;
 enum Scenario {
   HEALTHY(""),
   HALF_RELAYS("kill-half-relays+wait:10s,heal+wait:5s"),
+  ALL_RELAYS("kill-all-relays+wait:20s,heal+wait:50s,freeze-all-relays+wait:20s,heal+wait:20s"),
   RELAY_RESTARTS("restart-relays"),
   ZONE_CUT("cut-zone+wait:60s,heal+level"),
   DROPPED_OFFSETS("build:10,freeze-subscribers:THIRD+publish+wait:60s+heal"),

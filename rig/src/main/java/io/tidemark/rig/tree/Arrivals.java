@@ -2,6 +2,7 @@ package io.tidemark.rig.tree;
 
 import io.tidemark.rig.check.Freshness;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -44,6 +45,13 @@ final class Arrivals {
         batch.allMillis = (nanos - batch.savedNanos) / 1e6;
       }
     }
+  }
+
+  /** How many subscribers have every batch that was saved by this time. */
+  long holdingAllSavedBy(long nanos) {
+    return Arrays.stream(next)
+        .filter(lacked -> lacked == batches.size() || batches.get(lacked).savedNanos > nanos)
+        .count();
   }
 
   /** The worst times among the batches that were saved in this stretch of time. */

@@ -44,13 +44,15 @@ final class SimulatedTree {
 
   final Simulation sim;
   final List<SimHost> origins = new ArrayList<>();
+  final List<OriginFeed> feeds = new ArrayList<>();
   final List<SimHost> subscribers = new ArrayList<>();
   final Map<SimHost, Relay> relays = new LinkedHashMap<>();
 
   private final Workload workload;
   private final Arrivals arrivals;
   private final Map<SimHost, String> zones = new HashMap<>();
-  private final List<OriginFeed> feeds = new ArrayList<>();
+  private final Catalog catalog;
+  private final Directory directory;
   private int changesPerBatch;
   private final LogHead head = new LogHead();
 
@@ -66,33 +68,31 @@ final class SimulatedTree {
                 Duration.ofNanos(
                     Objects.equals(zones.get(from), zones.get(to)) ? 150_000 : 1_000_000),
             hopJitter);
+    sim.network().weigh(SimulatedTree::wireBytes);
 
     var servers = new ArrayList<>(nodes(Role.ORIGIN, ZONES));
     servers.addAll(nodes(Role.RELAY, relayCount));
-    var catalog = new Catalog(LOG_ID, 1, servers, List.of(), 0, null, 0, 0);
-    Directory directory = () -> CompletableFuture.completedFuture(catalog);
+    catalog = new Catalog(LOG_ID, 1, servers, List.of(), 0, null, 0, 0);
+    directory = () -> CompletableFuture.completedFuture(catalog);
     for (Node node : catalog.nodes(Role.ORIGIN)) {
-      startOrigin(node, catalog);
+      startOrigin(node);
     }
-    for (Node node : catalog.nodes(Role.RELAY)) {
-      SimHost host = sim.host(node.name());
-      relays.put(
-          host,
-          new Relay(
-              host.env(),
-              bulk(node),
-              host.disk().folder("log"),
-              node,
-              directory,
-              StreamSettings.defaults()));
-    }
+    catalog.nodes(Role.RELAY).forEach(this::startRelay);
     sim.every(BATCH_EVERY, this::save);
     sim.runFor(Duration.ofSeconds(2));
     for (Node node : nodes(Role.SUBSCRIBER, subscriberCount)) {
-      sim.schedule(
-          Duration.ofMillis(sim.random().nextInt(1000)), () -> startSubscriber(node, directory));
+      sim.schedule(Duration.ofMillis(sim.random().nextInt(1000)), () -> startSubscriber(node));
     }
     sim.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Ends the relay's process, if it has one, and starts another. */
+  void restart(SimHost relay) {
+    relay.kill();
+    relay.restart();
+    catalog.nodes(Role.RELAY).stream()
+        .filter(node -> node.name().equals(relay.name()))
+        .forEach(this::startRelay);
   }
 
   void writeAt(int changesPerSecond) {
@@ -124,12 +124,31 @@ final class SimulatedTree {
         .toList();
   }
 
+  /** With its length, checksum and TLS record, and the headers of each packet. */
+  private static int wireBytes(byte[] frame) {
+    int bytes = frame.length + 8 + 22;
+    return bytes + 66 * Math.ceilDiv(bytes, 1448);
+  }
+
+  private void startRelay(Node node) {
+    SimHost host = sim.host(node.name());
+    relays.put(
+        host,
+        new Relay(
+            host.env(),
+            bulk(node),
+            host.disk().folder("log"),
+            node,
+            directory,
+            StreamSettings.defaults()));
+  }
+
   private Bulk bulk(Node node) {
     SimHost host = sim.host(node.name());
     return new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
   }
 
-  private void startOrigin(Node node, Catalog catalog) throws IOException {
+  private void startOrigin(Node node) throws IOException {
     SimHost host = sim.host(node.name());
     var feed =
         new OriginFeed(
@@ -141,7 +160,7 @@ final class SimulatedTree {
     sim.every(TICK_EVERY, () -> feed.tick(head.tick(host.clock().nanos())));
   }
 
-  private void startSubscriber(Node node, Directory directory) {
+  private void startSubscriber(Node node) {
     SimHost host = sim.host(node.name());
     // Simulated disks and windows are memory, and there are thousands.
     host.disk().full(true);

@@ -1,24 +1,56 @@
 package io.tidemark.rig.tree;
 
+import io.tidemark.rig.cluster.Network;
 import io.tidemark.simkit.SimHost;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code rig sim-tree}. */
 @Command(
     name = "sim-tree",
     description =
-        "Simulates the stream to thousands of subscribers, through a killed and a frozen relay at each level.")
+        "Simulates the stream to thousands of subscribers, through a killed and a frozen relay at each level, or the loss of every relay.")
 public final class TreeCommand implements Callable<Integer> {
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final int IDLE_SECONDS = 4;
+
+  private static final Map<String, Consumer<SimHost>> OUTAGES =
+      Map.of("kill-all-relays", SimHost::kill, "freeze-all-relays", SimHost::pause);
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ACTION",
+      description = "kill-all-relays or freeze-all-relays. Without one, the busiest are struck.")
+  private @Nullable String action;
+
+  @Option(
+      names = "--seconds",
+      description = "How long an action's outage lasts, and the return after it.")
+  private int seconds = 15;
+
+  @Option(
+      names = "--returning",
+      description = "How many relays come back after an action. Default: all.")
+  private int returning = Integer.MAX_VALUE;
+
+  @Option(names = "--origin-mbit", description = "The rate of each origin's link.")
+  private long originMbit = Network.SERVER_MBIT;
 
   @Option(names = "--subscribers", description = "Each takes about 0.5 MB of heap.")
   private int subscribers = 1000;
@@ -39,15 +71,25 @@ public final class TreeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (action != null && !OUTAGES.containsKey(action)) {
+      throw new ParameterException(spec.commandLine(), "there is no action '" + action + "'");
+    }
     var arrivals = new Arrivals(subscribers);
     var tree =
         new SimulatedTree(
             seed, Math.max(3, subscribers / perRelay), subscribers, hopJitter, arrivals);
+    tree.origins.forEach(origin -> origin.linkRate(originMbit * 1_000_000));
     List<SimHost> feeders = tree.level(true);
     List<SimHost> leaves = tree.level(false);
     System.out.printf(
         "Simulated, from saved to received: %d subscribers, %d leaf relays, %d zone relays, %d changes/s, seed %d%n",
         subscribers, leaves.size(), feeders.size(), rate, seed);
+    Consumer<SimHost> outage = action == null ? null : OUTAGES.get(action);
+    if (outage != null) {
+      tree.writeAt(rate);
+      new RelayOutage(tree, arrivals).play(outage, returning, seconds);
+      return 0;
+    }
     printStatusCost(tree, feeders, leaves);
 
     tree.writeAt(rate);

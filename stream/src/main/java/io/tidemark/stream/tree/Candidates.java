@@ -49,7 +49,8 @@ record Candidates(List<List<Node>> tiers) {
     List<Node> near = only(relays, self::sameRegion);
     List<Node> spared = near.size() > ONE_LEVEL_RELAYS ? feeders(self, origins, near) : List.of();
     List<Node> far = rank(self, except(relays, near));
-    // Origins admit few, so any relay comes before them for a subscriber whose region has none.
+    // The origins' links also carry the writes, so any relay comes before them for a subscriber
+    // whose region has none.
     return near.isEmpty()
         ? inTiers(List.of(far, only(origins, self::sameRegion), origins))
         : inTiers(

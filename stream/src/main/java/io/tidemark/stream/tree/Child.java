@@ -27,7 +27,7 @@ final class Child implements Link.Receiver {
 
   @Nullable Node node;
 
-  /** Null while this node is its standby. */
+  /** Null while this node is its standby, or it waits for room. */
   @Nullable Lane lane;
 
   @Nullable Catalog sentCatalog;
@@ -68,10 +68,15 @@ final class Child implements Link.Receiver {
     return !skipped;
   }
 
+  long sendDelayNanos() {
+    return link.sendDelayNanos();
+  }
+
   void send(List<byte[]> wire) {
     for (int i = 0; i < wire.size(); i++) {
       link.send(wire.get(i));
       sentBytes += wire.get(i).length;
+      owner.onSent(wire.get(i).length);
     }
   }
 
@@ -150,7 +155,6 @@ final class Child implements Link.Receiver {
         sentTick = null;
         sentDigests = List.of();
         owner.follow(this, follow.primary());
-        owner.serveNow(this);
       }
       case Up.Standby _ -> owner.standBy(this);
       case Up.Ask ask -> {

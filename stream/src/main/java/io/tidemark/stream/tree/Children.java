@@ -33,6 +33,9 @@ public final class Children {
   private static final long MIN_ROOM_BYTES = 16 << 10;
   private static final long MAX_ROOM_BYTES = 256 << 10;
 
+  /** An origin's thread also carries the log to its tables, so it sends fewer frames. */
+  private static final int ORIGIN_SLOWDOWN = 2;
+
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
   private static final Duration RETRY_LATER = Duration.ofSeconds(3);
@@ -42,7 +45,6 @@ public final class Children {
   private final Live live;
   private final BooleanSupplier rooted;
   private final Consumer<List<Report>> reports;
-  private final int originSubscribers;
   private final Set<Child> all = new LinkedHashSet<>();
   private final Duration perChild;
 
@@ -53,8 +55,10 @@ public final class Children {
   private final Frames frames;
   private final Asks asks;
   private final Backlog backlog;
+  private final AdmissionQueue admission;
   private final AtomicInteger following = new AtomicInteger();
   private boolean draining;
+  private long sentBytes;
 
   /**
    * {@code rooted} tells whether this node is an origin in service, or would hear of what they
@@ -72,12 +76,20 @@ public final class Children {
     this.live = live;
     this.rooted = rooted;
     this.reports = reports;
-    this.originSubscribers = settings.originSubscribers();
-    frames = new Frames(env, live, rooted, () -> draining);
+    admission = new AdmissionQueue(env, new Feeder());
+    frames = new Frames(env, live, rooted, () -> draining, this::isFullFor);
     asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
     backlog = new Backlog(env.loop(), frames);
     perChild = settings.frameTimePerChild();
-    subscribers = newLane(settings.frameInterval());
+    subscribers =
+        self.role() == Role.ORIGIN
+            ? new Lane(
+                env,
+                live,
+                settings.frameInterval(),
+                perChild.multipliedBy(ORIGIN_SLOWDOWN),
+                new PacedRound(env.loop(), this::serveRound)::serve)
+            : newLane(settings.frameInterval());
   }
 
   /** Starts to take children. */
@@ -105,6 +117,11 @@ public final class Children {
     return following.get();
   }
 
+  /** How many subscribers wait for this node to have room for them. Safe on any thread. */
+  public int waiting() {
+    return admission.waiting();
+  }
+
   /** Asks the children to move elsewhere, and takes no more. */
   public void drain() {
     draining = true;
@@ -130,7 +147,7 @@ public final class Children {
       child.refuse("it has not caught up yet", RETRY_SOON);
     } else if (!Candidates.mayFeed(self, node)) {
       child.refuse("it does not rank above this node", RETRY_LATER);
-    } else if (node.role() == Role.SUBSCRIBER && isFull(catalog)) {
+    } else if (node.role() == Role.SUBSCRIBER && all.size() > MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);
     } else {
       child.node = node;
@@ -142,36 +159,30 @@ public final class Children {
   void follow(Child child, boolean asPrimary) {
     standBy(child);
     child.primary = asPrimary;
-    following.addAndGet(asPrimary ? 1 : 0);
-    Lane lane =
-        child.isRelay()
-            ? relays.computeIfAbsent(
-                child.wantedMillis, millis -> newLane(Duration.ofMillis(millis)))
-            : subscribers;
-    child.lane = lane;
-    lane.add(child);
-  }
-
-  void standBy(Child child) {
-    asks.remove(child);
-    backlog.remove(child);
-    following.addAndGet(child.primary ? -1 : 0);
-    child.primary = false;
-    child.inStep = false;
-    if (child.lane != null) {
-      child.lane.remove(child);
-      child.lane = null;
+    if (self.role() != Role.ORIGIN || child.isRelay()) {
+      startFeeding(child);
+    } else {
+      admission.add(child);
     }
   }
 
+  void standBy(Child child) {
+    admission.remove(child);
+    stopFeeding(child);
+  }
+
   void onAsk(Child child) {
-    if (child.lane == null) {
+    if (child.lane == null && !isFullFor(child) && !admission.isDelayed()) {
       asks.add(child);
     }
   }
 
   void serveNow(Child child) {
     serve(List.of(child), /* coded= */ false);
+  }
+
+  void onSent(int bytes) {
+    sentBytes += bytes;
   }
 
   void pass(List<Report> fromBelow) {
@@ -187,12 +198,32 @@ public final class Children {
     return new Lane(env, live, least, perChild, this::serveRound);
   }
 
-  private boolean isFull(Catalog catalog) {
-    if (self.role() == Role.ORIGIN && !catalog.nodes(Role.RELAY).isEmpty()) {
-      return all.stream().filter(child -> child.node != null && !child.isRelay()).count()
-          >= originSubscribers;
+  private void startFeeding(Child child) {
+    following.addAndGet(child.primary ? 1 : 0);
+    Lane lane =
+        child.isRelay()
+            ? relays.computeIfAbsent(
+                child.wantedMillis, millis -> newLane(Duration.ofMillis(millis)))
+            : subscribers;
+    child.lane = lane;
+    lane.add(child);
+    serveNow(child);
+  }
+
+  private void stopFeeding(Child child) {
+    asks.remove(child);
+    backlog.remove(child);
+    child.inStep = false;
+    if (child.lane != null) {
+      following.addAndGet(child.primary ? -1 : 0);
+      child.lane.remove(child);
+      child.lane = null;
     }
-    return all.size() > MAX_CONNECTIONS;
+  }
+
+  /** Whether the child waits for room, or would have to if it followed. A relay never does. */
+  private boolean isFullFor(Child child) {
+    return child.lane == null && !child.isRelay() && admission.waiting() > 0;
   }
 
   private void serveRound(Collection<Child> children) {
@@ -226,5 +257,34 @@ public final class Children {
     List.copyOf(all).stream()
         .filter(child -> child.heardNanos < since)
         .forEach(child -> child.onClose("silent"));
+  }
+
+  private final class Feeder implements AdmissionQueue.Feeder {
+    @Override
+    public boolean isFarBehind(Child child) {
+      return frames.lacksSeveralFrames(child);
+    }
+
+    @Override
+    public void catchUp(Child child) {
+      frames.sendOneFrame(child);
+      frames.endRound();
+    }
+
+    @Override
+    public void start(Child child) {
+      startFeeding(child);
+    }
+
+    @Override
+    public void stop(Child child) {
+      stopFeeding(child);
+      serveNow(child);
+    }
+
+    @Override
+    public long sentBytes() {
+      return sentBytes;
+    }
   }
 }

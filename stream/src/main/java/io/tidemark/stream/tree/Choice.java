@@ -1,8 +1,10 @@
 package io.tidemark.stream.tree;
 
 import static io.tidemark.stream.tree.Situation.Condition.DIALLED;
+import static io.tidemark.stream.tree.Situation.Condition.FULL;
 import static io.tidemark.stream.tree.Situation.Condition.SILENT;
 import static io.tidemark.stream.tree.Situation.Condition.SOUND;
+import static io.tidemark.stream.tree.Situation.Condition.UNANSWERED;
 
 import io.tidemark.core.Node;
 import io.tidemark.stream.tree.Situation.Candidate;
@@ -40,6 +42,15 @@ final class Choice {
   /** Trouble tends to come back, and is over once it has stayed away for this long. */
   private static final long CALM_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A line at an origin is given this long to move, as the others most likely have one too. */
+  private static final long IN_LINE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** A relay that was out of reach for less has only lost a connection. */
+  private static final long OUTAGE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** TCP repeats an unanswered call about this often. */
+  private static final long REDIAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long FIRST_TRIAL_GAP_NANOS = Duration.ofMillis(400).toNanos();
   private static final long ORPHANS_TRIAL_GAP_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int TRIALS_A_DOUBLING = 3;
@@ -50,6 +61,9 @@ final class Choice {
   private final boolean hasRoom;
   private final boolean inNeed;
 
+  /** Whether it is a subscriber that has had to leave its usual parents, as all its like have. */
+  private final boolean displaced;
+
   /** The first choice and its standbys. */
   private final List<Node> wanted;
 
@@ -59,21 +73,33 @@ final class Choice {
     this.primary = situation.primary();
     this.hasRoom = is.connected().size() < MAX_CONNECTIONS;
     this.inNeed = count(parent -> parent.is(SOUND) && parent.tier() == 0) < 2;
+    this.displaced = habits.oneOfMany() && primary != null && primary.tier() > 0;
     this.wanted = wanted();
   }
 
   /** What to do next; nothing once all is as it should be. */
   static Optional<ParentStep> next(Situation situation, Habits habits) {
     var choice = new Choice(situation, habits);
-    return choice.drop().or(choice::follow).or(choice::dial).or(choice::trial).or(choice::release);
+    return choice
+        .drop()
+        .or(choice::follow)
+        .or(choice::fallBack)
+        .or(choice::dial)
+        .or(choice::trial)
+        .or(choice::release);
   }
 
-  /** The best of the usual candidates that are promising, or may be dialled now. */
+  /**
+   * The best of the usual candidates that are promising, or may be dialled now. A displaced child
+   * leaves those that have failed to its trials, or the first relay back would get the whole fleet.
+   */
   private List<Node> wanted() {
     var able = new ArrayList<Candidate>();
     is.connected().stream().filter(Contact::isPromising).forEach(it -> able.add(it.candidate()));
     if (hasRoom) {
-      is.others().stream().filter(this::mayDial).forEach(able::add);
+      is.others().stream()
+          .filter(it -> displaced ? it.penalty().count() == 0 : mayDial(it))
+          .forEach(able::add);
     }
     return Candidates.firstAndStandbys(
         able.stream()
@@ -93,7 +119,9 @@ final class Choice {
     Contact current = primary;
     if (current == null) {
       boolean awaited = first(it -> isFirstChoice(it) && it.is(DIALLED)).isPresent();
-      Predicate<Contact> ready = it -> !awaited || it.ageNanos() > FIRST_ANSWER_NANOS;
+      // If the origin has failed too, this node was cut off, and its relays are about to answer.
+      Predicate<Contact> tooSoon = it -> isFallback(it) && it.candidate().penalty().atNanos() > is.newsNanos() && it.is(SOUND) && it.soundNanos() < REDIAL_NANOS;
+      Predicate<Contact> ready = tooSoon.negate().and(it -> !awaited || it.ageNanos() > FIRST_ANSWER_NANOS);
       return standIn(ready)
           .or(() -> first(ready.and(it -> it.hasAnswered() && !it.is(SILENT))))
           .map(parent -> new ParentStep.Follow(parent.node(), "it answers", false));
@@ -102,6 +130,14 @@ final class Choice {
         standIn(it -> it.ahead() && (!current.is(SOUND) || !current.rooted() || !isBarred(it)));
     if (ahead.isPresent()) {
       return ahead.map(parent -> new ParentStep.Follow(parent.node(), "it is ahead", true));
+    }
+    if (current.is(FULL)) {
+      return standIn(it -> it.rooted() && it.level())
+          .map(it -> new ParentStep.Follow(it.node(), "the primary has no room", false));
+    }
+    Optional<Contact> full = first(it -> it.is(FULL));
+    if (full.isPresent() && count(it -> it.is(SOUND) && it.rooted()) == 0) {
+      return full.map(it -> new ParentStep.Follow(it.node(), "it is worth waiting for", false));
     }
     if (!current.is(SOUND)) {
       return standIn(_ -> true)
@@ -112,10 +148,12 @@ final class Choice {
   }
 
   private boolean isBetter(Contact parent, Contact current) {
+    boolean settled = parent.soundNanos() > (long) (SETTLE_NANOS * parent.luck());
     return parent.tier() < current.tier()
-        || (isFirstChoice(parent)
-            && parent.candidate().rank() < current.candidate().rank()
-            && parent.soundNanos() > (long) (SETTLE_NANOS * parent.luck()));
+        ? settled || !hasStoodInFor(current, parent)
+        : settled
+            && isFirstChoice(parent)
+            && parent.candidate().rank() < current.candidate().rank();
   }
 
   /**
@@ -125,6 +163,30 @@ final class Choice {
   private boolean isBarred(Contact parent) {
     Penalty penalty = parent.candidate().penalty();
     return is.now() - penalty.atNanos() < parent.ageNanos() && !penalty.isOver(is.now(), false);
+  }
+
+  /**
+   * Dials an origin as soon as no relay delivers, since every moment adds to what the origins must
+   * send to a whole fleet. Each is dialled once for a stall, and the next only when the last has
+   * failed or has had no room for a while.
+   */
+  private Optional<ParentStep> fallBack() {
+    boolean waits = primary != null && primary.is(FULL);
+    if (!habits.oneOfMany() || isFed() || (is.rooted() && !waits)) {
+      return Optional.empty();
+    }
+    Predicate<Contact> awaited =
+        it ->
+            it.isPromising()
+                || (it.ageNanos() < (it.is(UNANSWERED) ? HANDSHAKE_NANOS : IN_LINE_NANOS));
+    Node replaced = hasRoom ? null : leastUseful();
+    if (first(awaited.and(this::isFallback)).isPresent() || (!hasRoom && replaced == null)) {
+      return Optional.empty();
+    }
+    return is.others().stream()
+        .filter(it -> it.isFallback() && it.penalty().atNanos() < is.newsNanos())
+        .findFirst()
+        .map(it -> new ParentStep.Try(it.node(), replaced, is.trials().count()));
   }
 
   private Optional<ParentStep> dial() {
@@ -144,7 +206,9 @@ final class Choice {
     int tiers = isStarving() ? Integer.MAX_VALUE : tiersWorthTrying();
     Trials trials = is.trials();
     long sinceNanos = is.now() - trials.lastNanos();
-    long longest = primary == null ? ORPHANS_TRIAL_GAP_NANOS : habits.longestTrialGap().toNanos();
+    boolean searching =
+        primary == null || (displaced && count(it -> it.tier() == 0 && it.hasAnswered()) == 0);
+    long longest = searching ? ORPHANS_TRIAL_GAP_NANOS : habits.longestTrialGap().toNanos();
     int doublings = Math.min((trials.count() - 1) / TRIALS_A_DOUBLING, 16);
     long gapNanos = Math.min(FIRST_TRIAL_GAP_NANOS << Math.max(0, doublings), longest);
     if (tiers == 0 || sinceNanos < (long) (gapNanos * trials.luck())) {
@@ -183,8 +247,13 @@ final class Choice {
 
   /** Those above the primary's, or the first if it holds no standby. A silent one may be slow. */
   private int tiersWorthTrying() {
+    if (primary != null && primary.is(FULL)) {
+      return Integer.MAX_VALUE;
+    }
     long usual = count(it -> it.tier() == 0 && (it.isPromising() || it.is(SILENT)));
-    return primary == null ? 0 : Math.max(primary.tier(), usual < 2 ? 1 : 0);
+    return primary == null || (isFallback(primary) && usual >= 2)
+        ? 0
+        : Math.max(primary.tier(), usual < 2 ? 1 : 0);
   }
 
   private @Nullable Node leastUseful() {
@@ -193,6 +262,7 @@ final class Choice {
         .filter(parent -> parent.hasAnswered() || parent.ageNanos() > HANDSHAKE_NANOS)
         .min(
             Comparator.comparing(Contact::isPromising)
+                .thenComparing(this::isFallback)
                 .thenComparing(parent -> parent.is(SILENT))
                 .thenComparingLong(parent -> -parent.ageNanos()))
         .map(Contact::node)
@@ -200,8 +270,9 @@ final class Choice {
   }
 
   /**
-   * A further resort has few places, and is let go once a nearer one delivers. A spare stays until
-   * all is calm. One that is only behind stays too: a poll costs far less than dialling it again.
+   * A further resort is let go once a nearer one delivers. A spare stays until all is calm, and so
+   * does a subscriber's origin, as relays that are back may crash again. One that is only behind
+   * stays too: a poll costs far less than dialling it again.
    */
   private Optional<ParentStep> release() {
     Contact current = primary;
@@ -210,10 +281,19 @@ final class Choice {
     }
     boolean calm = count(it -> it.isPromising() && it.soundNanos() < CALM_NANOS) == 0;
     return first(it ->
-            it.tier() > current.tier()
+            (it.tier() > current.tier() && (calm || !hasStoodInFor(it, current)))
                 ? !it.ahead()
                 : calm && it.is(SOUND) && !it.equals(current) && !wanted.contains(it.node()))
         .map(parent -> new ParentStep.Release(parent.node()));
+  }
+
+  /** Whether the one is an origin that was there through an outage of the other. */
+  private boolean hasStoodInFor(Contact origin, Contact relay) {
+    return isFallback(origin) && origin.hasAnswered() && origin.ageNanos() - relay.ageNanos() > OUTAGE_NANOS;
+  }
+
+  private boolean isFallback(Contact parent) {
+    return habits.oneOfMany() && parent.candidate().isFallback();
   }
 
   private boolean mayDial(Candidate candidate) {

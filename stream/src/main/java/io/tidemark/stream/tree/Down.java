@@ -47,6 +47,7 @@ sealed interface Down {
    *
    * @param rooted whether the parent would hear of anything that the origins save
    * @param draining whether the parent is about to stop
+   * @param full whether the child waits in line to be fed, or would have to if it followed
    * @param intervalMillis the mean time between its frames to this child while batches keep coming
    * @param tick the parent's newest, on its own clock; null if the child has been sent it
    * @param digests the last agreed ones; none if the child has been sent them
@@ -55,6 +56,7 @@ sealed interface Down {
       long sentNanos,
       boolean rooted,
       boolean draining,
+      boolean full,
       int intervalMillis,
       long head,
       long chain,
@@ -65,7 +67,7 @@ sealed interface Down {
 
     Frame with(List<Batch> others) {
       return new Frame(
-          sentNanos, rooted, draining, intervalMillis, head, chain, tick, digests, others);
+          sentNanos, rooted, draining, full, intervalMillis, head, chain, tick, digests, others);
     }
 
     /** Leaves out whatever it can, as a subscriber gets well over a hundred a second. */
@@ -76,7 +78,7 @@ sealed interface Down {
         out.optionalUint(5, head).fixed(6, chain);
       }
       out.message(7, tick, Tick::write).messages(8, digests, StateDigest::write);
-      out.value(9, last == null ? null : batches, book::write);
+      out.value(9, last == null ? null : batches, book::write).bool(10, full);
     }
 
     private static Frame read(Codebook book, FieldReader in) {
@@ -87,6 +89,7 @@ sealed interface Down {
           in.fixed(1),
           !in.bool(2),
           in.bool(3),
+          in.bool(10),
           in.upTo(4, 60_000),
           endsAtHead ? batches.getLast().through() : in.uint(5),
           endsAtHead ? batches.getLast().chain() : in.fixed(6),

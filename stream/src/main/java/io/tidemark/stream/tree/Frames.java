@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,12 @@ final class Frames {
 
   /** What a child is to be sent: the batches after its cursor, and what else is new to it. */
   private record Need(
-      long cursor, boolean tick, boolean digests, int intervalMillis, Codebook book) {}
+      long cursor,
+      boolean tick,
+      boolean digests,
+      boolean full,
+      int intervalMillis,
+      Codebook book) {}
 
   /** A frame, and the position that it takes a child to. */
   private record Encoded(List<byte[]> wire, long cursor) {}
@@ -55,24 +61,35 @@ final class Frames {
   private final Codebooks books;
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
+  private final Predicate<Child> isFullFor;
   private final Map<Need, Encoded> round = new HashMap<>();
   private final Map<Cut, List<byte[]>> roundSlices = new HashMap<>();
   private @Nullable Catalog encodedCatalog;
   private List<byte[]> catalogWire = List.of();
 
-  Frames(Env env, Live live, BooleanSupplier rooted, BooleanSupplier draining) {
+  Frames(
+      Env env,
+      Live live,
+      BooleanSupplier rooted,
+      BooleanSupplier draining,
+      Predicate<Child> isFullFor) {
     this.clock = env.clock();
     this.books = new Codebooks(env, live.window());
     this.live = live;
     this.rooted = rooted;
     this.draining = draining;
+    this.isFullFor = isFullFor;
   }
 
   /** Tells the child where this node stands. */
   void sendHead(Child child) {
     sendCatalog(child);
     child.slicedBytes = 0;
-    child.send(frame(new Need(HEAD_ONLY, true, false, interval(child), Codebook.NONE)).wire());
+    child.send(
+        frame(
+                new Need(
+                    HEAD_ONLY, true, false, isFullFor.test(child), interval(child), Codebook.NONE))
+            .wire());
   }
 
   /** Whether the child lacks many frames that would be made for it alone. */
@@ -85,13 +102,22 @@ final class Frames {
         && !window.isFarBehind(child.cursor, CATCH_UP_BYTES);
   }
 
+  boolean lacksSeveralFrames(Child child) {
+    Batch next = live.window().next(child.cursor);
+    return next != null && !isSliced(next) && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
+  }
+
+  void sendOneFrame(Child child) {
+    sendFrame(child, Codebook.NONE);
+  }
+
   /** Sends a child that was catching up its next frame. Returns whether it has to wait for more. */
   boolean sendNext(Child child) {
     if (!isCatchingUp(child)) {
       sendNews(child, /* coded= */ false);
       return false;
     }
-    sendFrame(child, Codebook.NONE);
+    sendOneFrame(child);
     return true;
   }
 
@@ -148,6 +174,7 @@ final class Frames {
                 sliced ? HEAD_ONLY : child.cursor,
                 child.sentTick != tick,
                 child.sentDigests != digests,
+                isFullFor.test(child),
                 interval(child),
                 book));
     child.send(frame.wire());
@@ -162,8 +189,12 @@ final class Frames {
     return batch != null && batch.packed().length > WHOLE_BYTES;
   }
 
-  private static int interval(Child child) {
-    return child.lane == null ? 0 : child.lane.intervalMillis();
+  /** Children poll by the interval, and thousands may be waiting for room. */
+  private int interval(Child child) {
+    if (child.lane != null) {
+      return child.lane.intervalMillis();
+    }
+    return isFullFor.test(child) ? Lane.LONGEST_MILLIS : 0;
   }
 
   /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */
@@ -224,6 +255,7 @@ final class Frames {
             clock.nanos(),
             rooted.getAsBoolean(),
             draining.getAsBoolean(),
+            need.full(),
             need.intervalMillis(),
             window.head(),
             window.chain(),

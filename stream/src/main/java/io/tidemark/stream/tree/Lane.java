@@ -27,7 +27,7 @@ final class Lane {
   static final Duration HEARTBEAT = Duration.ofMillis(150);
 
   /** Past this, a relay's cost grows with its children again, and their freshness holds. */
-  private static final long LONGEST_MILLIS = 100;
+  static final int LONGEST_MILLIS = 100;
 
   /** How long past a slot the lane waits for the next one's first batch: over a beat. */
   private static final long SLACK_NANOS = Duration.ofMillis(6).toNanos();

@@ -68,6 +68,7 @@ final class Parent implements Link.Receiver {
   private long frames;
   private boolean rooted;
   private boolean draining;
+  private boolean full;
   private boolean followed;
   private long heardNanos;
   private long intervalNanos;
@@ -76,7 +77,7 @@ final class Parent implements Link.Receiver {
   private long soundSinceNanos;
 
   /**
-   * Since when it has owed this node a message: one that is followed always does, a standby once
+   * Since when it has owed this node a message: one that feeds it always does, a standby once
    * polled.
    */
   private long owingSinceNanos;
@@ -144,6 +145,16 @@ final class Parent implements Link.Receiver {
 
   boolean isFollowed() {
     return followed;
+  }
+
+  /** Whether it is in service, and has no room to feed this node now. */
+  boolean isFull() {
+    return full && rooted;
+  }
+
+  /** Whether it sends without being asked. */
+  boolean isFeeding() {
+    return followed && !full;
   }
 
   /** Whether a large frame is on its way in. */
@@ -272,7 +283,7 @@ final class Parent implements Link.Receiver {
     if (!isSound(heardNanos)) {
       soundSinceNanos = heardNanos;
     }
-    owingSinceNanos = followed || !hasAnswered() ? heardNanos : NOT_OWING;
+    owingSinceNanos = isFeeding() || !hasAnswered() ? heardNanos : NOT_OWING;
     try {
       handle(Down.fromBytes(frame, book));
     } catch (MalformedException e) {
@@ -291,9 +302,13 @@ final class Parent implements Link.Receiver {
     if (!hasAnswered()) {
       return isSilent(now) ? Condition.UNANSWERED : Condition.DIALLED;
     }
-    return isSilent(now)
-        ? Condition.SILENT
-        : draining || lagging ? Condition.FAILING : Condition.SOUND;
+    if (isSilent(now)) {
+      return Condition.SILENT;
+    }
+    if (draining || lagging || (full && !rooted)) {
+      return Condition.FAILING;
+    }
+    return full ? Condition.FULL : Condition.SOUND;
   }
 
   private void ping(long now) {
@@ -342,9 +357,8 @@ final class Parent implements Link.Receiver {
           atNanos <= heardNanos, "a tick from the future: its clock or this one has jumped");
       tick = sent.at(atNanos);
     }
-    if (!followed) {
-      owingSinceNanos = NOT_OWING;
-    }
+    full = frame.full();
+    owingSinceNanos = isFeeding() ? heardNanos : NOT_OWING;
     frames++;
     intervalNanos = TimeUnit.MILLISECONDS.toNanos(frame.intervalMillis());
     head = frame.head();

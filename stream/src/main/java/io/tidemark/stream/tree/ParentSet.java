@@ -12,6 +12,7 @@ import io.tidemark.stream.tree.Situation.Trials;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +42,11 @@ final class ParentSet {
   /** Replaced at each change, so that it can be walked while connections close. */
   private List<Parent> connected = List.of();
 
+  /** By the parent's role, so that a dial to a dead relay does not cost an origin's its turn. */
+  private final Map<Role, Long> urgedNanos = new EnumMap<>(Role.class);
+
   private int majority;
   private long firstNewsNanos;
-  private long urgedNanos = Live.NEVER;
   private Trials trials;
   private @Nullable Parent primary;
   private volatile @Nullable String upstream;
@@ -117,7 +120,7 @@ final class ParentSet {
     for (Parent parent : connected) {
       boolean isOrigin = parent.node.role() == Role.ORIGIN;
       if (parent.isRooted() && !parent.isSilent(now)) {
-        if (!isOrigin || now - live.newestTickNanos() < Parent.LAGGING_NANOS) {
+        if (!isOrigin || parent.isFull() || now - live.newestTickNanos() < Parent.LAGGING_NANOS) {
           return true;
         }
         heard = true;
@@ -161,14 +164,16 @@ final class ParentSet {
   /** In a crowd every subscriber is to get one parent before any gets a second. */
   private Priority priority(Node parent) {
     long now = env.clock().nanos();
-    boolean fed = primary != null && primary.quietNanos(now) < URGE_EVERY_NANOS;
+    boolean fed =
+        parent.role() == Role.ORIGIN
+            ? isRooted()
+            : primary != null && primary.isFeeding() && primary.quietNanos(now) < URGE_EVERY_NANOS;
     if (hello.node().role() != Role.SUBSCRIBER) {
       return Priority.SERVER;
-    } else if (fed || now - urgedNanos < URGE_EVERY_NANOS) {
+    } else if (fed || now - urgedNanos.getOrDefault(parent.role(), Live.NEVER) < URGE_EVERY_NANOS) {
       return Priority.SPARE;
     }
-    // An origin has few places, so a dial there must not cost a relay's its turn.
-    urgedNanos = parent.role() == Role.RELAY ? now : urgedNanos;
+    urgedNanos.put(parent.role(), now);
     return Priority.USUAL;
   }
 
@@ -209,6 +214,10 @@ final class ParentSet {
   }
 
   void close(Parent parent) {
+    if (isPrimary(parent) && parent.isMidFrame()) {
+      // No news came while the large batch did, and that was no stall.
+      firstNewsNanos = env.clock().nanos() + FIRST_NEWS_NANOS;
+    }
     parent.close();
     connected = connected.stream().filter(other -> !other.equals(parent)).toList();
     if (isPrimary(parent)) {

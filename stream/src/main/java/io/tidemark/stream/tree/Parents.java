@@ -86,7 +86,7 @@ final class Parents implements Parent.Owner {
     Parent primary = roster.primary();
     boolean pollsDue = watch.takeTurn(primary == null ? 0 : primary.intervalNanos(), now);
     for (Parent parent : roster.all()) {
-      if (parent.isFollowed()) {
+      if (parent.isFeeding()) {
         parent.pingIfDue(now);
       } else if (takesCopyFrom(parent)) {
         parent.follow(live.head(), false, now);

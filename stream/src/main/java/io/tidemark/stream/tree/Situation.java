@@ -1,6 +1,7 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.stream.log.Live;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ record Situation(
    * @param rank its place among all the candidates
    */
   record Candidate(Node node, int tier, int rank, Penalty penalty) {
+    /** Whether it is an origin, and there are relays to prefer. */
+    boolean isFallback() {
+      return tier > 0 && node.role() == Role.ORIGIN;
+    }
+
     Candidate with(Penalty other) {
       return new Candidate(node, tier, rank, other);
     }
@@ -45,7 +51,9 @@ record Situation(
     /** It answered once, and now owes a message for too long. */
     SILENT,
     /** It answers, but its ticks are old or it is about to stop. */
-    FAILING
+    FAILING,
+    /** It is an origin at which subscribers wait in line to be fed. */
+    FULL
   }
 
   /**

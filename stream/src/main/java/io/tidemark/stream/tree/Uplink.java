@@ -32,6 +32,7 @@ public final class Uplink {
   private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
   private static final Duration SUBSCRIBER_SAVE_DELAY = Duration.ofSeconds(10);
   private static final Duration LAST_WORDS = Duration.ofMillis(100);
+  private static final String NO_ROOM = "no relay feeds it, and the origins have no room for it";
 
   private final Env env;
   private final Bulk bulk;
@@ -46,6 +47,7 @@ public final class Uplink {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
   private volatile @Nullable Supplier<Health> health;
+  private volatile boolean leftOut;
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
   private boolean leaving;
@@ -107,7 +109,7 @@ public final class Uplink {
   public List<Problem> problems() {
     return Stream.of(
             Problem.Kind.DISK.of(log.problem()),
-            Problem.Kind.ORIGINS.of(lineage.problem()),
+            Problem.Kind.ORIGINS.of(leftOut ? NO_ROOM : lineage.problem()),
             Problem.Kind.CREDENTIALS.of(env.network().credentialsProblem()))
         .flatMap(List::stream)
         .toList();
@@ -195,6 +197,10 @@ public final class Uplink {
     parents.review();
     lineage.review(roster.isRooted());
     Parent primary = roster.primary();
+    leftOut =
+        primary != null
+            && primary.isFull()
+            && env.clock().nanos() - live.newestTickNanos() > Parent.LAGGING_NANOS;
     Duration delay = primary == null ? null : primary.delay.take();
     if (delay != null) {
       bulk.streamDelay(delay);

@@ -99,6 +99,7 @@ class MessagesTest {
         1,
         true,
         false,
+        true,
         6,
         2,
         3,

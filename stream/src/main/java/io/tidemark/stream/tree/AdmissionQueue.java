@@ -1,0 +1,260 @@
+package io.tidemark.stream.tree;
+
+import io.tidemark.core.io.Env;
+import io.tidemark.stream.log.Live;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets as many subscribers follow an origin as its link and its stream's thread can bear, and keeps
+ * the rest in line. One that waits stays connected: it goes on reporting, and costs no further
+ * handshake.
+ */
+final class AdmissionQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(AdmissionQueue.class);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(10);
+
+  /** Only so many at the front of the line are served in one look. */
+  private static final int FRONT = 64;
+
+  /** So that little is on its way to a child when the link turns out to be full. */
+  private static final int FRAMES_A_LOOK = 2;
+
+  /** When so many have yet to take what they were sent, it is the origin's link that is full. */
+  private static final int MAX_CLOGGED = 3;
+
+  /** One in line that is this late goes to the back. */
+  private static final long SLOW_CHILD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Shedding keeps delays far shorter, so this one is frozen or cut off, and must not count. */
+  private static final long STUCK_CHILD_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Delays this soon after catching up may be its doing, and are no reason to shed anyone. */
+  private static final long DRAIN_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** Starting one that lacks nothing still adds to the load. */
+  private static final long MIN_CHARGE_BYTES = 1 << 10;
+
+  /** A link that is full with less than this share of it left for catching up takes no more. */
+  private static final double MIN_SPARE_SHARE = 0.15;
+
+  private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** What the queue may do with a child. */
+  interface Feeder {
+    /** Whether it lacks more than should be sent at once. */
+    boolean isFarBehind(Child child);
+
+    /** Sends it one frame of what it lacks. */
+    void catchUp(Child child);
+
+    void start(Child child);
+
+    /** Also tells it that it waits. */
+    void stop(Child child);
+
+    /** All that every child has been sent. */
+    long sentBytes();
+  }
+
+  private final Env env;
+  private final Feeder feeder;
+  private final Overload overload = new Overload();
+  private final CatchUpRate rate = new CatchUpRate();
+
+  /** In the order of their admission. */
+  private final SequencedSet<Child> fed = new LinkedHashSet<>();
+
+  private final SequencedSet<Child> line = new LinkedHashSet<>();
+  private volatile int waiting;
+  private long delayedNanos = Live.NEVER;
+  private long waitedNanos = Live.NEVER;
+  private long caughtUpNanos = Live.NEVER;
+  private boolean delayed;
+  private boolean looking;
+
+  // The period over which the spare share is taken.
+  private long periodNanos = Live.NEVER;
+  private long sentBeforePeriod;
+  private long caughtUpBytes;
+
+  AdmissionQueue(Env env, Feeder feeder) {
+    this.env = env;
+    this.feeder = feeder;
+  }
+
+  /** Starts the child at once, or tells it that it waits. */
+  void add(Child child) {
+    long now = env.clock().nanos();
+    if (line.isEmpty()) {
+      beginPeriod(now);
+    }
+    if (fed.size() < Overload.ALWAYS_FED && line.isEmpty() && now - waitedNanos > CALM_NANOS) {
+      start(child);
+    } else if (line.isEmpty() && hasRoom(now)) {
+      // It must not hear of a line unless it is left in one.
+      advance(child);
+    }
+    if (!fed.contains(child)) {
+      line.add(child);
+      waiting = line.size();
+      feeder.stop(child);
+    }
+    lookSoon();
+  }
+
+  void remove(Child child) {
+    fed.remove(child);
+    line.remove(child);
+    waiting = line.size();
+  }
+
+  /** How many are in line. Safe on any thread. */
+  int waiting() {
+    return waiting;
+  }
+
+  /** Whether frames are late, so that nothing should be added to them. */
+  boolean isDelayed() {
+    return delayed;
+  }
+
+  private void lookSoon() {
+    if (!looking && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed)) {
+      looking = true;
+      long dueNanos = env.clock().nanos() + LOOK_EVERY.toNanos();
+      // As a task it waits behind the frames that are still to be written.
+      env.loop().schedule(LOOK_EVERY, () -> env.loop().execute(() -> look(dueNanos)));
+    }
+  }
+
+  private void look(long dueNanos) {
+    looking = false;
+    long now = env.clock().nanos();
+    long delayNanos = Math.max(now - dueNanos, linkDelayNanos());
+    delayed = delayNanos >= Overload.TARGET_NANOS;
+    delayedNanos = delayed ? now : delayedNanos;
+    if (delayNanos > STUCK_CHILD_NANOS) {
+      stop(fed.stream().filter(child -> child.sendDelayNanos() > STUCK_CHILD_NANOS).toList());
+    }
+    int excess =
+        overload.onDelay(now - caughtUpNanos < DRAIN_NANOS ? 0 : delayNanos, fed.size(), now);
+    if (excess > 0) {
+      shed(excess, now - dueNanos >= Overload.TARGET_NANOS);
+      LOG.warn(
+          "frames are delayed by {} ms: feeding {} subscribers, while {} wait",
+          delayNanos / 1_000_000,
+          fed.size(),
+          line.size());
+    }
+    if (line.isEmpty() || overload.isAtLimit(fed.size(), now)) {
+      beginPeriod(now);
+    } else if (now - periodNanos >= PERIOD_NANOS) {
+      endPeriod(now);
+    }
+    waitedNanos = line.isEmpty() ? waitedNanos : now;
+    if (overload.isAtLimit(fed.size(), now) || now - waitedNanos > PERIOD_NANOS) {
+      rate.restart();
+    }
+    if (now - Math.max(waitedNanos, delayedNanos) > CALM_NANOS) {
+      overload.forget();
+    }
+    rate.onLook(delayed);
+    admit(now);
+    lookSoon();
+  }
+
+  private void beginPeriod(long now) {
+    periodNanos = now;
+    sentBeforePeriod = feeder.sentBytes();
+    caughtUpBytes = 0;
+  }
+
+  /** Catching up fills the link, so its share of a period with delays is what the stream leaves. */
+  private void endPeriod(long now) {
+    double sentBytes = (double) (feeder.sentBytes() - sentBeforePeriod);
+    if (delayedNanos > periodNanos && caughtUpBytes < MIN_SPARE_SHARE * sentBytes) {
+      overload.holdAt(fed.size(), now);
+    }
+    beginPeriod(now);
+  }
+
+  /** The upper quartile, so that a few slow children do not count, and most need have no frame. */
+  private long linkDelayNanos() {
+    if (fed.size() < Overload.ALWAYS_FED) {
+      return 0;
+    }
+    long[] delays = fed.stream().mapToLong(Child::sendDelayNanos).sorted().toArray();
+    return delays.length == 0 ? 0 : delays[(delays.length - 1) * 3 / 4];
+  }
+
+  /**
+   * The newest go, so that the others stay current. Unless the thread is late for all, only those
+   * that are delayed go: they may be cut off, while the link is free.
+   */
+  private void shed(int count, boolean threadIsLate) {
+    stop(
+        fed.reversed().stream()
+            .filter(child -> threadIsLate || child.sendDelayNanos() >= Overload.TARGET_NANOS)
+            .limit(count)
+            .toList());
+  }
+
+  private void stop(List<Child> children) {
+    children.forEach(fed::remove);
+    children.forEach(line::addFirst);
+    waiting = line.size();
+    children.forEach(feeder::stop);
+  }
+
+  private void admit(long now) {
+    int clogged = 0;
+    for (Child next : line.stream().limit(FRONT).toList()) {
+      if (next.sendDelayNanos() > SLOW_CHILD_NANOS) {
+        line.addLast(next);
+      } else if (!hasRoom(now) || clogged == MAX_CLOGGED) {
+        return;
+      } else if (next.sendDelayNanos() > LOOK_EVERY.toNanos()) {
+        clogged++;
+      } else {
+        advance(next);
+      }
+    }
+  }
+
+  private boolean hasRoom(long now) {
+    return !delayed && !rate.isSpent() && !overload.isAtLimit(fed.size(), now);
+  }
+
+  /** Takes the child as far as the allowance goes, and starts it if that is far enough. */
+  private void advance(Child child) {
+    for (int frames = 0; feeder.isFarBehind(child); frames++) {
+      if (rate.isSpent() || frames == FRAMES_A_LOOK) {
+        return;
+      }
+      long before = child.sentBytes;
+      feeder.catchUp(child);
+      charge(child.sentBytes - before);
+      caughtUpNanos = env.clock().nanos();
+    }
+    start(child);
+  }
+
+  private void start(Child child) {
+    long before = child.sentBytes;
+    remove(child);
+    fed.add(child);
+    feeder.start(child);
+    charge(Math.max(MIN_CHARGE_BYTES, child.sentBytes - before));
+  }
+
+  private void charge(long bytes) {
+    rate.spend(bytes);
+    caughtUpBytes += bytes;
+  }
+}

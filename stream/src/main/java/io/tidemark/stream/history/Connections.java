@@ -40,6 +40,11 @@ final class Connections {
     this.role = role;
   }
 
+  /** The role of the node that asks. */
+  Role role() {
+    return role;
+  }
+
   /** Asks one node. The callback runs once, later, with its answer or with why there is none. */
   void ask(
       Node node,

@@ -1,6 +1,7 @@
 package io.tidemark.stream.history;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  */
 final class HistoryFetch {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final long ARRIVING_NANOS = Duration.ofMillis(400).toNanos();
   private static final long HEDGE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -99,11 +101,21 @@ final class HistoryFetch {
           missing == asked.size()
               ? new MissingEverywhere(refusal, missingThrough, missing)
               : new IOException(refusal));
-    } else if (next != null && (unanswered == 0 || next.equals(nodes.getFirst()) || isLate(now))) {
+    } else if (next != null
+        && (unanswered == 0
+            || (next.equals(nodes.getFirst()) && !isArriving(now))
+            || isLate(now))) {
       asked.add(next);
       unanswered++;
       send(next);
     }
+  }
+
+  /** Whether the answer may be queued behind another on a slow link, as a second one would be. */
+  private boolean isArriving(long now) {
+    // A relay has many questions open, and progress on the others says nothing of this one.
+    return connections.role() == Role.SUBSCRIBER
+        && connections.progressNanos() > Math.max(askedNanos, now - ARRIVING_NANOS);
   }
 
   /** A second answer would share the link with one that is coming, so that gets longer. */

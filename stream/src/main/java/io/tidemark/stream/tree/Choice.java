@@ -120,8 +120,14 @@ final class Choice {
     if (current == null) {
       boolean awaited = first(it -> isFirstChoice(it) && it.is(DIALLED)).isPresent();
       // If the origin has failed too, this node was cut off, and its relays are about to answer.
-      Predicate<Contact> tooSoon = it -> isFallback(it) && it.candidate().penalty().atNanos() > is.newsNanos() && it.is(SOUND) && it.soundNanos() < REDIAL_NANOS;
-      Predicate<Contact> ready = tooSoon.negate().and(it -> !awaited || it.ageNanos() > FIRST_ANSWER_NANOS);
+      Predicate<Contact> tooSoon =
+          it ->
+              isFallback(it)
+                  && it.candidate().penalty().atNanos() > is.newsNanos()
+                  && it.is(SOUND)
+                  && it.soundNanos() < REDIAL_NANOS;
+      Predicate<Contact> ready =
+          tooSoon.negate().and(it -> !awaited || it.ageNanos() > FIRST_ANSWER_NANOS);
       return standIn(ready)
           .or(() -> first(ready.and(it -> it.hasAnswered() && !it.is(SILENT))))
           .map(parent -> new ParentStep.Follow(parent.node(), "it answers", false));
@@ -289,7 +295,9 @@ final class Choice {
 
   /** Whether the one is an origin that was there through an outage of the other. */
   private boolean hasStoodInFor(Contact origin, Contact relay) {
-    return isFallback(origin) && origin.hasAnswered() && origin.ageNanos() - relay.ageNanos() > OUTAGE_NANOS;
+    return isFallback(origin)
+        && origin.hasAnswered()
+        && origin.ageNanos() - relay.ageNanos() > OUTAGE_NANOS;
   }
 
   private boolean isFallback(Contact parent) {

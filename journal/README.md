@@ -27,6 +27,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [A source's attempts](source-attempts.md) | A refusal holds for every write that begins with the same changes, until the source raises `attempt` |
 | [Assumptions](assumptions.md) | Seven faults that leave no evidence are stated as assumptions. A committer's `_SUCCESS` was the one new trace found |
 | [Following](following.md) | One cluster copies another through its public export and log, so no node speaks an old wire |
+| [Writers at a standby](writers-at-a-standby.md) | Numbers are copied, with a note of whether they are first-hand |
 | [The way back](way-back.md) | A source in the old cluster stands for the writes that reach it only in a build |
 | [Erasure](erasure.md) | Origins keep a list of keyed hashes, and a version takes those keys' rows from its base. No node keeps anything from before the origins' log |
 

@@ -1,4 +1,4 @@
-# A standby, or its backup, told a named writer to send everything again (partly open)
+# A standby, or its backup, told a named writer to send everything again
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Where `tidemark.followed` exists, the cluster cannot know, so it says that: `writer_not_copied`, with no `next_seq`.
 
-**Still open.** The writer is not told which of its writes the table lacks. With the script changed to start at 1 with its new writes, none is doubled, and the ten after the backup are missing. `andLearnsWhich…` is expected to fail.
+**Open in 0.3.0,** and since [closed](../writers-at-a-standby.md). The writer is not told which of its writes the table lacks. With the script changed to start at 1 with its new writes, none is doubled, and the ten after the backup are missing. `andLearnsWhich…` is expected to fail.
 
 **Tried and dropped**, on paper. Copying the numbers: a writer that follows the manual and starts at 1 would then be refused, or have its write taken for a retry.
 

@@ -19,3 +19,10 @@ The second's precondition, that the standby has no bookmark of the file, now loo
 
 `ReloadTest.aCounterIsExactAfterTheWholeWayBack` stamped its publish with the one source that it knew. It now takes all the backup's sources, as the manual always said,
 since [one more](../way-back.md) is among them. Its assertions are unchanged.
+
+## Named writers at a standby
+
+| Old test in `OvertakeTest` | Now | Why it is as strict |
+|---|---|---|
+| `aNamedWriterIsNotToldToSendAgainWhatWasCopied` expected no number for write 2, and then saved write 1 a second time | `WriterTakeoverTest`: `eachWriterGoesOn…`, `aWriterMayStartAgain…` and `aStandbysBackup…` | Both heirs give the exact number, a start at 1 still works, and the totals are checked |
+| `aWriterThatBeganAfterTheStandbysBackup…` looked for advice in a message | It asserts `skipped_number` with `next_seq` 1 | That is the same advice as a field. The rest is unchanged |

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that is sent to a standby comes after all that its primary had saved before. */
 class OvertakeTest {
@@ -83,23 +82,6 @@ class OvertakeTest {
   }
 
   @Test
-  void aNamedWriterIsNotToldToSendAgainWhatWasCopied() throws IOException {
-    primary.call(written(1, TAG));
-    copy(primary, standby);
-    Path backup = dir.resolve("backup");
-    assertThat(standby.run("backup", "--to", backup).code()).isZero();
-    try (var restored = new OneOrigin(dir.resolve("restored"))) {
-      assertThat(restored.run("restore", "--from", backup).code()).isZero();
-      for (OneOrigin heir : List.of(standby, restored)) {
-        assertThat(heir.run("sources", "retire", "tidemark.followed").code()).isZero();
-        assertThat(refusal(heir, 2)).isEqualTo("writer_not_copied ");
-        heir.call(written(1, TAG));
-        assertThat(refusal(heir, 3)).isEqualTo("skipped_number 2");
-      }
-    }
-  }
-
-  @Test
   void aWriterThatBeganAfterTheStandbysBackupIsToldToSendAllAgain() throws IOException {
     assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
     Path backup = dir.resolve("backup");
@@ -107,8 +89,7 @@ class OvertakeTest {
     standby.call(written(1, TAG));
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       assertThat(restored.run("restore", "--from", backup).code()).isZero();
-      assertThatThrownBy(() -> restored.call(written(2, TAG)))
-          .hasMessageContaining("the table holds none of its writes: send them again from 1");
+      assertThat(refusal(restored, 2)).isEqualTo("skipped_number 1");
       restored.call(written(1, TAG));
       restored.call(written(2, TAG));
       assertThat(restored.head()).isEqualTo(2);
@@ -116,8 +97,6 @@ class OvertakeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a copy does not have its writer's number, and the writer must be free to start at 1")
   void andLearnsWhichOfItsWritesWereCopied() {
     primary.call(written(1, TAG));
     copy(primary, standby);

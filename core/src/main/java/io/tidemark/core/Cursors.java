@@ -164,12 +164,22 @@ public record Cursors(
    * @param seq the number of its last saved write
    * @param fingerprints eight bytes for each of its latest writes, oldest first, by which a retry
    *     of one is known
+   * @param copied whether its numbers are those of a followed log, as it has not written to this
+   *     one
    */
-  public record Writer(String name, long seq, byte[] fingerprints) {
+  public record Writer(String name, long seq, byte[] fingerprints, Boolean copied) {
+    public Writer {
+      copied = Objects.requireNonNullElse(copied, false); // Backups before 0.4.0 lack it.
+    }
+
+    public Writer withCopied(boolean copied) {
+      return new Writer(name, seq, fingerprints, copied);
+    }
+
     public static Writer of(String name, long seq, long... fingerprints) {
       var bytes = ByteBuffer.allocate(Long.BYTES * fingerprints.length);
       bytes.asLongBuffer().put(fingerprints);
-      return new Writer(name, seq, bytes.array());
+      return new Writer(name, seq, bytes.array(), false);
     }
 
     /** The fingerprints as numbers. */
@@ -184,6 +194,7 @@ public record Cursors(
       return other instanceof Writer that
           && name.equals(that.name)
           && seq == that.seq
+          && copied.equals(that.copied)
           && Arrays.equals(fingerprints, that.fingerprints);
     }
 
@@ -192,12 +203,12 @@ public record Cursors(
       return 31 * name.hashCode() + Long.hashCode(seq);
     }
 
-    void write(FieldWriter out) {
-      out.string(1, name).uint(2, seq).bytes(3, fingerprints);
+    public void write(FieldWriter out) {
+      out.string(1, name).uint(2, seq).bytes(3, fingerprints).bool(4, copied);
     }
 
-    static Writer read(FieldReader in) {
-      return new Writer(in.string(1), in.uint(2), in.bytes(3));
+    public static Writer read(FieldReader in) {
+      return new Writer(in.string(1), in.uint(2), in.bytes(3), in.bool(4));
     }
   }
 

@@ -213,6 +213,7 @@ public final class ClusterFollower {
     word.begin();
     copier.runs().ask(log, taken.version() == 0);
     copier.bookmarks().ask(log);
+    copier.writers().ask();
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
     boolean newer = look.version() > taken.version();
@@ -316,7 +317,7 @@ public final class ClusterFollower {
     return sources()
         .valueStream()
         .filter(source -> source.path("name").asString().equals(Copy.SOURCE))
-        .map(own -> new Place(own.path("offset").asLong(), own.path("mark").stringValue("")))
+        .map(own -> Place.saved(own.path("offset").asLong(), own.path("mark").stringValue("")))
         .findAny()
         .orElseThrow(() ->
             new Failure("this cluster's seed was cut short: start its origins on empty folders"));

@@ -30,6 +30,7 @@ final class Copier {
   private final FileBookmarks bookmarks;
   private final RunBookmarks runs;
   private final Reaches reaches;
+  private final NamedWriters writers;
 
   private List<Standing> standings = List.of();
   private @Nullable List<Standing> sent;
@@ -44,7 +45,9 @@ final class Copier {
       WriteSender writeSender,
       Place place,
       ClusterFollower.Options options) {
-    reaches = new Reaches(new Upstream(origins).look().sources());
+    Upstream.Look own = new Upstream(origins).look();
+    reaches = new Reaches(own.sources());
+    writers = new NamedWriters(upstream, own);
     this.upstream = upstream;
     this.writeSender = writeSender;
     this.place = place;
@@ -52,6 +55,10 @@ final class Copier {
     this.origins = origins;
     bookmarks = new FileBookmarks(upstream);
     runs = new RunBookmarks(upstream, new Upstream(origins));
+  }
+
+  NamedWriters writers() {
+    return writers;
   }
 
   RunBookmarks runs() {
@@ -101,6 +108,7 @@ final class Copier {
       standings = upstream.standings(look);
       if (bookmarks.areDue(position)
           || runs.areDue(position)
+          || writers.areDue(position)
           || !standings.equals(sent)
           || reaches.areDue(look, position)) {
         save(look, look.sources(), List.of());
@@ -116,12 +124,13 @@ final class Copier {
     }
     List<Write> writes = Stretch.writes(piece);
     Place end = piece.isEmpty() ? place : Place.after(piece);
+    List<Cursors.Writer> numbers = writers.take(piece, through);
     var copy =
         new Copy(
             look.log(),
             position,
             through,
-            end.mark(),
+            writers.mark(end),
             reaches.take(look, later, piece, through),
             writes,
             Stream.concat(
@@ -129,7 +138,7 @@ final class Copier {
                 .toList(),
             options.allowDoubles(),
             standings.equals(sent) ? null : standings,
-            0,
+            numbers,
             reaches.takeRetired(later, through));
     writeSender.deliver(
         Call.post("/v1/copies").body(Call.BINARY, copy.toBytes()),

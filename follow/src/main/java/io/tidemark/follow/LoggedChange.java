@@ -3,6 +3,7 @@ package io.tidemark.follow;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.FieldReader;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;
@@ -24,6 +25,7 @@ import tools.jackson.core.JsonParser;
  * @param rewound whether that is because its source had gone back, rather than a replay
  * @param chain the log's, if it ends a write
  * @param bookmarks those that its batch moves, if it ends one
+ * @param writers the same for named writers; otherwise empty
  */
 record LoggedChange(
     Change change,
@@ -34,7 +36,8 @@ record LoggedChange(
     boolean repeated,
     boolean rewound,
     @Nullable String chain,
-    @Nullable List<Cursors.Bookmark> bookmarks) {
+    @Nullable List<Cursors.Bookmark> bookmarks,
+    List<Cursors.Writer> writers) {
   static void forEach(InputStream lines, Consumer<LoggedChange> visitor) throws IOException {
     Lines.forEach(
         lines,
@@ -58,6 +61,8 @@ record LoggedChange(
         moved == null
             ? null
             : Decoder.whole(
-                Base64.getDecoder().decode(moved), all -> all.list(Cursors.Bookmark::decode)));
+                Base64.getDecoder().decode(moved), all -> all.list(Cursors.Bookmark::decode)),
+        FieldReader.of(Base64.getDecoder().decode(place.getOrDefault("writers", "")))
+            .messages(1, Cursors.Writer::read));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Epoch;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
@@ -18,6 +19,11 @@ record Place(long position, String mark) {
 
   static Place ofChain(long position, @Nullable String chain) {
     return new Place(position, chain == null ? "" : CHAIN + chain);
+  }
+
+  /** From the offset and mark of the source that counts the followed log. */
+  static Place saved(long position, String mark) {
+    return new Place(position, mark.replace(Copy.ALL_WRITERS, ""));
   }
 
   /** The end of some changes, which is the end of a write. */

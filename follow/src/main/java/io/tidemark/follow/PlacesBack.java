@@ -67,7 +67,8 @@ public record PlacesBack(Upstream upstream, Origins origins, boolean allowDouble
           "the followed cluster has gone on with a file (bookmark %s) before it knew which lines were saved here. This cluster's table can hold those twice: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
               .formatted(name));
     }
-    String agreed = past ? there.note() : note;
+    String told = upstream.look().isRelease3() ? FileNotes.forRelease3(note) : note;
+    String agreed = past ? there.note() : told;
     // Or a running follower would take the move there for a writer's.
     new FarBookmark(new Upstream(origins), name).handOver(agreed);
     if (!past) {

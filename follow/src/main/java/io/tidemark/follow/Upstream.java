@@ -54,8 +54,20 @@ public final class Upstream {
       long floor,
       SourcePast past) {}
 
-  /** One origin's view, which holds all that was saved before it was asked for. */
-  record Look(URI origin, UUID log, long version, long head, List<Source> sources) {
+  /**
+   * One origin's view, which holds all that was saved before it was asked for.
+   *
+   * @param isRelease3 whether it runs 0.3.0
+   */
+  record Look(
+      URI origin, UUID log, long version, long head, List<Source> sources, boolean isRelease3) {
+    /** See {@link Copy#ALL_WRITERS}. */
+    boolean knowsAllWriters() {
+      return sources.stream()
+          .allMatch(
+              each -> !each.name().equals(Copy.SOURCE) || each.mark().endsWith(Copy.ALL_WRITERS));
+    }
+
     /** Whether the live table holds the records that a build may have started a source past. */
     boolean servesStartOf(Source source) {
       return source.startedBy() <= version;
@@ -117,7 +129,13 @@ public final class Upstream {
               past(source)));
     }
     long head = status.path("head").asLong();
-    return new Look(origin, logOf(status), status.path("version").asLong(0), head, sources);
+    return new Look(
+        origin,
+        logOf(status),
+        status.path("version").asLong(0),
+        head,
+        sources,
+        status.path("release").asString().equals("0.3.0"));
   }
 
   private static SourcePast past(JsonNode source) {

@@ -51,13 +51,16 @@ class StretchTest {
         false,
         false,
         ends ? "c" : null,
-        at % size == 0 ? List.of() : null);
+        at % size == 0 ? List.of() : null,
+        List.of());
   }
 
   @Test
   void isCutOnlyWhereAWriteEnds() {
     assertThat(
-            cut(at -> new LoggedChange(CHANGE, at, "", 0, at % 7 == 0, false, false, null, null)))
+            cut(at ->
+                new LoggedChange(
+                    CHANGE, at, "", 0, at % 7 == 0, false, false, null, null, List.of())))
         .allMatch(end -> end % 7 == 0);
   }
 }

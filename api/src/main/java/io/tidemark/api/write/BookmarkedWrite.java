@@ -14,20 +14,18 @@ import org.jspecify.annotations.Nullable;
  * bookmark. The answer is true and a {@link Receipt}, or false and the {@link Bookmark} as it
  * stands. No write has the number 0, so sending that reads a bookmark.
  *
- * @param follows what the sender takes the bookmark to hold; null in a write of release 0.2.0
+ * @param follows what the sender takes the bookmark to hold
  * @param sender a process's random number, which tells its retry from another's equal write
- * @param erased a write of release 0.2.0 always asks
  */
 public record BookmarkedWrite(
     String name,
     long seq,
-    @Nullable Follows follows,
+    Follows follows,
     String note,
     long sender,
     Erased erased,
     List<Change> changes) {
   public static final String PATH = "/v1/bookmarks";
-  private static final int OLD_FORMAT = 1;
   private static final int FORMAT = 2;
 
   /**
@@ -54,10 +52,8 @@ public record BookmarkedWrite(
   }
 
   public byte[] toBytes() {
-    var out = new Encoder().u8(follows == null ? OLD_FORMAT : FORMAT).string(name).varint(seq);
-    if (follows != null) {
-      out.i64(follows.hash).constant(erased);
-    }
+    var out = new Encoder().u8(FORMAT).string(name).varint(seq);
+    out.i64(follows.hash).constant(erased);
     return out.string(note).i64(sender).list(changes, Change::encode).toBytes();
   }
 
@@ -65,12 +61,11 @@ public record BookmarkedWrite(
     return Decoder.whole(
         bytes,
         in -> {
-          int format =
-              in.allowing(WriteSize.MAX_ITEMS).format("bookmarked write", OLD_FORMAT, FORMAT);
+          in.allowing(WriteSize.MAX_ITEMS).format("bookmarked write", FORMAT);
           String name = in.string();
           long seq = in.varint();
-          Follows follows = format == OLD_FORMAT ? null : new Follows(in.i64());
-          Erased erased = format == OLD_FORMAT ? Erased.ASK : in.constant(Erased.values());
+          Follows follows = new Follows(in.i64());
+          Erased erased = in.constant(Erased.values());
           var write =
               new BookmarkedWrite(
                   name, seq, follows, in.string(), in.i64(), erased, in.list(Change::decode));

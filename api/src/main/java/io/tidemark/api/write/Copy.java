@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  *     one that a write names
  * @param writes under their own sources and offsets. A negative gap says that the write is new
  *     although its offsets are not: a record was replayed, or the source had gone back
- * @param bookmarks those that the stretch moves. A followed file's that is {@link Bookmark#UNSURE}
- *     gets there only with a later stretch
+ * @param bookmarks those that the stretch moves.
  * @param allowsDoubles whether to take it although such a file has gone on in both clusters
  * @param standings in place of all that were sent before; null if they have not changed
- * @param startsBy from a release that does not say which build started a source: the first of its
- *     versions that counts as holding what a source that is new here was started past. Otherwise 0
+ * @param writers the named writers that the stretch moves, as they stand at its end
  * @param retired the sources that were retired there, and have had no change past the stretch
  */
 public record Copy(
@@ -38,7 +36,7 @@ public record Copy(
     List<Cursors.Bookmark> bookmarks,
     boolean allowsDoubles,
     @Nullable List<Standing> standings,
-    long startsBy,
+    List<Cursors.Writer> writers,
     List<String> retired) {
   public static final String SOURCE = "tidemark.followed";
 
@@ -47,6 +45,14 @@ public record Copy(
 
   /** Starts a source's mark that no feed of this cluster has left. */
   public static final String COPIED = "copied:";
+
+  /**
+   * Ends a copy's mark once the numbers of all named writers with a write in the table are copied.
+   */
+  public static final String ALL_WRITERS = "+writers";
+
+  /** Of how many of a named writer's latest writes a copy has the fingerprints, at most. */
+  public static final int FINGERPRINTS = 64;
 
   private static final int FORMAT = 3;
 
@@ -118,7 +124,7 @@ public record Copy(
     out.messages(5, sources, Reach::write).values(6, writes, Write::encode);
     out.messages(7, bookmarks, Cursors.Bookmark::write).bool(8, allowsDoubles);
     out.message(9, standings, (all, to) -> to.messages(1, all, Standing::write));
-    out.uint(10, startsBy).strings(11, retired);
+    out.messages(10, writers, Cursors.Writer::write).strings(11, retired);
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -134,7 +140,7 @@ public record Copy(
         in.messages(7, Cursors.Bookmark::read),
         in.bool(8),
         in.optionalMessage(9, all -> all.messages(1, Standing::read)),
-        in.uint(10),
+        in.messages(10, Cursors.Writer::read),
         in.strings(11));
   }
 }

@@ -17,9 +17,6 @@ public sealed interface LineMessage {
   /** The WebSocket subprotocol, which holds the format's number. */
   String PROTOCOL = "tidemark-writes-2";
 
-  /** A flag in the query. A writer of release 0.2.0 sets none, and cannot read a {@link Former}. */
-  String ASKS_FOR_FORMER = "former";
-
   /** The state of another log that a restore or a follower has started this one from. */
   record Former(UUID logId, long position) {
     private void write(FieldWriter out) {

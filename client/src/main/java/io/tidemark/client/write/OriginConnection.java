@@ -156,7 +156,6 @@ final class OriginConnection {
     dropAttempts();
     Call call =
         Call.get(LineMessage.PATH)
-            .query(LineMessage.ASKS_FOR_FORMER, true)
             .headers(WebSockets.asking(LineMessage.PROTOCOL))
             .patience(Duration.ofNanos(SILENCE_NANOS))
             .retryFor(Duration.ZERO);

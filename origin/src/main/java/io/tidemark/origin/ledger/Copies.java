@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 record Copies(Sources sources) {
   private static final String DOUBTED = "replayed_there";
 
+  /** Whether the table may hold writes of named writers whose numbers were not copied. */
+  boolean lackWriters() {
+    return sources.has(Copy.SOURCE) && !sources.mark(Copy.SOURCE).endsWith(Copy.ALL_WRITERS);
+  }
+
   /** A refusal, or null if the copy goes on from where the last one ended. */
   @Nullable Outcome settle(IdempotencyKey.Copied claim) {
     Outcome refusal = sources.settle(claim.own());

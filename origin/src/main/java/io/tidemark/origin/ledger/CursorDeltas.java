@@ -79,6 +79,7 @@ final class CursorDeltas {
         saved(copied.own(), changed, senders);
         copied.sources().forEach(reach -> sources.add(reach.source(), changed));
         copied.bookmarks().forEach(bookmark -> bookmarks.add(bookmark.name(), changed));
+        copied.writers().forEach(writer -> writers.add(writer.name(), changed));
       }
       case IdempotencyKey.Resolve resolve -> sources.add(resolve.source(), changed);
       case IdempotencyKey.Numbered numbered -> {

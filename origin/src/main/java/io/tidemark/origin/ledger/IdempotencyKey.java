@@ -73,7 +73,9 @@ public sealed interface IdempotencyKey {
    *
    * @param own moves the source that counts that log's positions
    * @param standings see {@link Copy#standings}
-   * @param startsBy see {@link Copy#startsBy}
+   * @param startsBy 0, but in stored copies of a log of release 0.2.0, which did not say which
+   *     build started a source. There it is the first version that counts as holding what a new
+   *     source was started past
    */
   record Copied(
       Offsets own,
@@ -82,7 +84,8 @@ public sealed interface IdempotencyKey {
       boolean allowsDoubles,
       @Nullable List<Standing> standings,
       long startsBy,
-      List<String> retired)
+      List<String> retired,
+      List<Cursors.Writer> writers)
       implements IdempotencyKey {
     public Copied(
         Offsets own,
@@ -91,7 +94,7 @@ public sealed interface IdempotencyKey {
         boolean allowsDoubles,
         @Nullable List<Standing> standings,
         long startsBy) {
-      this(own, sources, bookmarks, allowsDoubles, standings, startsBy, List.of());
+      this(own, sources, bookmarks, allowsDoubles, standings, startsBy, List.of(), List.of());
     }
 
     public Copied(Offsets own, List<Copy.Reach> sources) {
@@ -173,7 +176,7 @@ public sealed interface IdempotencyKey {
     out.message(1, c.own, IdempotencyKey::writeOffsets).messages(2, c.sources, Copy.Reach::write);
     out.messages(3, c.bookmarks, Cursors.Bookmark::write).bool(4, c.allowsDoubles);
     out.message(5, c.standings, (all, to) -> to.messages(1, all, Standing::write));
-    out.uint(6, c.startsBy).strings(7, c.retired);
+    out.uint(6, c.startsBy).strings(7, c.retired).messages(8, c.writers, Cursors.Writer::write);
   }
 
   private static Copied readCopied(FieldReader in) {
@@ -184,6 +187,7 @@ public sealed interface IdempotencyKey {
         in.bool(4),
         in.optionalMessage(5, all -> all.messages(1, Standing::read)),
         in.uint(6),
-        in.strings(7));
+        in.strings(7),
+        in.messages(8, Cursors.Writer::read));
   }
 }

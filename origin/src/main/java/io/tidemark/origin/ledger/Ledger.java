@@ -233,7 +233,7 @@ public final class Ledger {
   private @Nullable Outcome settleTurn(IdempotencyKey claim, Entry entry) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered ->
-          writers.settle(numbered, entry.namedWriters(), logId, sources.has(Copy.SOURCE));
+          writers.settle(numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters());
       case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
@@ -281,6 +281,7 @@ public final class Ledger {
       case IdempotencyKey.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
         copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(cursorDeltas::forgot));
+        copied.writers().forEach(each -> writers.copy(each, wallMillis));
         List<Standing> standings = copied.standings();
         if (standings != null) {
           handover.revive(standings, sources, cursorDeltas::described);

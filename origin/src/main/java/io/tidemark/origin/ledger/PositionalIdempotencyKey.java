@@ -7,6 +7,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Standing;
+import java.util.List;
 
 /** Reads a {@link IdempotencyKey} as releases up to 0.3.0 stored it. */
 final class PositionalIdempotencyKey {
@@ -46,7 +47,8 @@ final class PositionalIdempotencyKey {
             in.bool(),
             in.optional(each -> each.list(Standing::decode)),
             in.varint(),
-            in.list(Decoder::string));
+            in.list(Decoder::string),
+            List.of());
       }
       default -> throw new MalformedException("unknown kind of claim");
     };

@@ -47,7 +47,7 @@ final class Sources {
   /** Each version of a followed cluster that has been published here, with its number here. */
   private final TreeMap<Long, Long> followed = new TreeMap<>();
 
-  /** See {@link Copy#startsBy}, as the latest copy gave it. */
+  /** See {@link IdempotencyKey.Copied#startsBy}, as the latest copy gave it. */
   private long startsBy;
 
   /** The build whose table the newest version has, which is an earlier one after a rollback. */
@@ -372,15 +372,17 @@ final class Sources {
 
   /** Whether a source's feed here has left a note on the record at its offset. */
   boolean isMarked(String name) {
-    Source source = byName.get(name);
-    return source != null
-        && !source.timeline().mark().isEmpty()
-        && !source.timeline().mark().startsWith(Copy.COPIED);
+    return !mark(name).isEmpty() && !mark(name).startsWith(Copy.COPIED);
   }
 
   boolean isAdrift(String name) {
+    return Epochs.isAdrift(mark(name));
+  }
+
+  /** Empty if it has none, or is unknown. */
+  String mark(String name) {
     Source source = byName.get(name);
-    return source != null && Epochs.isAdrift(source.timeline().mark());
+    return source == null ? "" : source.timeline().mark();
   }
 
   boolean isRetired(String name) {

@@ -48,13 +48,17 @@ final class WriterHistory {
    */
   static WriterHistory seeded(int kept, long lastSeq, long[] latest, long nowMillis) {
     var history = new WriterHistory(kept, nowMillis);
-    history.lastSeq = lastSeq;
-    for (long back = Math.min(lastSeq, kept) - 1; back >= 0; back--) {
-      long seq = lastSeq - back;
-      long index = latest.length - 1 - back;
-      history.ring.put(seq, index < 0 ? UNKNOWN : latest[(int) index], index < 0 ? UNKNOWN : 0);
-    }
+    history.extend(lastSeq, latest);
     return history;
+  }
+
+  /** Adds a former log's writes up to a later number, with the fingerprints of the latest. */
+  void extend(long through, long[] latest) {
+    for (long back = Math.min(through - lastSeq, kept) - 1; back >= 0; back--) {
+      long index = latest.length - 1 - back;
+      ring.put(through - back, index < 0 ? UNKNOWN : latest[(int) index], index < 0 ? UNKNOWN : 0);
+    }
+    lastSeq = through;
   }
 
   /** The fingerprints of the latest writes that were saved whole, oldest first. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,9 @@ final class Writers {
   static final long FAULT_BYTES = 32L << 20;
 
   private final Map<String, WriterHistory> named = new LinkedHashMap<>();
+
+  /** The named writers that have not written here, and whose numbers are a followed log's. */
+  private final Map<String, CopiedNumbers> copied = new TreeMap<>();
 
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, WriterHistory> generated = new LinkedHashMap<>();
@@ -86,22 +90,25 @@ final class Writers {
     }
   }
 
+  /** A number that was only copied is not spent, as the writer may start again at 1. */
   long lastSeq(String writer) {
     WriterHistory history = generated.getOrDefault(writer, named.get(writer));
-    return history == null ? 0 : history.lastSeq();
+    return history == null || copied.containsKey(writer) ? 0 : history.lastSeq();
   }
 
   /**
    * The outcome that the claim alone settles, or null if this is the writer's next write.
    *
-   * @param copied whether the table may hold another cluster's writes, whose numbers are not known
+   * @param uncounted whether the table may hold another cluster's writes, whose numbers are not
+   *     known
    */
   @Nullable Outcome settle(
-      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean copied) {
+      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean uncounted) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
-      return history.settle(claim);
+      CopiedNumbers numbers = copied.get(claim.writer());
+      return numbers == null ? history.settle(claim) : numbers.settle(claim, history);
     }
     if (isGenerated) {
       return new Outcome.Refused(
@@ -118,16 +125,19 @@ final class Writers {
               + namedCap
               + " named writers is reached; reuse a name or raise --max-writers");
     }
-    if (copied && claim.seq() > 1) {
+    if (uncounted && claim.seq() > 1) {
       return new Outcome.Refused(
           Reason.WRITER_NOT_COPIED,
-          "this cluster has no write of that name, so its next number is 1. If the writer has only written to this cluster, or to the one whose backup it was restored from, the table holds none of its writes: send them again from 1. If it wrote to a cluster that was copied by `follow`, the table may hold those: do not send them again, and give the next new write the number 1");
+          "this cluster has no write of that name, so its next number is 1. The table holds none of its writes: send them again from 1. But a cluster of release 0.3.0 or earlier was followed, or followed another, without the numbers of its writers. If this one last wrote there, the table may hold those writes: do not send them again, and give the next new write the number 1");
     }
     return new WriterHistory(KEPT, 0).settle(claim);
   }
 
   /** Records a write that {@link #settle} let through. */
   void add(IdempotencyKey.Numbered claim, Receipt receipt, long nowMillis) {
+    if (copied.remove(claim.writer()) != null && claim.seq() == 1) {
+      named.remove(claim.writer());
+    }
     WriterHistory history = generated.get(claim.writer());
     if (history != null) {
       generated.putLast(claim.writer(), history);
@@ -166,7 +176,8 @@ final class Writers {
   /** The cursor of a named writer that exists. */
   Cursors.Writer cursor(String name, int fingerprints) {
     WriterHistory history = Objects.requireNonNull(named.get(name));
-    return Cursors.Writer.of(name, history.lastSeq(), history.latest(fingerprints));
+    return Cursors.Writer.of(name, history.lastSeq(), history.latest(fingerprints))
+        .withCopied(copied.containsKey(name));
   }
 
   /** Takes a named writer over from a former log, whatever the cap. */
@@ -174,6 +185,25 @@ final class Writers {
     WriterHistory former =
         named.put(from.name(), WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis));
     faultBytes -= former == null ? 0 : former.faultBytes();
+    if (from.copied()) {
+      copied.put(from.name(), CopiedNumbers.SECOND_HAND);
+    }
+  }
+
+  /** Takes a named writer's number from a followed log, unless it has written here. */
+  void copy(Cursors.Writer there, long nowMillis) {
+    WriterHistory history = named.get(there.name());
+    CopiedNumbers before = copied.get(there.name());
+    if (history != null && before == null) {
+      return;
+    }
+    CopiedNumbers now = there.copied() ? CopiedNumbers.SECOND_HAND : CopiedNumbers.FIRST_HAND;
+    if (history != null && before == now && there.seq() >= history.lastSeq()) {
+      history.extend(there.seq(), there.latest());
+    } else {
+      seed(there, nowMillis);
+    }
+    copied.put(there.name(), now);
   }
 
   /** All but the rings, which are too large to copy. */
@@ -181,6 +211,7 @@ final class Writers {
     out.uint(1, opened).map(2, named, (history, to) -> to.message(2, history::write));
     out.map(3, generated, (history, to) -> to.message(2, history::write))
         .message(4, expired::write);
+    out.map(5, copied, (numbers, to) -> to.constant(2, numbers));
   }
 
   /** Appends the rings, in the order in which {@link #write} lists their writers. */
@@ -196,6 +227,7 @@ final class Writers {
     writers.generated.putAll(readHistories(in, 3, rings, Submission.NUMBERS_KEPT));
     writers.faultBytes = writers.all().mapToLong(WriterHistory::faultBytes).sum();
     writers.expired = in.message(4, ExpiredIds::read);
+    writers.copied.putAll(in.map(5, each -> each.constant(2, CopiedNumbers.values())));
     return writers;
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Write;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
@@ -28,8 +29,8 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param places whether each gets its position, and any source and offset
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
- *     new, and one whose source had gone back; and the end of each batch with the bookmarks that it
- *     moves
+ *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
+ *     named writers that it moves
  */
 public record LogExport(long after, long through, boolean places, boolean writes) {
   /** Writes the changes as JSON Lines. */
@@ -84,13 +85,21 @@ public record LogExport(long after, long through, boolean places, boolean writes
             json.writeStringProperty("chain", chain);
           }
           if (writes && logged.position() == batch.through()) {
-            var moved =
-                new Encoder().list(batch.contents().stated().bookmarks(), Cursors.Bookmark::encode);
-            json.writeStringProperty(
-                "bookmarks", Base64.getEncoder().encodeToString(moved.toBytes()));
+            writeMoved(json, batch.contents().stated());
           }
           json.writeEndObject().writeRaw('\n');
         });
+  }
+
+  private static void writeMoved(JsonGenerator json, Cursors moved) {
+    Base64.Encoder base64 = Base64.getEncoder();
+    byte[] bookmarks = new Encoder().list(moved.bookmarks(), Cursors.Bookmark::encode).toBytes();
+    json.writeStringProperty("bookmarks", base64.encodeToString(bookmarks));
+    if (!moved.writers().isEmpty()) {
+      byte[] writers =
+          FieldWriter.toBytes(out -> out.messages(1, moved.writers(), Cursors.Writer::write));
+      json.writeStringProperty("writers", base64.encodeToString(writers));
+    }
   }
 
   /** Whether the batch leaves the write's source before an earlier change, as a replay does not. */

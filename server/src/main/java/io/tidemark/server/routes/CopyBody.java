@@ -48,6 +48,12 @@ final class CopyBody {
     for (String source : copy.retired()) {
       require(!WriteBody.checkedName("source", source).equals(Copy.SOURCE), "retires the follower");
     }
+    for (Cursors.Writer writer : copy.writers()) {
+      WriteBody.checkedName("writer", writer.name());
+      require(
+          writer.seq() >= 0 && writer.latest().length <= Copy.FINGERPRINTS,
+          "has a malformed writer");
+    }
     var size = new WriteSize();
     long count = 0;
     for (Write write : copy.writes()) {
@@ -70,8 +76,9 @@ final class CopyBody {
             copy.bookmarks(),
             copy.allowsDoubles(),
             copy.standings(),
-            copy.startsBy(),
-            copy.retired()),
+            0,
+            copy.retired(),
+            copy.writers()),
         copy.writes(),
         false,
         List.of());

@@ -386,6 +386,8 @@ public final class WriteRoutes {
           error.with("next_seq", refused.number());
       case WRITER_EXPIRED ->
           refused.number() == 0 ? error : error.with("next_seq", refused.number());
+      case WRITER_NOT_COPIED ->
+          refused.number() == 0 ? error : error.with("copied_seq", refused.number());
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE, KEY_ERASED ->
           withFaults(error.with("change", refused.number()), refused.faults());
@@ -398,7 +400,6 @@ public final class WriteRoutes {
           ALREADY_BUILT,
           TICKET_ENDED,
           FOLLOWED_TWICE,
-          WRITER_NOT_COPIED,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           NO_LEADER,

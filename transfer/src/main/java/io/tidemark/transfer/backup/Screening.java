@@ -6,6 +6,8 @@ import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Watch;
 import io.tidemark.api.erasure.Withheld;
+import io.tidemark.api.write.Copy;
+import io.tidemark.core.Cursors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -60,10 +62,16 @@ final class Screening {
     screens.add(
         noneNoted || ahead ? Screen.open(undated) : new Screen(ends, undated, /* dated= */ false));
     var withheld = new Withheld(screens.stream().map(screen -> beyond(backup, screen)).toList());
-    // Another log may be a standby's, or come from one, and a standby never sees named writers.
-    return list.logId().equals(backup.logId())
+    // Named writers may count otherwise in another log, and start at 1 once they move to a standby.
+    return list.logId().equals(backup.logId()) && !awaitsWriters(backup.cursors())
         ? withheld
         : withheld.withoutNumbers().plus(new Withheld(List.of(Screen.openToWriters(since))));
+  }
+
+  private static boolean awaitsWriters(Cursors cursors) {
+    return cursors.writers().stream().anyMatch(Cursors.Writer::copied)
+        || cursors.sources().stream()
+            .anyMatch(each -> each.name().equals(Copy.SOURCE) && !each.retired());
   }
 
   /** Without those that will send none of its records again. */

@@ -1,0 +1,189 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a takeover, a named writer learns which of its writes the table holds. */
+class WriterTakeoverTest {
+  @TempDir Path dir;
+  private OneOrigin primary;
+  private OneOrigin standby;
+
+  @BeforeEach
+  void start() throws IOException {
+    primary = new OneOrigin(dir, total(0));
+    standby = new OneOrigin(dir.resolve("standby"));
+  }
+
+  @AfterEach
+  void stop() {
+    standby.close();
+    primary.close();
+  }
+
+  private static String total(long n) {
+    return "{\"key\":\"u\",\"tags\":{\"n\":\"%d\"}}".formatted(n);
+  }
+
+  private static void ok(Outcome outcome) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+  }
+
+  private static void copy(OneOrigin from, OneOrigin to) {
+    ok(to.run("follow", "--from", from.url(), "--until-end"));
+  }
+
+  private static void takeOver(OneOrigin heir) {
+    ok(heir.run("sources", "retire", "tidemark.followed"));
+  }
+
+  /** Returns "ok", or the refusal's code with the number that it gives. */
+  private static String add(OneOrigin origin, String writer, int seq, int by) {
+    String body =
+        """
+        {"writer": "%s", "seq": %d,
+         "changes": [{"op": "increment", "key": "u", "name": "n", "by": %d}]}\
+        """
+            .formatted(writer, seq, by);
+    try {
+      origin.call(Call.post("/v1/changes").json(body.getBytes(UTF_8)));
+      return "ok";
+    } catch (RefusedException e) {
+      return (e.code() + " " + e.field("next_seq", "") + e.field("copied_seq", "")).strip();
+    }
+  }
+
+  /** Each adds its own number. */
+  private static void write(OneOrigin origin, String writer, int first, int last) {
+    for (int seq = first; seq <= last; seq++) {
+      assertThat(add(origin, writer, seq, seq)).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void eachWriterGoesOnWithItsNumbersAndEachWriteCountsOnce() throws IOException {
+    write(primary, "idle", 1, 2);
+    write(primary, "busy", 1, 2);
+    copy(primary, standby);
+    write(primary, "busy", 3, 5);
+    copy(primary, standby);
+    write(primary, "busy", 6, 7);
+    write(primary, "new", 1, 1);
+    standby.close();
+    standby = new OneOrigin(dir.resolve("standby"));
+    takeOver(standby);
+
+    assertThat(add(standby, "busy", 8, 8)).isEqualTo("skipped_number 6");
+    assertThat(add(standby, "busy", 5, 99)).isEqualTo("reused_number 6");
+    assertThat(add(standby, "new", 2, 2)).isEqualTo("skipped_number 1");
+    write(standby, "busy", 2, 8);
+    write(standby, "idle", 2, 3);
+    write(standby, "new", 1, 2);
+    assertThat(standby.rows()).containsExactly(total(36 + 6 + 3));
+  }
+
+  @Test
+  void aWriterMayStartAgainAtOneUnlessThatCanBeARetry() {
+    write(primary, "w", 1, 3);
+    write(primary, "long", 1, 65);
+    copy(primary, standby);
+    takeOver(standby);
+
+    assertThat(add(standby, "w", 1, 1)).isEqualTo("writer_not_copied 3");
+    assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
+    write(standby, "w", 2, 2);
+    write(standby, "long", 1, 2);
+    assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10 + 2 + 3));
+  }
+
+  /** Its third write at the standby must not pass for the one after the primary's two. */
+  @Test
+  void aStandbysBackupAndItsOwnStandbyDoNotConfuseTwoCountings() throws IOException {
+    write(primary, "w", 1, 2);
+    copy(primary, standby);
+    ok(standby.run("backup", "--to", dir.resolve("backup")));
+    try (var third = new OneOrigin(dir.resolve("third"));
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      copy(standby, third);
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      takeOver(standby);
+      assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
+      write(standby, "w", 2, 2);
+
+      for (OneOrigin heir : List.of(third, restored)) {
+        takeOver(heir);
+        assertThat(add(heir, "w", 3, 3)).isEqualTo("writer_not_copied 2");
+        assertThat(add(heir, "unknown", 3, 3)).isEqualTo("skipped_number 1");
+        assertThat(add(heir, "w", 1, 10)).isEqualTo("ok");
+        write(heir, "w", 2, 3);
+        assertThat(heir.rows()).containsExactly(total(3 + 10 + 2 + 3));
+      }
+    }
+  }
+
+  @Test
+  void aStandbyOfAStandbyTakesTheNewCountingOnceItHasCopiedIt() throws IOException {
+    write(primary, "w", 1, 5);
+    copy(primary, standby);
+    try (var third = new OneOrigin(dir.resolve("third"))) {
+      copy(standby, third);
+      takeOver(standby);
+      assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
+      copy(standby, third);
+      takeOver(third);
+      assertThat(add(third, "w", 4, 4)).isEqualTo("skipped_number 2");
+    }
+  }
+
+  @Test
+  void behindReleaseThreeNoNumberIsClaimedUntilThatClusterIsUpgraded() throws IOException {
+    write(primary, "w", 1, 2);
+    try (var old = new HttpProxy(primary.url())) {
+      for (int look = 0; look < 10_000; look++) {
+        old.edit(
+            "/v1/status",
+            status ->
+                new String(status, UTF_8)
+                    .replaceAll("(release.:.)[^\"]+", "$10.3.0")
+                    .getBytes(UTF_8));
+      }
+      ok(standby.run("follow", "--from", old.url(), "--until-end"));
+    }
+    takeOver(standby);
+    assertThat(add(standby, "w", 4, 4)).isEqualTo("writer_not_copied");
+
+    copy(primary, standby);
+    takeOver(standby);
+    assertThat(add(standby, "w", 4, 4)).isEqualTo("skipped_number 3");
+  }
+
+  @Test
+  void aWriteThatIsSentAgainUnderANewNumberBringsNoErasedRowBack() throws IOException {
+    write(primary, "w", 1, 2);
+    copy(primary, standby);
+    ok(standby.run("backup", "--to", dir.resolve("backup")));
+    write(primary, "w", 3, 3);
+    primary.write(
+        "{\"writer\": \"e\", \"seq\": 1, \"changes\": [{\"op\": \"erase\", \"key\": \"u\"}]}");
+    copy(primary, standby);
+    ok(standby.run("backup", "--to", dir.resolve("list"), "--only-erasures"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(
+          restored.run(
+              "restore", "--from", dir.resolve("backup"), "--erasures", dir.resolve("list")));
+      takeOver(restored);
+      assertThat(add(restored, "w", 1, 3)).isEqualTo("key_erased");
+      assertThat(restored.rows()).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+# Named writers after a takeover
+
+**The problem.** `follow` copied a named writer's writes and not its numbers. After a takeover the writer was refused, and could not learn which of its
+last writes to send again. [An earlier attempt](bugs/standby-told-a-named-writer-to-start-over.md) was dropped, since the manual let a writer start again at 1,
+and a number does not say in which counting it is meant.
+
+| Option | For | Against |
+|---|---|---|
+| Each cluster counts for itself, and the refusal gives the last number copied | Changes no answer of 0.3.0 | Every writer needs code to renumber at a takeover. A retry of its first write still counts twice |
+| One counting for each name | The least code: the numbers are seeded as by a restore | A program that starts at 1, as 0.3.0 said, gets `number_too_old`, which can read as "saved" |
+| Carry the numbers, allow a start at 1, and record where each number came from | A writer needs no code for a takeover, and one that starts at 1 goes on working | Two states in the ledger, and a flag in backups. Chosen |
+
+A standby that has not heard from a writer knows that it has not started again, so the numbers that it copied are exact. A restored backup of that standby,
+or its own standby, cannot know that. There the flag makes them second-hand: the refusal states `copied_seq`, and only 1 is taken.
+
+Number 1 can itself be a retry. It is refused while the writer has at most 64 writes, unless a fingerprint shows that it differs from the first.
+
+For an unknown name, "none of your writes is here" is true only if every writer's number has come. The follower says so in its mark, which backups
+and further standbys already carry. The log of 0.3.0 names no writer, so behind it the old answer stays. Polling its cursors would have brought back the
+code that was just deleted for 0.2.0.
+
+**Found by reading, before it ran.** A restore dates erasures by writers' numbers. With copied numbers in the list, a write that is renumbered from 1 would have
+been judged by the wrong counting. A standby's backup now treats those numbers as another log's.
+
+**Found by the tests.** The leader took any number up to the last for a retry, and proposed it without its changes. A start at 1 was answered `busy` for ever.
+
+**Limit.** A writer that starts again at 1 relies on the standby hearing that first, and keeping it. If its write 2 overtakes its write 1, or all origins go back to disks
+from before its start, it is answered in the old counting. A writer that keeps its numbers has no such case.
+
+**Tests.** `OvertakeTest.andLearnsWhich…` was expected to fail, and passes unchanged. `WriterTakeoverTest` has the other cases.

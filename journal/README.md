@@ -76,6 +76,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The store](store.md) | Mutable rows outside the heap. Mapped files under an overlay are an experiment |
 | [Compact rows](compact-rows.md) | Names as ids, numbers as bits, and a digest that is worked out from both. Whole rows as text and a restart miss their targets |
 | [Lookups](lookups.md) | Two cache misses bound a lookup, so it is not twice as fast as a hash map. Measured before compact rows |
+| [One verdict on a version](version-verdict.md) | The catalog states each version's state, and one pure function says whether a host may serve it |
 | [One staging mechanism](replica.md) | First load, restart, refresh, reload and repair share one path, on origins too |
 | [Loading](loading.md) | Workers unpack and hash, and the stream's thread places rows in slices |
 | [Restarts and the cap](subscriber-recovery.md) | A note on disk keeps a restart from serving an earlier version, and it reads its old log before it takes a new one. A table at its cap recovers from a smaller snapshot |

@@ -6,6 +6,6 @@
 
 **Cause:** The rollback does not fit beside its checkpoint. `Room` keeps those rows though nothing reads them, and `Readiness` does not ask whether their version was undone.
 
-**Fix:** None. It is open, and no fix was tried for lack of time.
+**Fix:** [One verdict](../version-verdict.md), which `Readiness` asks too. `Room` drops rows that the host may not start on.
 
-**Test:** `known-issues/src/test/rollouts/restart-at-cap-serves-rolled-back-build.py`
+**Test:** `UndoneVersionStoriesTest.withRoomForOneTable…` and `.ifItVetoesThatRollback…`, which failed before, and `known-issues/src/test/rollouts/restart-at-cap-serves-rolled-back-build.py`

@@ -6,6 +6,6 @@
 
 **Cause:** `Needs` asks for the version served before even when the live one is held, and `Staging` admits it as taken before.
 
-**Fix:** None. It is open, and no fix was tried for lack of time.
+**Fix:** [One verdict](../version-verdict.md). A step that was taken before skips the review, and nothing else.
 
-**Test:** `known-issues/src/test/rollouts/restart-switches-to-halted-build.py`
+**Test:** `UndoneVersionStoriesTest.downDuringAHalt…` and `.aHaltThatItHeardOf…`, which failed before, and `known-issues/src/test/rollouts/restart-switches-to-halted-build.py`

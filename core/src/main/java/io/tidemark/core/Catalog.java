@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param live the version for subscribers that no rollout has reached; 0 before the first publish
  * @param logAfter the origins hold the log after this position
  * @param adoptShare the share of the subscribers of another log that may now load this one
- * @param undone the newest version, up to the live one, that was stopped or that a rollback undoes;
- *     0 if there is none
+ * @param states what has become of each version that the origins record, listed or not
  * @param history the point at which this catalog was made, and the epochs that led there
  * @param invitation whom the adoption is meant for, while one is open
  * @param features the names of those that are enabled: see {@link Features}
@@ -31,7 +30,7 @@ public record Catalog(
     @Nullable Rollout rollout,
     long logAfter,
     double adoptShare,
-    long undone,
+    VersionStates states,
     EpochHistory history,
     Invitation invitation,
     List<String> features,
@@ -48,7 +47,7 @@ public record Catalog(
       @Nullable Rollout rollout,
       long logAfter,
       double adoptShare,
-      long undone) {
+      VersionStates states) {
     this(
         logId,
         revision,
@@ -58,7 +57,7 @@ public record Catalog(
         rollout,
         logAfter,
         adoptShare,
-        undone,
+        states,
         EpochHistory.NONE,
         Invitation.NONE,
         List.of(),
@@ -75,7 +74,24 @@ public record Catalog(
       @Nullable Rollout rollout,
       long logAfter,
       double adoptShare) {
-    this(logId, revision, nodes, versions, live, rollout, logAfter, adoptShare, 0);
+    this(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        noneUndone(live, rollout));
+  }
+
+  private static VersionStates noneUndone(long live, @Nullable Rollout rollout) {
+    long rolling = rollout == null ? 0 : rollout.version();
+    return VersionStates.NONE
+        .then(1, live - 1, VersionState.RETIRED)
+        .then(live, live, VersionState.LIVE)
+        .then(rolling, rolling, VersionState.ROLLING);
   }
 
   /**
@@ -180,20 +196,11 @@ public record Catalog(
 
   /** Whether the rollout is of a rollback that undoes the live version. */
   public boolean undoesLive() {
-    return rollout != null && undone == live;
+    return rollout != null && state(live).undone();
   }
 
-  /**
-   * Whether this subscriber may now switch to the version: its turn has come, and nothing has
-   * stopped or undone it. A rollback that undoes the live version is open to all, as those who lack
-   * that version have no other to take.
-   */
-  public boolean opens(long version, String subscriber) {
-    if (rollout != null && version == rollout.version()) {
-      return undoesLive() || rollout.reaches(subscriber);
-    }
-    return version <= live
-        && (version > undone || (version < undone && version(version).isPresent()));
+  public VersionState state(long version) {
+    return states.get(version);
   }
 
   /** Whether this subscriber may now give up the log and history that it holds for this one. */
@@ -253,7 +260,7 @@ public record Catalog(
         rollout,
         logAfter,
         adoptShare,
-        undone,
+        states,
         made,
         open,
         features,
@@ -292,7 +299,10 @@ public record Catalog(
   private void write(FieldWriter out) {
     out.uuid(1, logId).uint(2, revision).messages(3, nodes, Node::write);
     out.messages(4, versions, Version::write).uint(5, live).message(6, rollout, Rollout::write);
-    out.uint(7, logAfter).real(8, adoptShare).uint(9, undone).strings(Features.FIELD, features);
+    out.uint(7, logAfter)
+        .real(8, adoptShare)
+        .message(9, states::write)
+        .strings(Features.FIELD, features);
     out.message(11, history::write).message(12, invitation::write);
     out.unknown(unknown);
   }
@@ -307,7 +317,7 @@ public record Catalog(
         in.optionalMessage(6, Rollout::read),
         in.uint(7),
         in.real(8),
-        in.uint(9),
+        in.message(9, VersionStates::read),
         in.message(11, EpochHistory::read),
         in.message(12, Invitation::read),
         in.strings(Features.FIELD),

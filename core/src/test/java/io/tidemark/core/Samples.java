@@ -162,8 +162,16 @@ final class Samples {
             random.nextBoolean() ? rollout : null,
             position(),
             random.nextDouble(),
-            position())
+            versionStates())
         .at(history(), new Invitation(point(), list(this::uuid)));
+  }
+
+  private VersionStates versionStates() {
+    VersionStates states = VersionStates.NONE;
+    for (long first : list(() -> random.nextLong(1, 1000))) {
+      states = states.then(first, first + random.nextInt(3), pick(VersionState.values()));
+    }
+    return states;
   }
 
   Point point() {

@@ -403,9 +403,6 @@ final class Checkpoints implements Keeper {
 
   @Override
   public List<Problem> problems() {
-    String ofDisk = problem.isEmpty() ? lastServed.unsaved() : problem;
-    return ofDisk.isEmpty()
-        ? Problem.Kind.TABLE.of(lastServed.problem())
-        : Problem.Kind.DISK.of(ofDisk);
+    return Problem.Kind.DISK.of(problem.isEmpty() ? lastServed.unsaved() : problem);
   }
 }

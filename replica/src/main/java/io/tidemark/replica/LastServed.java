@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionId;
 import java.util.List;
@@ -8,10 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a replica remembers, across restarts, of the versions that its host was shown. A version
- * before the last is served only if a source names it, or the last is lost and nothing undid it.
- */
+/** What a replica remembers, across restarts, of the versions that its host was shown. */
 interface LastServed {
   /** An origin's, which is told what to hold and remembers nothing. */
   LastServed NONE = new LastServed() {};
@@ -24,14 +22,17 @@ interface LastServed {
   /** The table is being served, and no switch is under way. */
   default void serving() {}
 
-  /** Whether the loaded table may be served without a source's word. */
-  default boolean allows(long wanted) {
-    return true;
+  /** Notes which versions have been undone, from a recent catalog of the table's history. */
+  default void heard(Catalog catalog) {}
+
+  /** What it knows of this log's versions. */
+  default Verdict.Note note(@Nullable UUID logId) {
+    return Verdict.Note.MISSING;
   }
 
-  /** Whether the loaded table is of an earlier version, which is known not to have been undone. */
-  default boolean allowsEarlier() {
-    return false;
+  /** The steps since the checkpoint, whose chunks and log the disk must keep. */
+  default List<Step> steps() {
+    return List.of();
   }
 
   /** The next step from the table towards the last version, if the disk should have one. */

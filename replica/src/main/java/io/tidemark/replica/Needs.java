@@ -60,14 +60,15 @@ final class Needs {
             leftovers::bytesToFetch,
             (after, through) -> parts.served().logBytes(parts.feed().heldThrough(after), through));
     // With no source, the catalog on the disk may be older than what was last served.
-    Step needed = parts.feed().upstream() == null ? again() : null;
-    needed = needed != null ? needed : needed(catalog, target, routes, underWay);
-    // Where no way leads on, a restart still goes back to what it last served.
-    needed = needed != null ? needed : again();
+    Step needed = parts.feed().upstream() == null ? retake(catalog) : null;
+    needed =
+        needed != null ? needed : ifAdmitted(catalog, needed(catalog, target, routes, underWay));
+    // If the origins offer nothing that it can take, a restart still rebuilds what it last served.
+    needed = needed != null ? needed : retake(catalog);
     if (needed != null) {
       return new Need(needed, Reach.SWITCH);
     }
-    Step ahead = ahead(target.coming(catalog), routes);
+    Step ahead = ahead(catalog, target.coming(catalog), routes);
     if (ahead == null) {
       return null;
     }
@@ -77,22 +78,25 @@ final class Needs {
   }
 
   /** The next of the steps that an earlier process took. */
-  private @Nullable Step again() {
-    Step again = lastServed.nextStep();
-
-    return again != null && outcomes.usable(again.transfer()) && !parts.integrity().diverged()
-        ? again
+  private @Nullable Step retake(Catalog catalog) {
+    Step next = ifAdmitted(catalog, lastServed.nextStep());
+    return next != null && outcomes.usable(next.transfer()) && !parts.integrity().diverged()
+        ? next
         : null;
   }
 
-  /** The best version that the host may serve; the one that it holds if there is no later one. */
+  private @Nullable Step ifAdmitted(Catalog catalog, @Nullable Step step) {
+    return step != null && admission.admits(catalog, step) ? step : null;
+  }
+
+  /** The newest offered version that the host may take; the one that it holds if there is none. */
   private long goal(Catalog catalog, Target target) {
     long held = admission.held();
     // Only a host that already serves the undone version waits for the rollback's waves.
     boolean waits = admission.serving() && held == catalog.live();
     long rollback = catalog.undoesLive() && !waits ? target.coming(catalog) : 0;
     return LongStream.of(target.wanted(catalog), rollback, catalog.live())
-        .filter(version -> version > held && admission.admits(catalog, version))
+        .filter(version -> version > 0 && admission.admits(catalog, version))
         .max()
         .orElse(held);
   }
@@ -129,7 +133,7 @@ final class Needs {
           : null;
     }
     if (parts.integrity().diverged()) {
-      Step back = wayBack.step();
+      Step back = ifAdmitted(catalog, wayBack.step());
       return back != null ? back : repair(catalog, routes, version);
     }
     if (served.logIsGone(catalog)) {
@@ -146,7 +150,7 @@ final class Needs {
   /** The log leads through a table that does not fit, so only a later snapshot can help. */
   private @Nullable Step pastThePeak(@Nullable Step snapshot) {
     return snapshot != null
-            && (snapshot.version() > table.version()
+            && (snapshot.version() != table.version()
                 || snapshot.transfer().position() > table.position())
         ? snapshot
         : null;
@@ -158,6 +162,7 @@ final class Needs {
     boolean cramped = wanted > table.version() && outcomes.failedToFit(table.version());
     if (own == null
         || cramped
+        || !admission.admitsTable()
         || parts.served().logIsGone(catalog)
         || damaged.cardinality() == Shards.COUNT) {
       Step whole = routes.snapshot(wanted);
@@ -179,9 +184,9 @@ final class Needs {
   }
 
   /** What can be done now for a version whose turn has not come. */
-  private @Nullable Step ahead(long coming, RoutePlanner routes) {
+  private @Nullable Step ahead(Catalog catalog, long coming, RoutePlanner routes) {
     boolean sound = table.loaded() && !parts.served().foreign() && !parts.integrity().diverged();
-    return sound && coming > table.version() && !admission.vetoed(coming)
+    return sound && coming > table.version() && admission.mayPrepare(catalog, coming)
         ? route(routes, coming)
         : null;
   }

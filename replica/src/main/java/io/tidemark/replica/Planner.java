@@ -23,6 +23,7 @@ final class Planner {
       Catalog catalog,
       Target target,
       boolean serving,
+      boolean confirmed,
       boolean foreign,
       boolean logIsGone,
       Served.Block block,
@@ -49,13 +50,13 @@ final class Planner {
   private long downloaded = Health.NONE;
 
   /** Runs {@code onSwitch} in the same task as each switch. */
-  Planner(ReplicaParts parts, Keeper keeper, Runnable onSwitch) {
+  Planner(ReplicaParts parts, Keeper keeper, Target target, Runnable onSwitch) {
     this.onSwitch = onSwitch;
     this.parts = parts;
     this.table = parts.table();
     this.keeper = keeper;
     this.outcomes = new Outcomes(parts);
-    this.admission = new Admission(parts, keeper.lastServed());
+    this.admission = new Admission(parts, keeper.lastServed(), target);
     this.wayBack = new WayBack(parts, keeper);
     this.needs = new Needs(parts, outcomes, admission, keeper, wayBack);
   }
@@ -67,23 +68,21 @@ final class Planner {
     restoring.release();
   }
 
-  /**
-   * Starts, keeps or drops the staging.
-   *
-   * @param serving whether the host has been let in
-   */
-  void plan(Catalog catalog, Target target, boolean serving) {
+  /** Starts, keeps or drops the staging. */
+  void plan(Catalog catalog, Target target) {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
       return;
     }
     invited = parts.served().isInvited(catalog, target);
-    admission.update(catalog, target, serving);
+    admission.update(catalog, target);
+    boolean serving = admission.serving();
     Served served = parts.served();
     var now =
         new Situation(
             catalog,
             target,
             serving,
+            admission.confirmed(),
             served.foreign(),
             served.logIsGone(catalog),
             served.block(),
@@ -211,7 +210,7 @@ final class Planner {
                 && step.whole()
                 && (step.version() < next.version() || next.kind() == Step.Kind.DELTA)
                 && (step.version() > table.version() || !admission.serving())
-                && admission.admits(catalog, step.version());
+                && admission.admits(catalog, step);
     return leadsThere && !stalled(current);
   }
 

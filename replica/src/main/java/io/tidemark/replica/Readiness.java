@@ -4,8 +4,9 @@ import io.tidemark.core.Tick;
 import java.time.Duration;
 
 /**
- * Decides when a loaded table starts to serve: once it has caught up, or once no fresh source has
- * been in reach for a while. It then stays ready, or an outage would take every host out at once.
+ * Decides when a table whose version may be served starts to serve: once it has caught up, or once
+ * no fresh source has been in reach for a while. It then stays ready, or an outage would take every
+ * host out at once.
  */
 final class Readiness {
   /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
@@ -13,13 +14,14 @@ final class Readiness {
 
   private final ReplicaParts parts;
   private final LastServed lastServed;
+  private final Admission admission;
   private final Rebuilding rebuilding;
   private long sourceSeenAtNanos;
-  private boolean ready;
   private long replayedThrough = -1;
   private long replayedAtNanos;
 
-  Readiness(ReplicaParts parts, LastServed lastServed, Rebuilding rebuilding) {
+  Readiness(ReplicaParts parts, LastServed lastServed, Admission admission, Rebuilding rebuilding) {
+    this.admission = admission;
     this.rebuilding = rebuilding;
     this.lastServed = lastServed;
     this.parts = parts;
@@ -33,8 +35,10 @@ final class Readiness {
    * @param wanted the version of its wave
    */
   void update(boolean refreshing, long wanted) {
-    ready = ready || mayStart(refreshing, wanted);
-    if (ready && !refreshing) {
+    if (!ready() && mayStart(refreshing, wanted)) {
+      admission.startServing();
+    }
+    if (ready() && !refreshing) {
       lastServed.serving();
     }
   }
@@ -58,10 +62,13 @@ final class Readiness {
     waitedOut |= served.foreign() && recent != null && !refreshing;
     waitedOut &= !replaysOwnLog(now);
     boolean current = caughtUp && !refreshing;
-    boolean named = current && parts.table().version() >= wanted;
-    boolean lastResort = waitedOut && !rebuilding.underWay() && lastServed.allowsEarlier();
-    return parts.table().loaded()
-        && (named || lastResort || ((current || waitedOut) && lastServed.allows(wanted)));
+    if (!(current || waitedOut) || !admission.admitsTable() || parts.integrity().emptied()) {
+      return false;
+    }
+    // It settles for less than it last served only at the origins' word, or as a last resort.
+    return !admission.lacksLastServed()
+        || (current && parts.table().version() >= wanted)
+        || (waitedOut && !rebuilding.underWay());
   }
 
   /** Whether the table is still gaining on its disk's log, which may have a gap. */
@@ -77,6 +84,6 @@ final class Readiness {
   }
 
   boolean ready() {
-    return ready;
+    return admission.serving();
   }
 }

@@ -22,7 +22,8 @@ final class Reasons {
             Problem.Kind.TABLE.of(trouble(parts, planner)),
             Problem.Kind.TABLE.of(planner.admission().problem()),
             Problem.Kind.TABLE.of(planner.outcomes().problem()),
-            keeper.problems())
+            keeper.problems(),
+            Problem.Kind.TABLE.of(planner.admission().obstacle()))
         .flatMap(List::stream)
         .toList();
   }

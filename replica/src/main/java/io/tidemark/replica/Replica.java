@@ -78,9 +78,10 @@ public final class Replica {
     table.helpedBy(env.computers());
     this.target = target;
     this.keeper = keeper.apply(parts);
-    this.planner = new Planner(parts, this.keeper, this::onSwitch);
+    this.planner = new Planner(parts, this.keeper, target, this::onSwitch);
     this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
-    this.readiness = new Readiness(parts, this.keeper.lastServed(), rebuilding);
+    this.readiness =
+        new Readiness(parts, this.keeper.lastServed(), planner.admission(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
     budget.lift(true);
@@ -178,7 +179,7 @@ public final class Replica {
     }
     Catalog catalog = parts.feed().catalog();
     if (catalog != null) {
-      planner.plan(catalog, target, readiness.ready());
+      planner.plan(catalog, target);
     }
     Staging staging = planner.staging();
     rebuilding.note(

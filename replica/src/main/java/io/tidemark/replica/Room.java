@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds room for one snapshot when the served table has filled the memory cap, has lost its log, or
- * has rotted whole.
+ * Finds room for one snapshot when the table has filled the memory cap, has lost its log, has
+ * rotted whole, or is of a version that the host may not start on.
  *
  * <p>Such a table can never catch up by itself. If the snapshot fits only in its place, the served
  * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table. If
@@ -42,7 +42,7 @@ final class Room {
   private static final int SHRUNK = 4;
 
   /** Whether staging may start. */
-  enum Verdict {
+  enum Answer {
     GO,
     WAIT,
     TOO_LARGE,
@@ -73,20 +73,23 @@ final class Room {
    * Is asked once the manifest has come. Has the replica woken when the answer may have changed.
    *
    * @param due whether it is this version's turn to be served
-   * @param serving whether the host has been let in
    */
-  Verdict makeFor(boolean due, boolean serving) {
+  Answer makeFor(boolean due, Admission admission) {
+    boolean serving = admission.serving();
     Manifest manifest = download.manifest().resultNow();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
     if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
       empty(); // It answers no read as it is.
-      return Verdict.WAIT;
+      return Answer.WAIT;
+    }
+    if (due && !serving && !admission.admitsTable()) {
+      return inPlaceOfUnservable(manifest);
     }
     boolean worthTrying = wayBack.worthTrying(step.transfer().manifest(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {
       return failedBeside
           ? emptyInTurn(serving ? snapshot.rowBytes() : 0, false, serving && mayFail(manifest))
-          : Verdict.GO;
+          : Answer.GO;
     }
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
     // A review can refuse the version, and the host would then have given up a sound table.
@@ -95,23 +98,34 @@ final class Room {
             && !parts.observer().reviews()
             && snapshot.rowBytes() * SHRUNK <= table.rowBytes();
     if (!(full || shrunk) || table.hasRoomBeside(manifest)) {
-      return Verdict.GO;
+      return Answer.GO;
     }
     if (!worthTrying || !table.hasRoomInstead(manifest)) {
-      return Verdict.TOO_LARGE;
+      return Answer.TOO_LARGE;
     }
     // The estimate does not know which rows the two tables share. Only a try shows that.
     if (!failedBeside) {
-      return Verdict.GO;
+      return Answer.GO;
     }
     if (!due) {
-      return Verdict.WAIT;
+      return Answer.WAIT;
     }
     if (full && table.isHeldByViews()) {
       turn = null;
-      return Verdict.WAIT;
+      return Answer.WAIT;
     }
     return emptyInTurn(snapshot.rowBytes(), shrunk, serving && mayFail(manifest));
+  }
+
+  /** Nobody will read these rows. They need only show whether the origins have the disk's log. */
+  private Answer inPlaceOfUnservable(Manifest manifest) {
+    if (!failedBeside && table.hasRoomBeside(manifest)) {
+      return Answer.GO;
+    }
+    if (!parts.served().replayingOwnLog()) {
+      empty();
+    }
+    return Answer.WAIT;
   }
 
   /** Whether the snapshot may not fit, or a veto of it may cost a sound table. */
@@ -129,22 +143,22 @@ final class Room {
    * @param spreadBytes the load over which the fleet's turns are spread
    * @param evenIfMoving false if a table that has applied changes meanwhile gets another wait
    */
-  private Verdict emptyInTurn(long spreadBytes, boolean evenIfMoving, boolean needsWayBack) {
+  private Answer emptyInTurn(long spreadBytes, boolean evenIfMoving, boolean needsWayBack) {
     if (turn == null || (turn.isDone() && !evenIfMoving && table.position() != stuckAt)) {
       turn = awaitTurn(spreadBytes);
     }
     WayBack.State back = needsWayBack ? wayBack.prepare() : WayBack.State.OPEN;
     if (!turn.isDone()) {
-      return Verdict.WAIT;
+      return Answer.WAIT;
     }
     // A disk that has failed to take the snapshot may not give the checkpoint back either.
     if (back == WayBack.State.CLOSED || (needsWayBack && !stored)) {
-      return Verdict.NO_WAY_BACK;
+      return Answer.NO_WAY_BACK;
     }
     if (back == WayBack.State.OPEN) {
       empty();
     }
-    return Verdict.WAIT;
+    return Answer.WAIT;
   }
 
   /** Reads go on until the snapshot is on the disk, or the disk has failed to take it. */

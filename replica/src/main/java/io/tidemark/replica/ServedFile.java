@@ -106,7 +106,7 @@ final class ServedFile implements LastServed {
 
   /** Leaves nothing of the former history, which may have the same log id and version numbers. */
   private CompletableFuture<Void> adopting(Step step, Manifest.Table to, Download download) {
-    change(ServedNote.blank(to.logId()).after(step, to, null));
+    change(ServedNote.blank(to.logId()).after(step, to, parts.feed().catalog()));
     CompletableFuture<Void> catalog = parts.feed().giveUpFormerLog();
     return dropCheckpointAfter.apply(
         CompletableFuture.allOf(saves, download.stored(), catalog, syncLog.get()));
@@ -129,21 +129,24 @@ final class ServedFile implements LastServed {
   }
 
   @Override
-  public boolean allows(long wanted) {
-    if (note != null) {
-      return note.logId().equals(parts.served().logId()) && table.version() >= note.version();
+  public void heard(Catalog catalog) {
+    // Any other change of state waits for the next switch, or the whole fleet would sync for it.
+    if (note != null
+        && note.logId().equals(catalog.logId())
+        && !note.states().undone().equals(catalog.states().undone())
+        && note.steps().stream().noneMatch(step -> step.isLostIn(catalog))) {
+      change(note.knowing(catalog.states()));
     }
-    // Earlier releases kept no note, so there the catalog on the disk is the best evidence.
-    return !spoilt && table.version() >= wanted;
   }
 
   @Override
-  public boolean allowsEarlier() {
-    Catalog catalog = parts.feed().catalog();
-    return note != null
-        && note.logId().equals(parts.served().logId())
-        && table.version() >= note.oldestSound()
-        && (catalog == null || parts.served().foreign() || table.version() > catalog.undone());
+  public Verdict.Note note(@Nullable UUID logId) {
+    if (note == null) {
+      return spoilt ? Verdict.Note.UNUSABLE : Verdict.Note.MISSING;
+    }
+    return note.logId().equals(logId)
+        ? new Verdict.Note(Verdict.Note.Kind.WHOLE, note.version(), note.states())
+        : Verdict.Note.UNUSABLE;
   }
 
   @Override
@@ -176,8 +179,8 @@ final class ServedFile implements LastServed {
     return noteOf(logId).vetoes();
   }
 
-  /** The steps whose chunks and log the disk must keep. */
-  List<Step> steps() {
+  @Override
+  public List<Step> steps() {
     return note == null ? List.of() : note.steps();
   }
 
@@ -186,22 +189,6 @@ final class ServedFile implements LastServed {
     if (note != null && note.logId().equals(logId)) {
       change(note.keeping(step -> step.version() > version));
     }
-  }
-
-  /** Why a table that is loaded is not served; empty if this is not the reason. */
-  String problem() {
-    if (served || !table.loaded() || allows(table.version())) {
-      return "";
-    }
-    if (note != null && allowsEarlier()) {
-      return "it has not been able to rebuild version %d, which it last served"
-          .formatted(note.version());
-    }
-    return "it %s, so it serves no other unless the origins name it"
-        .formatted(
-            note == null
-                ? "cannot read which version it last served, or cannot write there"
-                : "last served version " + note.version());
   }
 
   private ServedNote noteOf(UUID logId) {

@@ -9,9 +9,10 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Point;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.VersionState;
+import io.tidemark.core.VersionStates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,13 @@ import org.jspecify.annotations.Nullable;
  * The content of a subscriber's file {@code served}.
  *
  * @param version the last that was served, or was about to be
- * @param oldestSound as far as was known at the last switch, no version from this one on had been
- *     stopped or rolled back
+ * @param states as at the last switch, or when the host last heard that a version was undone
  * @param steps the snapshot and deltas that were taken since the checkpoint, in order
- * @param vetoes the later versions that the host has refused. Its reasons may quote rows, and so
- *     stay off the disk
+ * @param vetoes the versions that the host has refused and could yet be offered. Its reasons may
+ *     quote rows, and so stay off the disk
  */
 record ServedNote(
-    UUID logId, long version, long oldestSound, List<Step> steps, List<VersionId> vetoes) {
+    UUID logId, long version, VersionStates states, List<Step> steps, List<VersionId> vetoes) {
   private static final int FORMAT = 4;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
@@ -37,11 +37,21 @@ record ServedNote(
   private static final int MAX_VETOES = 64;
 
   ServedNote {
-    vetoes = vetoes.stream().filter(vetoed -> vetoed.number() > version).distinct().toList();
+    vetoes =
+        vetoes.stream()
+            .filter(vetoed -> mayBeOffered(vetoed.number(), version, states))
+            .distinct()
+            .toList();
+  }
+
+  /** If the served version is halted, a restart is offered the one that is live before it. */
+  private static boolean mayBeOffered(long number, long served, VersionStates states) {
+    VersionState state = states.get(number);
+    return number > served || state == VersionState.LIVE || state == VersionState.ROLLED_BACK;
   }
 
   static ServedNote blank(UUID logId) {
-    return new ServedNote(logId, 0, 0, List.of(), List.of());
+    return new ServedNote(logId, 0, VersionStates.NONE, List.of(), List.of());
   }
 
   /** A step on the way back to the last version does not make an earlier one the last. */
@@ -57,40 +67,35 @@ record ServedNote(
     if (taken.size() < MAX_STEPS) {
       taken.add(step);
     }
-    // A catalog says what was undone only up to its live version.
-    boolean judged =
-        version > 0
-            && catalog != null
-            && catalog.logId().equals(logId)
-            && version <= catalog.live();
-    long sound =
-        judged ? Math.max(oldestSound, Objects.requireNonNull(catalog).undone() + 1) : to.version();
-    return new ServedNote(
-        logId, to.version(), Math.min(sound, to.version()), List.copyOf(taken), vetoes);
+    VersionStates known =
+        catalog != null && catalog.logId().equals(logId) ? catalog.states() : VersionStates.NONE;
+    return new ServedNote(logId, to.version(), known, List.copyOf(taken), vetoes);
   }
 
   ServedNote serving(long served) {
-    long sound = served > version ? served : Math.min(oldestSound, served);
-    // Only another history takes a host back, and there the numbers mean other builds.
-    return new ServedNote(logId, served, sound, steps, served < version ? List.of() : vetoes)
+    return new ServedNote(logId, served, states, steps, vetoes)
         .keeping(step -> step.version() <= served);
   }
 
+  ServedNote knowing(VersionStates newer) {
+    return new ServedNote(logId, version, newer, steps, vetoes);
+  }
+
   ServedNote keeping(Predicate<Step> needed) {
-    return new ServedNote(
-        logId, version, oldestSound, steps.stream().filter(needed).toList(), vetoes);
+    return new ServedNote(logId, version, states, steps.stream().filter(needed).toList(), vetoes);
   }
 
   ServedNote vetoing(VersionId refused) {
     var all =
         new ArrayList<>(vetoes.size() < MAX_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
     all.add(refused);
-    return new ServedNote(logId, version, oldestSound, steps, all);
+    return new ServedNote(logId, version, states, steps, all);
   }
 
-  /** Whether the two differ at most in their vetoes. */
+  /** Whether the two agree on what was served, and on whether that has been undone. */
   boolean servesAs(ServedNote other) {
-    return other.equals(new ServedNote(logId, version, oldestSound, steps, other.vetoes));
+    return other.equals(new ServedNote(logId, version, other.states, steps, other.vetoes))
+        && states.get(version).undone() == other.states.get(version).undone();
   }
 
   byte[] toBytes() {
@@ -107,7 +112,7 @@ record ServedNote(
   }
 
   private void write(FieldWriter out) {
-    out.uuid(1, logId).uint(2, version).uint(3, oldestSound);
+    out.uuid(1, logId).uint(2, version).message(3, states::write);
     out.messages(4, steps, ServedNote::writeStep).messages(5, vetoes, VersionId::write);
   }
 
@@ -115,7 +120,7 @@ record ServedNote(
     return new ServedNote(
         in.uuid(1),
         in.uint(2),
-        in.uint(3),
+        in.message(3, VersionStates::read),
         in.messages(4, ServedNote::readStep),
         in.messages(5, VersionId::read));
   }
@@ -134,7 +139,9 @@ record ServedNote(
     long version = in.varint();
     // Format 1 has the last veto here, which its release promised to have reviewed again.
     long third = in.varint();
-    long oldestSound = format == 1 ? version : third;
+    // In later formats, no version from that one on had been undone.
+    VersionStates states =
+        VersionStates.NONE.then(format == 1 ? version : third, version - 1, VersionState.RETIRED);
     List<Step> steps =
         in.list(each ->
             step(
@@ -143,7 +150,7 @@ record ServedNote(
                 Transfer.decode(each)));
     List<VersionId> vetoes =
         format < 3 ? List.of() : in.list(each -> new VersionId(each.varint(), Point.NONE));
-    return new ServedNote(logId, version, oldestSound, steps, vetoes);
+    return new ServedNote(logId, version, states, steps, vetoes);
   }
 
   private static Step step(long version, EpochHistory commit, Transfer transfer) {

@@ -289,7 +289,10 @@ final class Staging {
       }
       return true;
     }
-    if (released && admitted(staged) && noted(to)) {
+    if (released
+        && admission.admits(parts.feed().catalog(), step)
+        && reviewed(staged)
+        && noted(to)) {
       boolean level = sameHistory && staged.position() == table.position();
       staged.switchOver(!sameHistory);
       stage = null;
@@ -315,14 +318,13 @@ final class Staging {
   }
 
   private boolean hasRoom() {
-    Room.Verdict verdict =
-        sameHistory ? room.makeFor(released, admission.serving()) : Room.Verdict.GO;
-    if (verdict == Room.Verdict.TOO_LARGE) {
+    Room.Answer answer = sameHistory ? room.makeFor(released, admission) : Room.Answer.GO;
+    if (answer == Room.Answer.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
-    } else if (verdict == Room.Verdict.NO_WAY_BACK) {
+    } else if (answer == Room.Answer.NO_WAY_BACK) {
       end(new Cramped(Room.NO_WAY_BACK, false));
     }
-    return verdict == Room.Verdict.GO;
+    return answer == Room.Answer.GO;
   }
 
   /** Whether a restart would know of this switch, or the disk has had its chance. */
@@ -494,14 +496,10 @@ final class Staging {
         || (catalog.rollout() != null && version == catalog.rollout().version());
   }
 
-  /** Whether the host may serve it. It is asked about every version that it does not hold. */
-  private boolean admitted(Stage staged) {
+  /** Whether the host's review has accepted the version, now or when it first took it. */
+  private boolean reviewed(Stage staged) {
     if (takenBefore() || step.version() == admission.held()) {
       return true;
-    }
-    Catalog catalog = parts.feed().catalog();
-    if (catalog == null || !admission.admits(catalog, step.version())) {
-      return false;
     }
     if (review == null) {
       staged.keepViews(true);

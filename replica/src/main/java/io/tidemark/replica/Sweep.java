@@ -30,7 +30,7 @@ final class Sweep {
     Catalog catalog = parts.feed().catalog();
     return next < Shards.COUNT
         && catalog != null
-        && table.version() != catalog.undone()
+        && !catalog.state(table.version()).undone()
         && table.version() <= catalog.live();
   }
 

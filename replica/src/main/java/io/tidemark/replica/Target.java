@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Which versions a replica is meant to hold. */
@@ -12,8 +13,17 @@ sealed interface Target {
   /** The version to serve now; 0 if there is none. */
   long wanted(Catalog catalog);
 
-  /** Whether the origins let it switch to this version now, if only on its way to another. */
-  boolean opens(Catalog catalog, long version);
+  /** The verdict on a version, given what is known to a host of each name. */
+  Verdict verdict(long version, Function<String, Verdict.Evidence> known);
+
+  /**
+   * The version that its host still reads from a subscription that failed; 0 if there is none.
+   *
+   * @param catalog that of the history in question, unless that is the host's own
+   */
+  default long inherited(@Nullable Catalog catalog) {
+    return 0;
+  }
 
   /** The version to download ahead of its turn; 0 if there is none. */
   long coming(Catalog catalog);
@@ -52,8 +62,15 @@ sealed interface Target {
     }
 
     @Override
-    public boolean opens(Catalog catalog, long version) {
-      return catalog.opens(version, name);
+    public Verdict verdict(long version, Function<String, Verdict.Evidence> known) {
+      return Verdict.of(version, known.apply(name));
+    }
+
+    @Override
+    public long inherited(@Nullable Catalog catalog) {
+      return former == null || (catalog != null && former.isForeignTo(catalog))
+          ? 0
+          : former.health.version();
     }
 
     @Override
@@ -85,8 +102,8 @@ sealed interface Target {
     }
 
     @Override
-    public boolean opens(Catalog catalog, long version) {
-      return version <= served.number();
+    public Verdict verdict(long version, Function<String, Verdict.Evidence> known) {
+      return version <= served.number() ? Verdict.SERVE : Verdict.KEEP;
     }
 
     @Override

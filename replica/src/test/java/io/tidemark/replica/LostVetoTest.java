@@ -80,11 +80,12 @@ class LostVetoTest {
             UnaryOperator.identity());
     sim.runUntil(file.load()::isDone, ofSeconds(5));
     file.serving();
-    admission = new Admission(parts, file);
+    admission = new Admission(parts, file, new Target.ByRollout("s"));
+    admission.startServing();
   }
 
   private void originsOffer(EpochHistory made, long version, Point commit, String build) {
     feed.offer(made, version, commit, build);
-    admission.update(feed.catalog, new Target.ByRollout("s"), true);
+    admission.update(feed.catalog, new Target.ByRollout("s"));
   }
 }

@@ -47,32 +47,34 @@ class PlanningTest {
 
   @Test
   void framesAloneDoNotSetItSearchingButItsWaveDoesAtOnce() {
-    var planner = new Planner(parts, Keeper.NONE, () -> {});
     var target = new Target.ByRollout("s");
+    var planner = new Planner(parts, Keeper.NONE, target, () -> {});
+    planner.admission().startServing();
     Catalog waiting = rollout(0);
-    planner.plan(waiting, target, true);
+    planner.plan(waiting, target);
     int first = feed.pricings;
     assertThat(first).isPositive();
 
     for (int frame = 1; frame <= 100; frame++) {
       table.apply(List.of(Change.increment("hot", "seen", 1)), frame);
-      planner.plan(waiting, target, true);
+      planner.plan(waiting, target);
     }
     assertThat(feed.pricings).isEqualTo(first);
     assertThat(planner.switching()).isFalse();
 
-    planner.plan(rollout(1), target, true);
+    planner.plan(rollout(1), target);
     assertThat(planner.switching()).isTrue();
   }
 
   @Test
   void itStagesEarlyWithoutSwitchingAndStopsWhenCalledBack() {
-    var planner = new Planner(parts, Keeper.NONE, () -> {});
     var target = new Target.ByRollout("s");
-    planner.plan(rollout(0, 100), target, true);
+    var planner = new Planner(parts, Keeper.NONE, target, () -> {});
+    planner.admission().startServing();
+    planner.plan(rollout(0, 100), target);
     assertThat(planner.staging()).matches(Staging::begun).matches(early -> !early.released());
 
-    planner.plan(rollout(0), target, true);
+    planner.plan(rollout(0), target);
     assertThat(planner.staging()).as("it only downloads").matches(back -> !back.begun());
   }
 

@@ -9,6 +9,8 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Point;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.VersionState;
+import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
@@ -27,7 +29,13 @@ class ServedNoteTest {
   void aNoteOfAnEarlierFormatIsRead(int format, long third, long oldestSound) {
     byte[] bytes = new Encoder().u8(format).uuid(LOG).varint(7).varint(third).varint(0).toBytes();
     assertThat(ServedNote.fromBytes(bytes))
-        .isEqualTo(new ServedNote(LOG, 7, oldestSound, List.of(), List.of()));
+        .isEqualTo(
+            new ServedNote(
+                LOG,
+                7,
+                VersionStates.NONE.then(oldestSound, 6, VersionState.RETIRED),
+                List.of(),
+                List.of()));
   }
 
   /** A host of release 0.2.0 wrote this file after a delta to version 2, and a veto of 3. */
@@ -46,7 +54,7 @@ class ServedNoteTest {
     ServedNote note = ServedNote.fromBytes(disk.load("served"));
     assertThat(note.logId()).hasToString("492861e3-0b12-c064-aeb6-0378733e6f24");
     assertThat(note.version()).isEqualTo(2);
-    assertThat(note.oldestSound()).isEqualTo(2);
+    assertThat(note.states()).isEqualTo(VersionStates.NONE);
     assertThat(note.vetoes()).as("that release promised to ask again").isEmpty();
     assertThat(note.steps())
         .singleElement()

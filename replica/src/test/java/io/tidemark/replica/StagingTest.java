@@ -151,8 +151,8 @@ class StagingTest {
   private Staging stage(Step step, long agreedAt) {
     feed.catalog = new Catalog(WholeLog.ID, 2, List.of(), List.of(), 2, null, 0, 0);
     feed.agreed = List.of(new StateDigest(2, agreedAt, digestOf(row("new"))));
-    var admission = new Admission(parts, LastServed.NONE);
-    admission.update(feed.catalog, new Target.ByRollout("s"), true);
+    var admission = new Admission(parts, LastServed.NONE, new Target.ByRollout("s"));
+    admission.startServing();
     var staging =
         new Staging(
             parts,

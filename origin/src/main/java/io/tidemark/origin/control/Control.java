@@ -202,7 +202,7 @@ public record Control(
             wave == null ? null : wave.rollout(),
             logAfter,
             Wave.share(adoption.step()),
-            releases.undone())
+            releases.states())
         .at(made, adoption.invitation());
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.VersionState;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,18 @@ public record Published(
 
     public boolean stopped() {
       return this == HALTED || this == WITHDRAWN;
+    }
+
+    /** As the catalog states it. */
+    VersionState state(boolean rolledBack) {
+      return switch (this) {
+        case QUEUED -> VersionState.QUEUED;
+        case ROLLING -> VersionState.ROLLING;
+        case LIVE -> rolledBack ? VersionState.ROLLED_BACK : VersionState.LIVE;
+        case RETIRED -> rolledBack ? VersionState.ROLLED_BACK : VersionState.RETIRED;
+        case HALTED -> VersionState.HALTED;
+        case WITHDRAWN -> VersionState.WITHDRAWN;
+      };
     }
 
     public String word() {

@@ -7,8 +7,11 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.VersionState;
+import io.tidemark.core.VersionStates;
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -286,22 +289,20 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return restored != 0 && restored < version.number() && version.number() < rollback.number();
   }
 
-  /** See {@link Catalog#undone}. A rollback that was itself stopped undoes nothing. */
-  long undone() {
+  /** A rollback that was itself stopped undoes nothing. */
+  VersionStates states() {
     long live = history.live().map(Published::number).orElse(0L);
+    var states = new HashMap<Long, VersionState>();
     long restored = Long.MAX_VALUE;
     for (Published version : history.all().reversed()) {
-      boolean stopped = version.status().stopped();
-      if (version.number() <= live && (stopped || version.number() > restored)) {
-        return version.number();
-      }
+      states.put(version.number(), version.status().state(version.number() > restored));
       long of = version.terms().rollbackOf();
-      if (of != 0 && !stopped) {
+      if (of != 0 && !version.status().stopped()) {
         // One that restores a later table, which was stopped, leaves the live one too.
-        restored = Math.min(restored, version.number() > live && of > live ? 0 : of);
+        restored = Math.min(restored, version.number() > live && of > live ? live - 1 : of);
       }
     }
-    return 0;
+    return VersionStates.of(states);
   }
 
   /** What subscribers may load, or pass through on a chain of deltas. */

@@ -93,7 +93,7 @@ final class Era {
   /** Whether the version had been stopped or rolled back from when this catalog was made. */
   boolean isUndone(long version, @Nullable Catalog known) {
     ControlState.Applied state =
-        known == null || !truth.isNamed(known.logId()) ? null : states.get(known.revision());
+        known == null || !truth.isNamed(known.logId()) ? null : stateOf(known);
     return state != null
         && state.control().history().all().stream()
             .anyMatch(each ->
@@ -106,8 +106,17 @@ final class Era {
 
   /** Whether the catalog is one of this history's. */
   boolean made(@Nullable Catalog catalog) {
-    ControlState.Applied state = catalog == null ? null : states.get(catalog.revision());
+    ControlState.Applied state = catalog == null ? null : stateOf(catalog);
     return state != null && Objects.equals(catalog, state.catalog());
+  }
+
+  /** An origin may apply several commands in one event, and only the last is seen. */
+  private ControlState.@Nullable Applied stateOf(Catalog catalog) {
+    var seen = states.ceilingEntry(catalog.revision());
+    Catalog then = seen == null ? null : seen.getValue().catalog();
+    return seen != null && then != null && then.revision() == catalog.revision()
+        ? seen.getValue()
+        : null;
   }
 
   /** The newest that any origin has applied. */

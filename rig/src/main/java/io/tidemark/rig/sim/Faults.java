@@ -1,6 +1,7 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
@@ -38,14 +39,17 @@ final class Faults {
     ROLL_BACK,
     COPY_ORIGINS,
     GO_BACK,
-    OLD_COPY
+    OLD_COPY,
+    HALT,
+    PAUSE_ROLLOUT,
+    REFRESH_ALL
   }
 
   /** Those that hit one node. Done to relays alone, they must cause no snapshot load. */
   static final List<Kind> TO_ONE_NODE =
       List.of(Kind.values()).subList(0, Kind.CUT_OFF_ZONE.ordinal());
 
-  /** All but those of old copies. */
+  /** All but those of old copies and of rollouts. */
   static final List<Kind> USUAL = List.of(Kind.values()).subList(0, Kind.ROLL_BACK.ordinal());
 
   /** What it takes for histories to differ, and for hosts to meet that at any moment. */
@@ -59,6 +63,16 @@ final class Faults {
           Kind.REFRESH,
           Kind.ROLL_BACK,
           Kind.KILL);
+
+  /** What it takes for hosts to restart on versions that are undone. */
+  static final List<Kind> OF_ROLLOUTS =
+      List.of(
+          Kind.REFRESH,
+          Kind.REFRESH,
+          Kind.REFRESH_ALL,
+          Kind.HALT,
+          Kind.PAUSE_ROLLOUT,
+          Kind.ROLL_BACK);
 
   private static final List<Kind> ABSENCES =
       List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
@@ -171,6 +185,14 @@ final class Faults {
     return member;
   }
 
+  /** It may be lost. */
+  void resumeRollout() {
+    Wave wave = fleet.control().releases().wave();
+    if (wave != null && wave.paused()) {
+      fleet.command(new Command.Steer(wave.version(), false));
+    }
+  }
+
   private Runnable disturb(Kind kind, Member member) {
     switch (kind) {
       case CUT_OFF_ZONE -> {
@@ -202,6 +224,15 @@ final class Faults {
         }
       }
       case ROLL_BACK -> fleet.rollBack(random.nextBoolean());
+      case REFRESH_ALL -> fleet.refresh(random.nextBoolean() ? 0.1 : 1, true);
+      case HALT -> {
+        inject(Kind.KILL, fleet.subscribers().get(random.nextInt(fleet.subscribers().size())));
+        fleet.command(new Command.Halt(fleet.control().rollingVersion(), "a host vetoed it"));
+      }
+      case PAUSE_ROLLOUT -> {
+        fleet.command(new Command.Steer(fleet.control().rollingVersion(), true));
+        return this::resumeRollout;
+      }
       case COPY_ORIGINS -> {
         if (!fleet.control().history().all().isEmpty()) {
           story.accept("copy %d is of position %d".formatted(copies.size(), fleet.truth().head()));

@@ -45,12 +45,10 @@ final class Reader {
   private final Traffic traffic;
   private final Verdicts verdicts;
 
-  /** The versions that this host has held, also in earlier processes. */
-  private final Set<Object> shown;
-
   /** For each row that was spoiled, how much longer the running process may take to notice. */
   private final Map<String, Long> spoiled = new TreeMap<>();
 
+  private boolean started;
   private boolean everSpoiled;
   private @Nullable UUID logId;
 
@@ -62,9 +60,8 @@ final class Reader {
   private long freshAsOfNanos;
   private long checkedAtNanos;
 
-  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts, Set<Object> shown) {
+  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts) {
     this.verdicts = verdicts;
-    this.shown = shown;
     this.fleet = fleet;
     this.host = host;
     this.replica = replica;
@@ -82,6 +79,7 @@ final class Reader {
     try (TableView open = view.open()) {
       boolean moved = open.version() != version || open.position() != position;
       if (moved
+          || starts()
           || open.freshAsOfNanos() != freshAsOfNanos
           || now - checkedAtNanos > STALENESS_CHECK_NANOS) {
         long ranNanos =
@@ -101,7 +99,14 @@ final class Reader {
             ? List.of()
             : fleet.erasOf(logId).stream().filter(this::heldLastState).toList();
     List<Era> showing = erasWithTheseRows(served);
-    boolean forward = view.version() >= version && view.position() >= position;
+    // No host has read the table yet, so it may leave an undone version for the live one.
+    boolean mayGoBack =
+        !started
+            && before.stream()
+                .anyMatch(era ->
+                    era.isUndone(version, replica.catalog())
+                        || era.isUndone(version, era.catalog()));
+    boolean forward = (view.version() >= version || mayGoBack) && view.position() >= position;
     List<Era> continued = showing.stream().filter(era -> forward && before.contains(era)).toList();
     boolean sameHistory = !continued.isEmpty();
     List<Era> eras =
@@ -120,13 +125,14 @@ final class Reader {
           verdicts.accepted(served, view.version()),
           "ACCEPTED: its host vetoed this version, or was not asked");
       require(
-          !shown.add(stateIn(eras.getLast()).build())
-              || !isKnownAsUndone(served, eras)
-              || !replica.ready(),
-          "NOT_UNDONE: it knew that this version had been stopped or rolled back");
-      require(
           sameHistory || !replica.ready() || logId == null || real < ROLLED_FORWARD_NANOS,
           "ROLLED_FORWARD: it adopted a state that is " + real + " ns old");
+    }
+    if (starts() || (started && (!sameHistory || view.version() != version))) {
+      require(
+          !isKnownAsUndone(served, eras),
+          "NOT_UNDONE: it knew that this version had been stopped or rolled back");
+      started = true;
     }
     for (int i = 0; moved && i < SAMPLED_KEYS; i++) {
       requireRow(truth, traffic.hotKey(), false);
@@ -136,6 +142,10 @@ final class Reader {
     version = view.version();
     position = view.position();
     freshAsOfNanos = view.freshAsOfNanos();
+  }
+
+  private boolean starts() {
+    return !started && replica.ready();
   }
 
   private boolean heldLastState(Era era) {

@@ -17,6 +17,16 @@ final class Run {
   private static final Duration FAULT_TIME = Duration.ofSeconds(25);
   private static final Duration CONVERGE_WITHIN = Duration.ofSeconds(90);
 
+  /** Which faults are drawn. */
+  enum Mix {
+    USUAL,
+    /** The origins' disks are also copied, and brought back singly or all at once. */
+    OLD_COPIES,
+    /** Builds are also queued, paused, halted and rolled back. */
+    ROLLOUTS
+  }
+
+  private final Mix mix;
   private final Simulation sim;
   private final RandomGenerator random;
   private final Fleet fleet;
@@ -26,19 +36,16 @@ final class Run {
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
-    this(seed, false, listener);
+    this(seed, Mix.USUAL, listener);
   }
 
-  /**
-   * With {@code oldCopies}, the origins' disks are also copied, and brought back singly or all at
-   * once.
-   */
-  Run(long seed, boolean oldCopies, Consumer<String> listener) {
-    this.oldCopies = oldCopies;
+  Run(long seed, Mix mix, Consumer<String> listener) {
+    this.mix = mix;
+    oldCopies = mix == Mix.OLD_COPIES;
     sim = new Simulation(seed);
     random = sim.random();
     story = line -> listener.accept("%8.3f s  %s".formatted(sim.nanos() / 1e9, line));
-    relayFaultsOnly = !oldCopies && random.nextInt(6) == 0;
+    relayFaultsOnly = mix == Mix.USUAL && random.nextInt(6) == 0;
     int relays = random.nextInt(12) == 0 ? 12 : random.nextInt(relayFaultsOnly ? 1 : 0, 5);
     fleet =
         new Fleet(
@@ -89,6 +96,10 @@ final class Run {
         kinds.addAll(List.of(Faults.Kind.IDLE, Faults.Kind.IDLE));
       }
     }
+    if (mix == Mix.ROLLOUTS) {
+      kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) > 0);
+      kinds.addAll(Faults.OF_ROLLOUTS);
+    }
     List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
     long meanGapMillis = random.nextLong(200, 2000);
     long end = sim.nanos() + FAULT_TIME.toNanos();
@@ -102,6 +113,9 @@ final class Run {
       sim.runFor(Duration.ofNanos(faults.healedAtNanos() - sim.nanos() + 1));
     }
     story.accept("every fault is healed");
+    if (mix == Mix.ROLLOUTS) {
+      sim.every(Duration.ofSeconds(1), faults::resumeRollout);
+    }
     if (oldCopies) {
       sim.schedule(Duration.ofSeconds(10), faults::settleUndecidedFork);
     }

@@ -24,6 +24,11 @@ public final class SimCommand implements Callable<Integer> {
       description = "Also copy the origins' disks, and bring them back singly or all at once.")
   private boolean oldCopies;
 
+  @Option(
+      names = "--rollouts",
+      description = "Instead, also queue, pause, halt and roll back builds.")
+  private boolean rollouts;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -32,13 +37,14 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private boolean fails(long seed) {
+    Run.Mix mix = rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : Run.Mix.USUAL;
     try {
-      new Run(seed, oldCopies, seeds == 1 ? System.out::println : _ -> {}).execute();
+      new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {}).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
       System.out.printf(
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%n",
-          Failures.describe(e), seed, oldCopies ? " --old-copies" : "");
+          Failures.describe(e), seed, rollouts ? " --rollouts" : oldCopies ? " --old-copies" : "");
       if (seeds == 1) {
         e.printStackTrace(System.out);
       }

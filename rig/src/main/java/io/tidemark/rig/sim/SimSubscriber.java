@@ -9,9 +9,7 @@ import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The production subscriber on a simulated host, with a {@link Reader} beside it. */
@@ -36,7 +34,6 @@ final class SimSubscriber extends Member {
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
   private final Verdicts verdicts = new Verdicts();
-  private final Set<Object> shown = new HashSet<>();
 
   SimSubscriber(Fleet fleet, int number, String zone) {
     super(fleet, Role.SUBSCRIBER, number, zone);
@@ -54,7 +51,7 @@ final class SimSubscriber extends Member {
     subscription =
         new Subscription(
             env, host.env(), host.disk(), node, fleet.directory(this, env), settings, noted);
-    reader = new Reader(fleet, host, subscription.replica(), verdicts, shown);
+    reader = new Reader(fleet, host, subscription.replica(), verdicts);
   }
 
   @Override

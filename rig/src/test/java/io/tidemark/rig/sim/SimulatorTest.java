@@ -14,6 +14,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWithHaltsAndRollbacks() {
+    LongStream.rangeClosed(1, 6)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.ROLLOUTS, _ -> {}).execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }

@@ -785,13 +785,33 @@ class RolloutTest {
     Story story = serving(3);
     story.refresh();
     story.refresh();
-    assertThat(story.catalog().opens(3, "late")).isTrue();
+    assertThat(statesIn(story)).containsExactly("retired", "retired", "live", "unknown", "unknown");
     story.rollback(0);
-    assertThat(LongStream.rangeClosed(2, 5).filter(v -> story.catalog().opens(v, "late")))
-        .containsExactly(2L, 4L);
+    assertThat(statesIn(story))
+        .containsExactly("retired", "retired", "rolled back", "rolling", "unknown");
+    assertThat(story.catalog().undoesLive()).isTrue();
     story.apply(new Command.Halt(4, "vetoed"));
-    assertThat(LongStream.rangeClosed(2, 5).filter(v -> story.catalog().opens(v, "late")))
-        .containsExactly(2L, 3L);
+    assertThat(statesIn(story)).containsExactly("retired", "retired", "live", "halted", "unknown");
+  }
+
+  @Test
+  void theCatalogStatesEveryVersionThatWasEverUndone() {
+    Story story = serving(3);
+    story.refresh();
+    story.rollback(0);
+    story.runUntil(() -> story.catalog().live() == 3);
+    story.publish();
+    story.publish();
+    assertThat(statesIn(story))
+        .containsExactly("retired", "rolled back", "live", "rolling", "queued");
+    story.rollback(0);
+    story.runUntil(() -> story.catalog().live() == 6);
+    assertThat(statesIn(story))
+        .containsExactly("retired", "rolled back", "retired", "withdrawn", "withdrawn");
+  }
+
+  private static List<String> statesIn(Story story) {
+    return LongStream.rangeClosed(1, 5).mapToObj(v -> story.catalog().state(v).words()).toList();
   }
 
   @Test

@@ -232,7 +232,9 @@ final class Staging {
 
   /** Does one piece, and tells whether another can follow at once. */
   private boolean advance(Manifest.Table to, ChunkUnpacker chunks) {
-    if (sameHistory != continuesServed()) {
+    // With a gap in its own log, a table may go on in a history that lacks a step it once took.
+    if (sameHistory != continuesServed()
+        || (sameHistory && step.commit().forksFrom(parts.served().history()))) {
       end(new Failed("the origins' history changed meanwhile"));
       return false;
     }

@@ -15,6 +15,7 @@ public record VersionList(List<Entry> versions, Instant now) {
    *
    * @param snapshotPosition null, like {@code snapshotBytes}, once it can no longer be restored
    * @param deltaBytes of its smallest delta that is still kept
+   * @param commit its point, which tells it from a lost version with its number; null before 0.4.0
    */
   public record Entry(
       long version,
@@ -27,5 +28,6 @@ public record VersionList(List<Entry> versions, Instant now) {
       @Nullable Long deltaBytes,
       @Nullable Long rollbackOf,
       String id,
-      String note) {}
+      String note,
+      @Nullable String commit) {}
 }

@@ -2,20 +2,26 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
+import io.tidemark.stream.Report;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /** Lets the subscribers of a former log in wave by wave, and closes the door behind them. */
 final class AdoptionPilot implements Decider {
   private static final Duration MAX_OPEN = Duration.ofHours(1);
 
   private final ControlSettings settings;
+  private final Supplier<EpochHistory> history;
   private final Stopwatch inStep = new Stopwatch();
 
-  AdoptionPilot(ControlSettings settings) {
+  AdoptionPilot(ControlSettings settings, Supplier<EpochHistory> history) {
+    this.history = history;
     this.settings = settings;
   }
 
@@ -26,15 +32,15 @@ final class AdoptionPilot implements Decider {
     if (step == 0) {
       return Optional.empty();
     }
-    Catalog catalog = control.catalog(logId, 0, EpochHistory.NONE);
+    Catalog catalog = control.catalog(logId, 0, history.get());
     boolean last = step == Wave.LAST_STEP;
     // A host holds up only its own wave, but the door stays open for all.
     double waitedFor = last ? 0 : Wave.share(step - 1);
     boolean loading =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
-            .map(report -> report.node().name())
-            .anyMatch(name -> catalog.adopts(name) && !catalog.adopts(name, waitedFor));
+            .filter(report -> isInvited(report, catalog))
+            .anyMatch(report -> !catalog.adopts(report.node().name(), waitedFor));
     Duration wait;
     if (last) {
       wait = loading ? MAX_OPEN : settings.patience();
@@ -44,5 +50,11 @@ final class AdoptionPilot implements Decider {
     return elapsed.compareTo(wait) >= 0
         ? Optional.of(new Command.Adopt(step, last ? 0 : step + 1))
         : Optional.empty();
+  }
+
+  private static boolean isInvited(Report report, Catalog catalog) {
+    Health health = report.health();
+    UUID held = Objects.requireNonNullElse(health.logId(), catalog.logId());
+    return catalog.invites(report.node().name(), held, health.history());
   }
 }

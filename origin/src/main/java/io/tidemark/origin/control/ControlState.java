@@ -133,8 +133,13 @@ public final class ControlState implements ReplicatedState {
 
   @Override
   public Point catalogPoint() {
+    return catalogHistory().head();
+  }
+
+  /** Safe on any thread. */
+  EpochHistory catalogHistory() {
     Catalog catalog = applied.catalog();
-    return catalog == null ? Point.NONE : catalog.history().head();
+    return catalog == null ? EpochHistory.NONE : catalog.history();
   }
 
   /** No listener is told: this happens with every batch of erasures, and none waits for it. */

@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.fleet.Survey;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One of the leader's jobs, without I/O. It keeps only timers, which a new leader starts afresh.
@@ -21,12 +23,13 @@ interface Decider {
       ControlSettings settings,
       LongSupplier wallMillis,
       LongUnaryOperator positionAt,
-      Predicate<ChunkId> isWhole) {
+      Predicate<ChunkId> isWhole,
+      Supplier<EpochHistory> history) {
     return List.of(
         new RosterKeeper(settings),
         new RolloutPilot(settings, isWhole),
         new EarlyStaging(settings),
-        new AdoptionPilot(settings),
+        new AdoptionPilot(settings, history),
         new Housekeeper(settings, wallMillis, positionAt));
   }
 }

@@ -38,7 +38,8 @@ public final class DeciderRunner {
     this.state = state;
     this.proposer = proposer;
     this.watch = watch;
-    this.fresh = () -> Decider.all(settings, wallMillis, positionAt, isWhole);
+    this.fresh =
+        () -> Decider.all(settings, wallMillis, positionAt, isWhole, state::catalogHistory);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

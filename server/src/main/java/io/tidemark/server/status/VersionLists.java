@@ -28,6 +28,7 @@ public final class VersionLists {
         version.deltas().stream().map(Transfer::bytes).min(Long::compare).orElse(null),
         version.terms().rollbackOf() == 0 ? null : version.terms().rollbackOf(),
         version.terms().id(),
-        version.note());
+        version.note(),
+        version.commit().hasEpoch() ? version.commit().toString() : null);
   }
 }

@@ -33,7 +33,9 @@ class FleetCostBenchmark {
       story.runUntil(() -> story.catalog().rollout().share() > 0.5);
       List<Report> reports =
           story.watch.survey().sightings().values().stream().map(Sighting::report).toList();
-      List<Decider> deciders = Decider.all(Story.SETTINGS, story::wallMillis, _ -> 0, _ -> true);
+      List<Decider> deciders =
+          Decider.all(
+              Story.SETTINGS, story::wallMillis, _ -> 0, _ -> true, story.state::catalogHistory);
       var everyone = new StatusAssembler.Query(size, Duration.ofDays(1), Duration.ofDays(1));
       Supplier<FleetStatus> status = () -> story.observer().status(everyone).orElseThrow();
       assertThat(status.get().totals().live()).isEqualTo(size);

@@ -130,7 +130,11 @@ public final class Story implements Clock {
   void failOver() {
     deciders =
         Decider.all(
-            settings, () -> millis, at -> headByMillis.floorEntry(at).getValue(), _ -> true);
+            settings,
+            () -> millis,
+            at -> headByMillis.floorEntry(at).getValue(),
+            _ -> true,
+            state::catalogHistory);
   }
 
   public void apply(Command command) {

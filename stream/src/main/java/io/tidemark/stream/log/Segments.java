@@ -70,6 +70,10 @@ final class Segments {
         files.add(segment);
       }
     }
+    if (!keep) {
+      // Two histories can share a name, and a power loss must not bring the former back.
+      disk.sync();
+    }
     files.sort(Comparator.comparingLong(Segment::after).thenComparingLong(Segment::through));
     var found = new ArrayList<Segment>();
     for (Segment segment : files) {

@@ -7,6 +7,7 @@ import io.tidemark.core.io.Env;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ final class CatalogFile {
   private final Duration delay;
   private @Nullable Catalog unsaved;
   private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
+  private @Nullable Supplier<CompletableFuture<Void>> syncReplacedLog;
   private boolean timerSet;
   private boolean atOnce;
   private boolean closed;
@@ -42,8 +44,13 @@ final class CatalogFile {
         });
   }
 
-  void saveNextAtOnce() {
+  /**
+   * The next catalog is of another history. It is saved at once, but only when the log has been
+   * replaced for good: a restart would take whatever it found beside that catalog for its log.
+   */
+  void saveNextAfter(Supplier<CompletableFuture<Void>> syncLog) {
     atOnce = true;
+    syncReplacedLog = syncLog;
   }
 
   void save(Catalog catalog) {
@@ -94,8 +101,9 @@ final class CatalogFile {
     if (catalog == null || closed) {
       return;
     }
+    Supplier<CompletableFuture<Void>> syncLog = syncReplacedLog;
     saves =
-        saves
+        (syncLog == null ? saves : saves.thenCompose(_ -> syncLog.get()))
             .thenCompose(_ ->
                 env.offload(() -> {
                   disk.save(NAME, catalog.toBytes());
@@ -106,6 +114,7 @@ final class CatalogFile {
                 flushAfter(RETRY);
               } else if (catalog.equals(unsaved)) {
                 unsaved = null;
+                syncReplacedLog = null;
               }
               return null;
             });

@@ -155,7 +155,7 @@ final class Lineage {
     if (aside && catalog != null) {
       aside = false;
       log.promote(catalog.logId().toString());
-      file.saveNextAtOnce();
+      file.saveNextAfter(log::sync);
       file.save(catalog);
     }
   }
@@ -324,7 +324,7 @@ final class Lineage {
     era++;
     log.become(catalog.logId().toString(), false);
     history.forget();
-    file.saveNextAtOnce();
+    file.saveNextAfter(log::sync);
   }
 
   private void adopt(Catalog catalog) {

@@ -7,3 +7,4 @@
 | `JournalTest.aLaterFormat…` | Format 2 is unknown | Format 3 is | Format 2 is this release's |
 | `ElectionScriptsTest.aFailedCandidate…` | The first entry saved everywhere is of a term above 2 | The second is | The first is proposed in term 1, and a later leader commits it. Whether the test saw that entry or the new leader's own depended on the random delays, which drawing an epoch shifted. Both entries must now reach all three |
 | `StormTest`, `PlantedFaultsNightsTest` | 23 kinds of fault | One more | Each seed now draws another run. No invariant was weakened. A member with a disk of an abandoned history is spared them only until it has started |
+| `PortsTest.onlyOriginsReachRaft` | Greets in format 2 | The same greeting in format 3 | Nothing else changed |

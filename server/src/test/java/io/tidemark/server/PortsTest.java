@@ -10,8 +10,8 @@ import io.tidemark.client.Subscriber;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -226,7 +226,7 @@ class PortsTest {
             answered.complete(false);
           }
         };
-    byte[] greeting = new Encoder().u8(2).string("z").varint(1).string("z").toBytes();
+    byte[] greeting = FieldWriter.toBytes(3, out -> out.string(1, "z").string(2, "z"));
     try (var caller = new Transport(null, credentials, answered::completeExceptionally)) {
       Env env = caller.streamEnv();
       env.loop()

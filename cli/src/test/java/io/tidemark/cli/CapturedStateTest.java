@@ -134,4 +134,13 @@ class CapturedStateTest {
     restoreSubscribers(3);
     assertThat(publish("--force=former").err()).contains("--force=replayed");
   }
+
+  @Test
+  void aCapturedStateSeedsAClusterAsItIs() throws IOException {
+    byte[] state = origin.http().call(Call.get("/v1/cursors"));
+    try (var empty = new OneOrigin(dir.resolve("empty"))) {
+      var answer = empty.call(Call.post("/v1/seed").query("id", "by-hand").json(state));
+      assertThat(answer.at("/seed/former_position").asLong()).isOne();
+    }
+  }
 }

@@ -23,9 +23,12 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.erasure.CleanCursors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Gives a backup its cursors, and seeds an empty cluster with them. Each route is safe to repeat.
@@ -100,7 +103,12 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   private Response startRestore(Request request) throws IOException {
     String id = request.requiredQuery("id");
     Limits.checkId(id);
-    LogCursors part = Json.mapper().readValue(request.bytes(REQUEST_BYTES), LogCursors.class);
+    JsonNode body = Json.mapper().readValue(request.bytes(REQUEST_BYTES), JsonNode.class);
+    if (body instanceof ObjectNode fields) {
+      fields.remove(
+          List.of("version", "age_ms")); // The answer of /v1/cursors may be sent as it is.
+    }
+    LogCursors part = Json.mapper().treeToValue(body, LogCursors.class);
     if (id.isEmpty() || part == null || part.logId() == null || part.cursors() == null) {
       throw ApiException.badRequest("a seed needs an id, a log_id and cursors");
     }

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from .disks import Disk
-from .move import BIDDERS, BROKER, Move, wait
+from .move import BIDDERS, Move, wait
 from .move_model import STALE_S, STREAMS
 
 
@@ -34,7 +34,6 @@ class Kafka(Move):
         disks = [Disk(Path(f"/run/{side.name}/origin-{number}")) for number in (1, 2, 3)]
         producer = self.start_kafka()
         self.begin(side)
-        side.run(f"ingest kafka --bootstrap-server {BROKER} --topic tags --start-at earliest")
         connector, finish_kafka, finish_writer = side.connector(), self.load(producer, STREAMS[1:]), self.writer(side)
         for bidder in range(BIDDERS):
             self.move_bidder(bidder, side)

@@ -271,6 +271,7 @@ class Move:
         rows = (json.dumps({"key": key, "tags": tags}) + "\n" for key, tags in first_table().items())
         Path("/run/first.jsonl").write_text("".join(rows))
         side.run(f"publish /run/first.jsonl {' '.join(map(str, more))} --at 0")
+        side.run(f"ingest kafka --bootstrap-server {BROKER} --topic tags --start-at earliest")
 
     def end(self, side: Side, *finishers: Callable[[], None]) -> None:
         side.run("check")

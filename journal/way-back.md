@@ -19,3 +19,6 @@ Release 0.2.0 had none of this, which is why the earlier attempt did not see it.
 
 **Cost and limit.** Jobs that stamp by offsets must name that source for good. A rollback is reported and can be undone, but is not refused: no release refuses a rollback for what it lacks,
 as it is how a bad build is stopped.
+
+**Found on the way,** by going back to a real 0.3.0 on the fixtures. A source that had lost its tail, and not yet passed it again, was taken for a connector that is ahead,
+and the command refused. It compared the highest offset ever saved. `ReloadTest.theWayBackDoesNotTakeALostTail…` failed before.

@@ -26,3 +26,14 @@ since [one more](../way-back.md) is among them. Its assertions are unchanged.
 |---|---|---|
 | `aNamedWriterIsNotToldToSendAgainWhatWasCopied` expected no number for write 2, and then saved write 1 a second time | `WriterTakeoverTest`: `eachWriterGoesOn…`, `aWriterMayStartAgain…` and `aStandbysBackup…` | Both heirs give the exact number, a start at 1 still works, and the totals are checked |
 | `aWriterThatBeganAfterTheStandbysBackup…` looked for advice in a message | It asserts `skipped_number` with `next_seq` 1 | That is the same advice as a field. The rest is unchanged |
+
+## The audit's upgrades
+
+They had last run from 0.1 and 0.2.0. No limit, load or seed has changed.
+
+| Change | Why |
+|---|---|
+| The `Writer` is closed before the origins stop, and reopened on the new library. In `in-place` the connector is too | Those of 0.3.0 cannot talk to 0.4.0, and the manual says so. HTTP writers still run throughout |
+| The connector is first placed with `--start-at earliest`, as in `kafka` | That of 0.3.0 asks where to start. Both moves stalled on that before any new code ran |
+| `way-back` sends erasures back before the writer reopens, drops `--drop-direct-writes`, and tries a build that must be refused | That is the manual's order, and it checks more |
+| Three allowances for 0.1 and 0.2.0 are gone | Each excused reads or builds that are now checked |

@@ -782,6 +782,22 @@ class ReloadTest {
   }
 
   @Test
+  void theWayBackDoesNotTakeALostTailForAConnectorThatIsAhead() {
+    count(primary, 0);
+    count(primary, 1);
+    primary.write(
+        """
+        {"source": "t-0", "after": 1, "through": 0, "rewind": true, "generation": 0, "changes": []}\
+        """);
+    write(primary, 1, "{\"op\": \"erase\", \"key\": \"gone\"}");
+    ok(standby.run("follow", "--from", link.url(), "--send-erasures-back"));
+
+    count(standby, 1);
+    assertThat(standby.run("follow", "--from", link.url(), "--send-erasures-back").err())
+        .contains("is further here");
+  }
+
+  @Test
   void soDoesOneWhoseLostTailIsInTheBacklog() {
     for (long offset = 0; offset < 3; offset++) {
       count(primary, offset);

@@ -88,7 +88,8 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
     for (Cursors.Source source : cursors.sources()) {
       if (source.name().equals(Copy.SOURCE)) {
         copied = source.offset();
-      } else if (source.lastChange() > theirs.getOrDefault(source.name(), Long.MAX_VALUE)) {
+      } else if (Math.min(source.lastChange(), source.offset())
+          > theirs.getOrDefault(source.name(), Long.MAX_VALUE)) {
         throw new Failure(
             "the source %s is further here than in the followed cluster, which would apply its records twice: stop its connector here, and let the one there catch up"
                 .formatted(source.name()));

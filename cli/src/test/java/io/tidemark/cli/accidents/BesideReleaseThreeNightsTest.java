@@ -1,0 +1,144 @@
+package io.tidemark.cli.accidents;
+
+import static io.tidemark.cli.accidents.NodeProcess.JSON;
+import static io.tidemark.cli.accidents.NodeProcess.soon;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import io.tidemark.cli.Main;
+import io.tidemark.cli.local.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/**
+ * Moves from a running cluster of 0.3.0, and back. Needs {@code -Dreleased=DIR}, a checkout of it.
+ */
+@EnabledIfSystemProperty(named = "released", matches = ".+")
+class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
+  private static final List<String> OLD = List.of(System.getProperty("released") + "/bin/tidemark");
+  private static final List<String> NEW =
+      Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class);
+
+  private final List<Process> running = new ArrayList<>();
+  private ProcessCluster old;
+
+  @AfterEach
+  void stop() {
+    running.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void allThatItKnowsMovesAndComesBack() throws Exception {
+    old = origins(dir, 3);
+    for (NodeProcess origin : old.origins) {
+      launch(OLD, origin.args.stream());
+    }
+    old.origins.forEach(NodeProcess::awaitReady);
+    try (var next = origins(dir.resolve("new"), 1).start()) {
+      Object[] follow = {
+        "follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"
+      };
+      next.run(follow);
+      assertThat(rows(next)).containsExactlyInAnyOrderElementsOf(fact("primary/rows"));
+      soon().until(() -> old.attempt("forget", "bidder-1", "bidder-2").code() == 0);
+      assertThat(runOld("rollback", "--to", 5, "--wait")).isZero();
+      String pastItsLostTail =
+          "{\"source\": \"rewound-0\", \"after\": 5, \"through\": 10, \"changes\": []}";
+      assertThat(old.origins.getFirst().post("/v1/changes", pastItsLostTail).statusCode())
+          .isEqualTo(200);
+      addLine(OLD, old, 1);
+      next.run(follow);
+      requireSameRows(next);
+
+      next.run("sources", "retire", "tidemark.followed");
+      requireFinishedRuns(next);
+      requireUnfinishedRuns(next);
+      addLine(NEW, next, 2);
+      assertThat(next.write("clerk", 4, "b", "unknown")).isEqualTo(409);
+      String erase =
+          "{\"writer\": \"clerk\", \"seq\": 1, \"changes\": [{\"op\": \"erase\", \"key\": \"user-9\"}]}";
+      assertThat(next.origins.getFirst().post("/v1/changes", erase).statusCode()).isEqualTo(200);
+
+      goBack(next);
+      addLine(OLD, old, 3);
+      next.run(follow);
+      requireSameRows(next);
+      assertThat(runOld("rollback", "--wait")).isZero();
+      assertThat(old.run("set-aside").out()).containsPattern("tidemark.moved-.*rolled_back");
+    }
+  }
+
+  private void goBack(ProcessCluster next) throws Exception {
+    next.run("follow", "--from", old.origins.getFirst().url(), "--send-erasures-back");
+    Path backup = dir.resolve("back");
+    next.run("backup", "--to", backup);
+    var offsets = new HashMap<String, Long>();
+    JSON.readTree(backup.resolve("backup.json"))
+        .at("/cursors/sources")
+        .forEach(each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
+    Path stamp = dir.resolve("offsets.json");
+    Object[] publish = {
+      "publish",
+      backup.resolve("rows.jsonl.zst"),
+      "--at",
+      offsets.remove("tidemark.followed"),
+      "--at-offsets",
+      stamp,
+      "--force=replayed",
+      "--wait"
+    };
+    JSON.writeValue(stamp, offsets);
+    assertThat(runOld(publish)).as(this::said).isZero();
+
+    offsets.keySet().removeIf(name -> name.startsWith("tidemark.moved-"));
+    JSON.writeValue(stamp, offsets);
+    assertThat(runOld(publish)).isOne();
+    assertThat(said()).contains("the offsets lack the source \"tidemark.moved-");
+  }
+
+  private void requireSameRows(ProcessCluster next) {
+    soon()
+        .untilAsserted(() -> assertThat(rows(next)).containsExactlyInAnyOrderElementsOf(rows(old)));
+  }
+
+  /** Has a release's {@code write --follow} save one more line, and no other. */
+  private void addLine(List<String> release, ProcessCluster cluster, int count) throws Exception {
+    String line = "{\"op\": \"increment\", \"key\": \"moving\", \"name\": \"n\", \"by\": 1}\n";
+    Path file = Files.writeString(dir.resolve("moving.jsonl"), line, CREATE, APPEND);
+    NodeProcess origin = cluster.origins.getFirst();
+    long head = origin.get("/v1/status").path("head").asLong();
+    Process writer =
+        launch(release, Stream.of("write", "--follow", file, "--origin", origin.url()));
+    soon().until(() -> !writer.isAlive() || origin.get("/v1/status").path("head").asLong() > head);
+    writer.destroyForcibly().waitFor();
+    assertThat(read(origin, "moving")).as(this::said).contains("{\"n\":\"" + count + "\"}");
+  }
+
+  private int runOld(Object... words) throws Exception {
+    String url = old.origins.getFirst().url();
+    return launch(OLD, Stream.concat(Stream.of(words), Stream.of("--origin", url))).waitFor();
+  }
+
+  private Process launch(List<String> release, Stream<?> words) throws IOException {
+    var process =
+        new ProcessBuilder(Stream.concat(release.stream(), words.map(Object::toString)).toList());
+    process.redirectErrorStream(true).redirectOutput(dir.resolve(running.size() + ".log").toFile());
+    running.add(process.start());
+    return running.getLast();
+  }
+
+  /** The output of the latest process. */
+  private String said() {
+    return contentOf(dir.resolve((running.size() - 1) + ".log").toFile());
+  }
+}

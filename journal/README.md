@@ -88,6 +88,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | Entry | Today |
 |---|---|
 | [The transport](transport.md) | Netty for links and HTTP, one port for all planes, and start-up caches |
+| [Numbered fields](numbered-fields.md) | The wire format of Protocol Buffers, and named features, so that a release can roll through a fleet |
 | [Heaps](heap.md) | Each follows what is live, with no fixed size |
 | [A budget for each port](port-budgets.md) | A caller's share may grow only while a quarter of its size stays free |
 | [Security](security.md) | Mutual TLS with one kind of credential, judged by role |

@@ -189,6 +189,23 @@ public record Catalog(
     }
   }
 
+  public Catalog withFeatures(List<String> enabled) {
+    return new Catalog(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        states,
+        history,
+        invitation,
+        List.copyOf(enabled),
+        unknown);
+  }
+
   /** The version that this subscriber should serve now; 0 if there is none. */
   public long versionFor(String subscriber) {
     return rollout != null && rollout.reaches(subscriber) ? rollout.version() : live;
@@ -308,6 +325,13 @@ public record Catalog(
   }
 
   private static Catalog read(FieldReader in) {
+    List<String> features = Features.read(in);
+    if (!Features.missing(features).isEmpty()) {
+      // The feature may have changed the rest. This is enough to report that it is missing.
+      return new Catalog(
+              in.uuid(1), in.uint(2), in.messages(3, Node::read), List.of(), 0, null, 0, 0)
+          .withFeatures(features);
+    }
     return new Catalog(
         in.uuid(1),
         in.uint(2),
@@ -320,7 +344,7 @@ public record Catalog(
         in.message(9, VersionStates::read),
         in.message(11, EpochHistory::read),
         in.message(12, Invitation::read),
-        in.strings(Features.FIELD),
+        features,
         in.unknown());
   }
 }

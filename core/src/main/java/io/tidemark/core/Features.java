@@ -1,6 +1,7 @@
 package io.tidemark.core;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Names the changes since release 0.4.0 that alter a state or the ledger, and that no node may
@@ -12,6 +13,8 @@ public final class Features {
   public static final int FIELD = 15;
 
   private static final List<String> SUPPORTED = List.of();
+
+  private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,40}");
 
   private Features() {}
 
@@ -31,13 +34,21 @@ public final class Features {
   public static void require(List<String> names) {
     List<String> missing = missing(names);
     if (!missing.isEmpty()) {
-      throw new MissingFeatureException(missing);
+      throw new MissingFeatureException(describeMissing(missing));
     }
+  }
+
+  /** Those that a record names. */
+  public static List<String> read(FieldReader record) {
+    List<String> names = record.strings(FIELD);
+    names.forEach(
+        name -> Decoder.require(NAME.matcher(name).matches(), "a malformed name of a feature"));
+    return names;
   }
 
   /** The record, once it is sure that this build has the features that it names. */
   public static FieldReader checked(FieldReader record) {
-    require(record.strings(FIELD));
+    require(read(record));
     return record;
   }
 

@@ -250,11 +250,12 @@ public final class FieldReader {
     return kinds.read(number(0), new FieldReader(seek(0, DELIMITED).nested()));
   }
 
-  /** The same where no kind may be passed over: an unknown one is malformed. */
+  /** The same where no kind may be passed over: an unknown one is a missing feature. */
   public <T> T oneOf(String what, Kinds<T> kinds) {
     T value = oneOf(kinds);
     if (value == null) {
-      throw new MalformedException("unknown kind of %s: %d".formatted(what, number(0)));
+      throw new MissingFeatureException(
+          "only a later release knows kind %d of %s: upgrade this node".formatted(number(0), what));
     }
     return value;
   }

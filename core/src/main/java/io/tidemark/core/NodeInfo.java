@@ -35,12 +35,14 @@ public record NodeInfo(String release, @Nullable Validity certificate, List<Stri
   }
 
   public void write(FieldWriter out) {
-    out.string(1, release).message(2, certificate, Validity::write).strings(3, features);
+    out.string(1, release)
+        .message(2, certificate, Validity::write)
+        .strings(Features.FIELD, features);
   }
 
   public static NodeInfo read(FieldReader in) {
     String release = in.string(1);
     Decoder.require(release.length() <= RELEASE_CHARS, "a release with too long a name");
-    return new NodeInfo(release, in.optionalMessage(2, Validity::read), in.strings(3));
+    return new NodeInfo(release, in.optionalMessage(2, Validity::read), Features.read(in));
   }
 }

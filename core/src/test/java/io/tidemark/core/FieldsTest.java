@@ -40,28 +40,28 @@ class FieldsTest {
   private Consumer<FieldReader> writeAny(int field, FieldWriter out, CodedOutputStream reference)
       throws IOException {
     long number = samples.anyLong();
-    switch (samples.random.nextInt(5)) {
+    return switch (samples.random.nextInt(5)) {
       case 0 -> {
         out.optionalUint(field, number);
         reference.writeUInt64(field, number);
-        return in -> assertThat(in.optionalUint(field)).isEqualTo(number);
+        yield in -> assertThat(in.optionalUint(field)).isEqualTo(number);
       }
       case 1 -> {
         out.fixed(field, number | 1);
         reference.writeFixed64(field, number | 1);
-        return in -> assertThat(in.fixed(field)).isEqualTo(number | 1);
+        yield in -> assertThat(in.fixed(field)).isEqualTo(number | 1);
       }
       case 2 -> {
         out.real(field, number + 0.5);
         reference.writeDouble(field, number + 0.5);
-        return in -> assertThat(in.real(field)).isEqualTo(number + 0.5);
+        yield in -> assertThat(in.real(field)).isEqualTo(number + 0.5);
       }
       case 3 -> {
         List<String> texts = List.of("", "\u00e9\ud83c\udf0a" + number);
         out.strings(field, texts);
         reference.writeString(field, texts.get(0));
         reference.writeString(field, texts.get(1));
-        return in -> assertThat(in.strings(field)).isEqualTo(texts);
+        yield in -> assertThat(in.strings(field)).isEqualTo(texts);
       }
       default -> {
         // Around the sizes at which a length takes one more byte.
@@ -71,14 +71,16 @@ class FieldsTest {
         reference.writeTag(field, 2);
         reference.writeUInt32NoTag(CodedOutputStream.computeByteArraySize(1, bytes));
         reference.writeByteArray(1, bytes);
-        return in -> assertThat(in.<byte[]>message(field, inner -> inner.bytes(1))).isEqualTo(bytes);
+        yield in -> assertThat(in.<byte[]>message(field, inner -> inner.bytes(1))).isEqualTo(bytes);
       }
-    }
+    };
   }
 
   @Test
   void aDefaultTakesNoBytesAndAnAbsentFieldHasIt() {
-    byte[] bytes = FieldWriter.toBytes(out -> out.uint(1, 0).uint(2, -1, -1).string(3, "").bool(4, false).uuid(5, null));
+    byte[] bytes =
+        FieldWriter.toBytes(
+            out -> out.uint(1, 0).uint(2, -1, -1).string(3, "").bool(4, false).uuid(5, null));
     assertThat(bytes).isEmpty();
 
     var in = FieldReader.of(bytes);
@@ -111,7 +113,8 @@ class FieldsTest {
 
     assertThat(read).isEqualTo(tick);
     assertThat(FieldWriter.toBytes(read.at(9)::write))
-        .isEqualTo(new Encoder().raw(FieldWriter.toBytes(tick.at(9)::write)).raw(laterFields()).toBytes());
+        .isEqualTo(
+            new Encoder().raw(FieldWriter.toBytes(tick.at(9)::write)).raw(laterFields()).toBytes());
   }
 
   @Test
@@ -121,32 +124,41 @@ class FieldsTest {
     for (int round = 0; round < 100; round++) {
       Catalog catalog = samples.catalog();
       var sent = new Encoder().raw(catalog.toBytes());
-      new FieldWriter(sent).value(3, node, (each, to) -> to.raw(FieldWriter.toBytes(each::write)).raw(later));
+      new FieldWriter(sent)
+          .value(3, node, (each, to) -> to.raw(FieldWriter.toBytes(each::write)).raw(later));
 
       byte[] forwarded = Catalog.fromBytes(sent.raw(later).toBytes()).toBytes();
 
       FieldReader in = new Decoder(forwarded, 1, forwarded.length - 1).fields();
       assertThat(forwarded).hasSize(sent.length());
       assertThat(in.string(902)).isEqualTo("three");
-      assertThat(in.messages(3, each -> each.string(902))).endsWith("three").containsOnlyOnce("three");
+      assertThat(in.messages(3, each -> each.string(902)))
+          .endsWith("three")
+          .containsOnlyOnce("three");
     }
   }
 
   @Test
   void aLaterReleasesConstantIsReadAsAKnownOneAndForwardedAsItCame() {
-    var in = FieldReader.of(FieldWriter.toBytes(out -> out.message(1, to -> to.uint(1, 99).string(2, "why"))));
+    var in =
+        FieldReader.of(
+            FieldWriter.toBytes(out -> out.message(1, to -> to.uint(1, 99).string(2, "why"))));
     Problem problem = in.message(1, Problem::read);
     assertThat(problem).isEqualTo(new Problem(Problem.Kind.FAILURE, "why"));
 
-    byte[] forwarded = FieldWriter.toBytes(out -> out.message(1, problem::write).unknown(in.unknown()));
+    byte[] forwarded =
+        FieldWriter.toBytes(out -> out.message(1, problem::write).unknown(in.unknown()));
     assertThat(FieldReader.of(forwarded).view(1).fields().uint(1)).isEqualTo(99);
   }
 
   @Test
   void aLimitOnItemsCoversFieldsAtEveryDepth() {
-    byte[] bytes = FieldWriter.toBytes(out -> out.message(1, to -> to.strings(7, Collections.nCopies(10, ""))));
+    byte[] bytes =
+        FieldWriter.toBytes(
+            out -> out.message(1, to -> to.strings(7, Collections.nCopies(10, ""))));
     assertThat(new Decoder(bytes).allowing(11).fields().view(1).fields().strings(7)).hasSize(10);
-    assertThatThrownBy(() -> new Decoder(bytes).allowing(10).fields().view(1).fields()).hasMessage("too many items");
+    assertThatThrownBy(() -> new Decoder(bytes).allowing(10).fields().view(1).fields())
+        .hasMessage("too many items");
   }
 
   @Test
@@ -164,6 +176,20 @@ class FieldsTest {
     Batch plain = samples.batch();
     byte[] raw = new Encoder().raw(plain.raw()).u8(3).raw(needs).toBytes();
     assertThatThrownBy(Batch.ofRaw(0, plain.count(), 0, 0, raw)::writes)
-        .isInstanceOf(MissingFeatureException.class).hasMessageContaining("feature later");
+        .isInstanceOf(MissingFeatureException.class)
+        .hasMessageContaining("feature later");
+  }
+
+  @Test
+  void aCatalogWithAMissingFeatureGivesItsNameAndTreeWhateverElseHasChanged() {
+    Catalog catalog = samples.catalog().withFeatures(List.of("later"));
+    var sent = new Encoder().raw(catalog.toBytes());
+    new FieldWriter(sent).uint(4, 7);
+
+    Catalog read = Catalog.fromBytes(sent.toBytes());
+
+    assertThat(read.features()).containsExactly("later");
+    assertThat(read.nodes()).isEqualTo(catalog.nodes());
+    assertThat(read.versions()).isEmpty();
   }
 }

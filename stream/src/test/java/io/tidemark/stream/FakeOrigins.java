@@ -39,6 +39,7 @@ final class FakeOrigins implements Directory {
 
   final Map<String, OriginFeed> feeds = new LinkedHashMap<>();
   final Map<String, Report> reports = new TreeMap<>();
+  List<String> features = List.of();
 
   /** The log, and the true time at which each batch was saved. */
   final List<Batch> log = new ArrayList<>();
@@ -158,7 +159,15 @@ final class FakeOrigins implements Directory {
 
   Catalog catalog() {
     return new Catalog(
-        logId, revision, List.copyOf(nodes.values()), versions, versions.size(), null, logAfter, 0);
+            logId,
+            revision,
+            List.copyOf(nodes.values()),
+            versions,
+            versions.size(),
+            null,
+            logAfter,
+            0)
+        .withFeatures(features);
   }
 
   void publish() {

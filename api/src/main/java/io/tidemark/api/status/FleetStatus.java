@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param limitMs the staleness up to which a subscriber is live
  * @param adoptShare the share of a former log's subscribers that may load this one
  * @param releases how many nodes of any role run each, by their last word
+ * @param features those that are enabled, then those that wait
  * @param firstExpiry of all nodes' certificates; null without TLS
  * @param expiringCertificates how many nodes have one that should have been renewed
  * @param subscribers the worst first
@@ -38,6 +40,7 @@ public record FleetStatus(
     double adoptShare,
     Totals totals,
     Map<String, Integer> releases,
+    List<Feature> features,
     @Nullable Expiry firstExpiry,
     int expiringCertificates,
     @Nullable RolloutStatus rollout,
@@ -48,6 +51,11 @@ public record FleetStatus(
     List<Member> subscribers) {
   /** The state of a node that is not heard from. */
   public static final String SILENT = "silent";
+
+  public FleetStatus {
+    // The origins of release 0.3.0, which is watched during a move from it, state none.
+    features = Objects.requireNonNullElse(features, List.of());
+  }
 
   /** The sources of no continuous feed, for which silence is the only sign of trouble. */
   public static List<Source> unproved(List<Source> sources, List<Feed> feeds) {
@@ -87,6 +95,13 @@ public record FleetStatus(
       return count(Health.State.LIVE.word());
     }
   }
+
+  /**
+   * A change that a release after 0.4.0 brought, and that every node must have.
+   *
+   * @param reason what it waits for; empty once it is enabled
+   */
+  public record Feature(String name, boolean enabled, String reason) {}
 
   public record Expiry(String node, Instant at) {}
 

@@ -13,7 +13,7 @@ final class WriteFields {
    * Refuses a later release's write that would lose its meaning here, rather than save part of it.
    */
   static FieldReader checked(FieldReader in) {
-    List<String> missing = Features.missing(in.strings(Features.FIELD));
+    List<String> missing = Features.missing(Features.read(in));
     if (!missing.isEmpty()) {
       throw new MalformedException(
           "this origin lacks a feature that the write needs: " + String.join(", ", missing));

@@ -89,6 +89,10 @@ final class FleetText {
     if (!fleet.releases().isEmpty()) {
       lines.add("release      " + releases(fleet));
     }
+    for (FleetStatus.Feature feature : fleet.features()) {
+      String state = feature.enabled() ? " is enabled" : " is not enabled: " + feature.reason();
+      lines.add("feature      " + Text.printable(feature.name() + state));
+    }
     FleetStatus.Expiry first = fleet.firstExpiry();
     if (first != null) {
       lines.add("certificates valid until %s, when %s's ends".formatted(first.at(), first.node()));

@@ -28,6 +28,10 @@ final class NodeProcess implements AutoCloseable {
   final List<String> jvmFlags = new ArrayList<>(List.of("-Xms64m", "-Xmx512m"));
   final List<String> args = new ArrayList<>();
   Class<?> main = Main.class;
+
+  /** Classes that take the place of this build's; null for none. */
+  Path classesFirst;
+
   private Process process;
 
   NodeProcess(String role, String name, Path dir, int port) {
@@ -43,6 +47,10 @@ final class NodeProcess implements AutoCloseable {
 
   NodeProcess start() throws IOException {
     var command = new ArrayList<>(Jvm.command(List.of(args.getFirst(), "brief"), jvmFlags, main));
+    if (classesFirst != null) {
+      int path = command.indexOf("-cp") + 1;
+      command.set(path, classesFirst + ":" + command.get(path));
+    }
     command.addAll(args);
     process =
         new ProcessBuilder(command)

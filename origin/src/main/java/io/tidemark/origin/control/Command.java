@@ -104,6 +104,9 @@ public sealed interface Command {
 
   record EndTicket(String name) implements Command {}
 
+  /** See {@link FeatureGate}. An origin that lacks the feature goes no further in the log. */
+  record EnableFeature(String name) implements Command {}
+
   /** A command that is refused unless the ticket is open. */
   record Ticketed(String ticket, Command command) implements Command {}
 
@@ -166,6 +169,7 @@ public sealed interface Command {
               19, to -> to.string(1, c.name).uint(2, c.openedMillis).uint(3, c.lifetimeMillis));
       case RenewTicket c -> out.message(20, to -> to.string(1, c.name).uint(2, c.lifetimeMillis));
       case EndTicket c -> out.message(21, to -> to.string(1, c.name));
+      case EnableFeature c -> out.message(31, to -> to.string(1, c.name));
       case Ticketed c -> out.message(22, to -> to.string(1, c.ticket).message(2, c.command::write));
     }
   }
@@ -206,6 +210,7 @@ public sealed interface Command {
       case 21 -> new EndTicket(in.string(1));
       case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
       case 30 -> new OpenAdoption(in.values(1, Decoder::uuid));
+      case 31 -> new EnableFeature(in.string(1));
       default -> null;
     };
   }

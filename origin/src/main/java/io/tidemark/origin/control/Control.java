@@ -61,7 +61,11 @@ public record Control(
   Control apply(Command command, Context context) {
     long now = context.wallMillis();
     return switch (command) {
-      case Command.Barrier _, Command.OpenTicket _, Command.RenewTicket _, Command.EndTicket _ ->
+      case Command.Barrier _,
+          Command.EnableFeature _,
+          Command.OpenTicket _,
+          Command.RenewTicket _,
+          Command.EndTicket _ ->
           this;
       case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c ->

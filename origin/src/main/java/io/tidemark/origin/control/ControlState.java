@@ -4,13 +4,16 @@ import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Features;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Point;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,12 +97,18 @@ public final class ControlState implements ReplicatedState {
     long commands = before.commands() + 1;
     Control control = before.control();
     Tickets tickets = before.tickets();
+    List<String> features = features();
     var answer = new Answer(context.head(), "", "");
     try {
       Command read = Command.fromBytes(command);
       Tickets next = tickets.apply(read, control.history(), context.wallMillis());
       control = control.apply(read, context);
       tickets = next;
+      if (read instanceof Command.EnableFeature(String name)) {
+        features = enabling(name, context.head());
+      }
+    } catch (MissingFeatureException e) {
+      throw e;
     } catch (RefusedException e) {
       answer = new Answer(context.head(), e.code(), String.valueOf(e.getMessage()));
     } catch (MalformedException e) {
@@ -108,16 +117,35 @@ public final class ControlState implements ReplicatedState {
     Catalog catalog = before.catalog();
     // Each new revision travels to the whole fleet, so one is made only when the content differs.
     if (catalog == null
+        || !features.equals(catalog.features())
         || (!control.equals(before.control())
             && !control
                 .catalog(context.logId(), catalog.revision(), catalog.history())
+                .withFeatures(features)
                 .equals(catalog))) {
-      catalog = control.catalog(context.logId(), commands, context.history());
+      catalog =
+          control.catalog(context.logId(), commands, context.history()).withFeatures(features);
     }
     logChanges(before.control(), control, context.head());
     Tenures tenures = before.tenures().apply(before.control(), control, context.head());
     publish(new Applied(commands, control, tickets, tenures, catalog));
     return answer.toBytes();
+  }
+
+  private List<String> enabling(String feature, long head) {
+    if (features().contains(feature)) {
+      return features();
+    }
+    Features.require(List.of(feature));
+    LOG.info("feature {}: disabled -> enabled at position {}", feature, head);
+    return Stream.concat(features().stream(), Stream.of(feature)).toList();
+  }
+
+  /** Safe on any thread. */
+  @Override
+  public List<String> features() {
+    Catalog catalog = applied.catalog();
+    return catalog == null ? List.of() : catalog.features();
   }
 
   /** The fleet must know of an epoch before it is sent any batch or tick of it. */
@@ -126,7 +154,8 @@ public final class ControlState implements ReplicatedState {
     Applied now = applied;
     if (now.catalog() != null) {
       long commands = now.commands() + 1;
-      Catalog catalog = now.control().catalog(now.catalog().logId(), commands, history);
+      Catalog catalog =
+          now.control().catalog(now.catalog().logId(), commands, history).withFeatures(features());
       publish(new Applied(commands, now.control(), now.tickets(), now.tenures(), catalog));
     }
   }
@@ -240,7 +269,9 @@ public final class ControlState implements ReplicatedState {
     Catalog catalog =
         stored == null
             ? null
-            : control.catalog(stored.logId(), stored.revision(), stored.history());
+            : control
+                .catalog(stored.logId(), stored.revision(), stored.history())
+                .withFeatures(stored.features());
     publish(new Applied(read.commands(), control, read.tickets(), read.tenures(), catalog));
   }
 

@@ -33,7 +33,10 @@ public interface ReplicatedState {
     }
   }
 
-  /** Applies a command, perhaps for the second time, and returns its answer. Must not throw. */
+  /**
+   * Applies a command, perhaps for the second time, and returns its answer. It throws only if this
+   * build lacks a feature that the command needs.
+   */
   byte[] apply(byte[] command, Context context);
 
   /** Notes that an epoch begins, before anything else of its first entry is applied. */

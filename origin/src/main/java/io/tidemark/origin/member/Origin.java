@@ -16,6 +16,7 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.DeciderRunner;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.GapCloser;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Roster;
@@ -87,6 +88,7 @@ public final class Origin {
   private final FleetWatch watch;
   private final Peers peers;
   private final CommandSender proposer;
+  private final FeatureGate features;
   private final OriginVersions versions;
   private final SnapshotCutter cutter;
 
@@ -128,6 +130,8 @@ public final class Origin {
             () -> state.control().rollingVersion());
     peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
+    features =
+        new FeatureGate(state, watch::survey, settings.consensus.raft()::members, peers::standing);
     versions =
         new OriginVersions(state, proposer, tables, bulk, peers, member.lost(), loops.control);
     var room =
@@ -161,6 +165,7 @@ public final class Origin {
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
+    chores.repeat(SELDOM, "enable a feature", asLeader(this::enableFeature));
     chores.repeat(SELDOM, "look for tables that are lost", this::noteLosses);
     var scrubber = new ChunkScrubber(loops.control, bulk, state::control, member::intact);
     chores.repeat(ChunkScrubber.REST, "look for damage in the stored tables", scrubber::pass);
@@ -232,6 +237,10 @@ public final class Origin {
     return leads() && drop.isPresent() ? proposer.propose(drop.get()) : NOTHING;
   }
 
+  private CompletableFuture<?> enableFeature() {
+    return features.due().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING);
+  }
+
   private CompletableFuture<?> enrol() {
     return consensus.caughtUp() && !self.equals(state.control().roster().nodes().get(self.name()))
         ? proposer.propose(new Command.Enrol(List.of(self), List.of(), List.of()))
@@ -296,6 +305,10 @@ public final class Origin {
 
   public CommandSender proposer() {
     return proposer;
+  }
+
+  public FeatureGate features() {
+    return features;
   }
 
   public OriginVersions versions() {

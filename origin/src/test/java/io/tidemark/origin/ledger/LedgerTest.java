@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import static io.tidemark.origin.ledger.TestLedger.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
@@ -11,12 +12,14 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
@@ -229,5 +232,42 @@ class LedgerTest {
       }
     }
     assertThat(refused).isPositive();
+  }
+
+  @Test
+  void aSnapshotThatNamesAMissingFeatureIsRefusedBeforeAnythingChanges() {
+    var later =
+        new ReplicatedState() {
+          @Override
+          public List<String> features() {
+            return List.of("later");
+          }
+
+          @Override
+          public byte[] apply(byte[] command, Context context) {
+            return command;
+          }
+
+          @Override
+          public byte[] snapshot() {
+            return new byte[0];
+          }
+
+          @Override
+          public void restore(byte[] snapshot) {}
+
+          @Override
+          public long logAfter() {
+            return 0;
+          }
+        };
+    var theirs = new Ledger(1, later, new TestLedger());
+    theirs.apply(0, new Entry(TestLedger.LOG, 5, 5, List.of()));
+    var own = new Ledger(1, new ControlState(), new TestLedger());
+
+    assertThatThrownBy(() -> own.restore(theirs.snapshot()))
+        .isInstanceOf(MissingFeatureException.class)
+        .hasMessageContaining("feature later");
+    assertThat(own.logId()).isNull();
   }
 }

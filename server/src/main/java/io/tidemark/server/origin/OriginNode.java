@@ -157,6 +157,7 @@ public final class OriginNode implements RunningNode {
             consensus::wallMillis,
             state,
             origin.watch(),
+            origin.features(),
             consensus::head,
             origin.peers()::standing,
             this::sources,

@@ -9,6 +9,7 @@ import io.tidemark.core.Role;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.fleet.FleetWatch;
@@ -16,6 +17,7 @@ import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -36,6 +38,7 @@ public record StatusAssembler(
     LongSupplier wallMillis,
     ControlState state,
     FleetWatch watch,
+    FeatureGate gate,
     LongSupplier head,
     Function<String, @Nullable OriginStanding> standings,
     Supplier<List<FleetStatus.Source>> sources,
@@ -123,6 +126,7 @@ public record StatusAssembler(
         catalog.adoptShare(),
         totals,
         inventory.releases(),
+        features(catalog),
         inventory.firstExpiry(),
         expiring.size(),
         Rollouts.newest(control)
@@ -134,6 +138,13 @@ public record StatusAssembler(
         origins,
         relays,
         subscribers.subList(0, Math.min(query.worst(), subscribers.size())));
+  }
+
+  private List<FleetStatus.Feature> features(Catalog catalog) {
+    var features = new ArrayList<FleetStatus.Feature>();
+    catalog.features().forEach(name -> features.add(new FleetStatus.Feature(name, true, "")));
+    gate.waiting().forEach((name, why) -> features.add(new FleetStatus.Feature(name, false, why)));
+    return features;
   }
 
   private Inventory inventory(Catalog catalog, Survey survey, List<List<Member>> counted) {

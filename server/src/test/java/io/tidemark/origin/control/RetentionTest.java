@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
+import io.tidemark.core.MissingFeatureException;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.time.Duration;
@@ -197,7 +198,7 @@ class RetentionTest {
   }
 
   @Test
-  void damagedCommandsAreRefusedAndNeverThrow() {
+  void damagedCommandsAreRefusedUnlessTheyLookLikeALaterReleases() {
     long seed = 20270105;
     System.out.println("seed " + seed);
     var random = new Random(seed);
@@ -221,7 +222,12 @@ class RetentionTest {
     for (int round = 0; round < 5_000; round++) {
       byte[] bytes = samples.get(random.nextInt(samples.size())).toBytes();
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
-      story.state.apply(bytes, context);
+      ControlState.Applied before = story.state.applied();
+      try {
+        story.state.apply(bytes, context);
+      } catch (MissingFeatureException e) {
+        assertThat(story.state.applied()).isSameAs(before);
+      }
     }
     var restored = new ControlState();
     restored.restore(story.state.snapshot());

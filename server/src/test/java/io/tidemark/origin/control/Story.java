@@ -159,6 +159,7 @@ public final class Story implements Clock {
         () -> millis,
         state,
         watch,
+        new FeatureGate(state, watch::survey, List::of, _ -> null),
         () -> head,
         name ->
             new OriginStanding(

@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Features;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
@@ -304,6 +305,11 @@ final class Lineage {
     }
     doubting = false;
     problem = null;
+    if (!Features.missing(found.features()).isEmpty()) {
+      // Only its tree is of use, to tell the origins that this node is cut off.
+      listener.onTree(found);
+      return;
+    }
     Catalog own = live.catalog();
     if (own == null) {
       forgetHeld(found);

@@ -3,6 +3,7 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Features;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
@@ -19,6 +20,7 @@ import io.tidemark.stream.tree.Situation.Candidate;
 import io.tidemark.stream.tree.Situation.Condition;
 import io.tidemark.stream.tree.Situation.Contact;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,13 @@ final class Parent implements Link.Receiver {
   /** Its catalog, which comes before its first frame. */
   Catalog catalog() {
     return Objects.requireNonNull(catalog);
+  }
+
+  /**
+   * The features of its catalog that this build lacks. Nothing may be taken from it if it has any.
+   */
+  List<String> missingFeatures() {
+    return catalog == null ? List.of() : Features.missing(catalog.features());
   }
 
   /** Its newest tick, on this node's clock. */
@@ -366,7 +375,7 @@ final class Parent implements Link.Receiver {
     if (head > askedAfter) {
       askedAfter = NOT_ASKED;
     }
-    rooted = frame.rooted();
+    rooted = frame.rooted() && missingFeatures().isEmpty();
     draining = frame.draining();
     delay.onFrame(frame.sentNanos(), heardNanos);
     owner.onFrame(this, frame);

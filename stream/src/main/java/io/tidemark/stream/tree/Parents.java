@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.StreamSettings;
@@ -115,13 +116,18 @@ final class Parents implements Parent.Owner {
     chosenNanos = env.clock().nanos();
     Optional<ParentStep> next;
     do {
-      next = Choice.next(roster.situation(intake.headNanos(), readNanos, patience), habits);
+      next =
+          Choice.next(roster.situation(intake.headNanos(), readNanos, patience), habits)
+              .filter(this::isPossible);
       next.ifPresent(this::act);
     } while (next.isPresent());
   }
 
   @Override
   public void onFrame(Parent parent, Down.Frame frame) {
+    if (isTooNew(parent)) {
+      return;
+    }
     long before = live.head();
     boolean fromPrimary = roster.isPrimary(parent);
     if (!intake.take(parent, frame, fromPrimary)) {
@@ -156,6 +162,9 @@ final class Parents implements Parent.Owner {
 
   @Override
   public void onJump(Parent parent, Down.Jump jump) {
+    if (isTooNew(parent)) {
+      return;
+    }
     if (parent.isFollowed() && !roster.isPrimary(parent) && jump.position() > live.head()) {
       // A slow link to a spare must not tear a gap in what the primary is delivering.
       onLost(parent, "it skipped ahead", Duration.ZERO);
@@ -176,6 +185,20 @@ final class Parents implements Parent.Owner {
     if (assembly.after() >= live.head()) {
       onUnfinished.accept(assembly);
     }
+  }
+
+  /** Such a parent is left, and afterwards kept only as a way for this node's reports. */
+  private boolean isTooNew(Parent parent) {
+    List<String> missing = parent.missingFeatures();
+    if (!missing.isEmpty() && parent.isFollowed()) {
+      onLost(parent, Features.describeMissing(missing), Duration.ZERO);
+    }
+    return !missing.isEmpty();
+  }
+
+  private boolean isPossible(ParentStep step) {
+    return !(step instanceof ParentStep.Follow follow)
+        || roster.connection(follow.node()).missingFeatures().isEmpty();
   }
 
   private void act(ParentStep action) {

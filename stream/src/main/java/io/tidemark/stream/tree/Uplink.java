@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Features;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
@@ -17,6 +18,7 @@ import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -48,6 +50,7 @@ public final class Uplink {
 
   private volatile @Nullable Supplier<Health> health;
   private volatile boolean leftOut;
+  private volatile String featureProblem = "";
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
   private boolean leaving;
@@ -97,7 +100,7 @@ public final class Uplink {
 
   /** Safe on any thread. */
   public @Nullable String upstream() {
-    return roster.upstream();
+    return featureProblem.isEmpty() ? roster.upstream() : null;
   }
 
   /** Whether this node would hear of anything that the origins save. */
@@ -108,6 +111,7 @@ public final class Uplink {
   /** What is wrong with the disk, the directory or the credentials. Safe on any thread. */
   public List<Problem> problems() {
     return Stream.of(
+            Problem.Kind.ORIGINS.of(featureProblem),
             Problem.Kind.DISK.of(log.problem()),
             Problem.Kind.ORIGINS.of(leftOut ? NO_ROOM : lineage.problem()),
             Problem.Kind.CREDENTIALS.of(env.network().credentialsProblem()))
@@ -195,6 +199,7 @@ public final class Uplink {
     }
     env.loop().schedule(REVIEW_EVERY, () -> env.loop().afterInput(this::review));
     parents.review();
+    reviewFeatures();
     lineage.review(roster.isRooted());
     Parent primary = roster.primary();
     leftOut =
@@ -218,8 +223,9 @@ public final class Uplink {
 
   private void sendReports() {
     Parent primary = roster.primary();
+    Parent upward = featureProblem.isEmpty() ? primary : tooNewParent().orElse(primary);
     Supplier<Health> source = health;
-    if (source != null && (primary != null || leaving)) {
+    if (source != null && (upward != null || leaving)) {
       reporter.report(
           NodeInfo.own(env.network().certificate()),
           source.get(),
@@ -227,9 +233,26 @@ public final class Uplink {
           children.getAsInt(),
           leaving);
     }
-    if (primary != null) {
-      reporter.send(primary);
+    if (upward != null) {
+      reporter.send(upward);
     }
+  }
+
+  /**
+   * The primary may be a relay that lacks the feature too, so having one does not end the problem.
+   */
+  private void reviewFeatures() {
+    if (roster.primary() != null && roster.isRooted()) {
+      featureProblem = "";
+    } else {
+      tooNewParent()
+          .ifPresent(parent -> featureProblem = Features.describeMissing(parent.missingFeatures()));
+    }
+  }
+
+  /** One that cannot be followed, as it uses a feature that this build lacks. */
+  private Optional<Parent> tooNewParent() {
+    return roster.all().stream().filter(parent -> !parent.missingFeatures().isEmpty()).findFirst();
   }
 
   private final class Changes implements Lineage.Listener {

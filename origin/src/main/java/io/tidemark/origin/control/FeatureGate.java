@@ -1,0 +1,126 @@
+package io.tidemark.origin.control;
+
+import io.tidemark.core.Features;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.Sighting;
+import io.tidemark.origin.fleet.Survey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when one of the {@link Features} is enabled, and refuses its use until then. Safe on any
+ * thread.
+ *
+ * @param standings of each origin by name; null for a silent one
+ */
+public record FeatureGate(
+    ControlState state,
+    Supplier<Survey> surveys,
+    Supplier<Collection<String>> voters,
+    Function<String, @Nullable OriginStanding> standings) {
+  /**
+   * How long a node counts after its last report. Enabling a feature cuts off for good whoever
+   * lacks it, so a restart or a short partition must not be enough.
+   */
+  private static final Duration HEARD_WITHIN = Duration.ofMinutes(10);
+
+  private static final int MAX_NAMED = 5;
+
+  /**
+   * To be called before anything that needs the feature is proposed.
+   *
+   * @throws RefusedException unless it is enabled
+   */
+  public void require(String feature) {
+    if (!state.features().contains(feature)) {
+      throw new RefusedException(
+          "feature_disabled",
+          "the feature %s is not enabled: %s".formatted(feature, describeWait(feature)));
+    }
+  }
+
+  /** The features that some origin has and that are not enabled, each with what it waits for. */
+  public Map<String, String> waiting() {
+    var waiting = new TreeMap<String, String>();
+    offered().forEach(feature -> waiting.put(feature, describeWait(feature)));
+    return waiting;
+  }
+
+  /** What the leader is to propose now, if anything. */
+  public Optional<Command> due() {
+    return surveys.get().listened().compareTo(Sighting.SILENCE) <= 0
+        ? Optional.empty()
+        : offered().stream()
+            .filter(feature -> lacking(feature).isEmpty())
+            .findFirst()
+            .map(Command.EnableFeature::new);
+  }
+
+  private List<String> offered() {
+    return voters.get().stream()
+        .map(standings)
+        .filter(Objects::nonNull)
+        .flatMap(standing -> standing.nodeInfo().features().stream())
+        .filter(feature -> !state.features().contains(feature))
+        .distinct()
+        .toList();
+  }
+
+  /** The nodes that are not known to have it, the voters first. */
+  private List<String> lacking(String feature) {
+    var lacking = new ArrayList<String>();
+    for (String voter : new TreeSet<>(voters.get())) {
+      OriginStanding standing = standings.apply(voter);
+      if (standing == null || !standing.nodeInfo().features().contains(feature)) {
+        lacking.add(voter);
+      }
+    }
+    Survey survey = surveys.get();
+    var known = new TreeSet<String>();
+    // One that is silent, has not left and is not in the roster was forgotten by an operator.
+    survey
+        .sightings()
+        .forEach((name, last) -> {
+          if (survey.present(last) || last.report().leaving()) {
+            known.add(name);
+          }
+        });
+    // Those in the roster may have reported before this origin began to listen.
+
+    state.control().roster().nodes().values().stream()
+        .filter(node -> node.role() != Role.ORIGIN)
+        .map(Node::name)
+        .forEach(known::add);
+    for (String name : known) {
+      Sighting last = survey.sightings().get(name);
+      boolean has = last != null && last.report().nodeInfo().features().contains(feature);
+      if (!has && survey.silentFor(name).compareTo(HEARD_WITHIN) < 0) {
+        lacking.add(name);
+      }
+    }
+    return lacking;
+  }
+
+  private String describeWait(String feature) {
+    List<String> lacking = lacking(feature);
+    if (lacking.isEmpty()) {
+      return "every node has it, so it will be within seconds";
+    }
+    int named = Math.min(lacking.size(), MAX_NAMED);
+    return "it waits for an upgrade of "
+        + String.join(", ", lacking.subList(0, named))
+        + (named == lacking.size() ? "" : " and %d more".formatted(lacking.size() - named));
+  }
+}

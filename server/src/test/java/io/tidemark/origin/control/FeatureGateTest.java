@@ -1,0 +1,108 @@
+package io.tidemark.origin.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.MissingFeatureException;
+import io.tidemark.core.NodeInfo;
+import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.ledger.ReplicatedState.Context;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeatureGateTest {
+  private static final NodeInfo OLD = new NodeInfo("0.4.0", null);
+  private static final NodeInfo NEW = new NodeInfo("0.5.0", null, List.of("later"));
+  private static final Command ENABLE = new Command.EnableFeature("later");
+
+  private final Story story = new Story(7);
+  private final Map<String, NodeInfo> voters = new HashMap<>(Map.of("a", NEW, "b", NEW, "c", NEW));
+  private final FeatureGate gate =
+      new FeatureGate(
+          story.state, () -> story.watch.survey(), () -> List.of("a", "b", "c"), this::standing);
+
+  private OriginStanding standing(String name) {
+    return voters.containsKey(name)
+        ? new OriginStanding(
+            voters.get(name), false, true, 0, 0, "", Map.of(), Set.of(), Map.of(), 0, 0)
+        : null;
+  }
+
+  @BeforeEach
+  void upgradeAllButOne() {
+    story.actors.values().forEach(actor -> actor.nodeInfo = NEW);
+    story.actors.get("sub-3").nodeInfo = OLD;
+    story.run(Duration.ofSeconds(10));
+  }
+
+  private void assertWaitsFor(String nodes) {
+    assertThat(gate.due()).isEmpty();
+    assertThatThrownBy(() -> gate.require("later"))
+        .hasMessage("the feature later is not enabled: it waits for an upgrade of " + nodes);
+  }
+
+  @Test
+  void itIsDueOnceTheLastNodeHasIt() {
+    assertWaitsFor("sub-3");
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
+
+  @Test
+  void aVoterThatIsOldOrSilentHoldsItBackForEver() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    voters.put("b", OLD);
+    voters.remove("c");
+    story.run(Duration.ofMinutes(11));
+    assertWaitsFor("b, c");
+  }
+
+  @Test
+  void aSilentNodeHoldsItBackForTenMinutesAlsoUnderALeaderThatNeverHeardIt() {
+    story.actors.get("sub-3").silent = true;
+    story.run(Duration.ofMinutes(1));
+    assertWaitsFor("sub-3");
+    story.newLeader();
+    story.run(Duration.ofMinutes(9));
+    assertWaitsFor("sub-3");
+    story.run(Duration.ofMinutes(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
+
+  @Test
+  void soDoesOneThatLeftAndMayBeRestarting() {
+    story.actors.get("sub-3").leaving = true;
+    story.run(Duration.ofSeconds(2));
+    story.actors.remove("sub-3");
+    story.run(Duration.ofMinutes(9));
+    assertWaitsFor("sub-3");
+    story.run(Duration.ofMinutes(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
+
+  @Test
+  void aRefusalNamesOnlyTheFirstFew() {
+    story.actors.values().forEach(actor -> actor.nodeInfo = OLD);
+    story.run(Duration.ofSeconds(2));
+    assertWaitsFor("sub-0, sub-1, sub-2, sub-3, sub-4 and 2 more");
+  }
+
+  @Test
+  void anOriginPassesOverNeitherAFeatureNorACommandThatItLacks() {
+    ControlState.Applied before = story.state.applied();
+    byte[] unknown = FieldWriter.toBytes(Command.FORMAT, out -> out.message(900, _ -> {}));
+    for (byte[] command : List.of(ENABLE.toBytes(), unknown)) {
+      assertThatThrownBy(() -> story.state.apply(command, new Context(Story.LOG, 0, 0, 0)))
+          .isInstanceOf(MissingFeatureException.class)
+          .hasMessageEndingWith("upgrade this node");
+    }
+    assertThat(story.state.applied()).isSameAs(before);
+  }
+}

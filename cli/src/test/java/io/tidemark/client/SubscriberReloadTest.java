@@ -59,15 +59,16 @@ class SubscriberReloadTest {
       Incarnation failed = fail(host, true);
       origin = origin.replacedBy(other);
 
-      until(() -> isReplaced(host, failed) || reason(host).contains("no earlier one"));
+      until(() -> isReplaced(host, failed) || reason(host).contains("tidemark adopt"));
       assertThat(host.status().health().version()).isEqualTo(2);
-      until(() -> inFleet().path("state").asString().equals("behind"));
+      until(() -> inFleet().path("state").asString().equals("cut_off"));
       assertThat(inFleet().get("version").asLong()).isEqualTo(2);
       assertThat(inFleet().get("problems").toString()).contains("reloading after");
 
-      publish("2");
-      until(() -> isReplaced(host, failed));
+      publish("rival");
       assertThat(tag(host)).isEqualTo("2");
+      run("adopt");
+      until(() -> isReplaced(host, failed) && tag(host).equals("rival"));
     }
   }
 

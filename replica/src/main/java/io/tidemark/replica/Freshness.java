@@ -51,10 +51,11 @@ final class Freshness {
     }
   }
 
-  /** The table has switched to another history, of which nothing is known yet. */
+  /** The table has moved to another history, of which nothing is known yet. */
   void forget() {
     logNanos = Table.UNKNOWN;
     versionNanos = Table.UNKNOWN;
+    publish();
   }
 
   private void publish() {

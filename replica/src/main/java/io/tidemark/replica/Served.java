@@ -53,6 +53,10 @@ final class Served {
   private @Nullable Catalog judgedBy;
 
   private boolean versionLost;
+
+  /** That of the last tick that was accepted; 0 if it had none. */
+  private long tickEpoch;
+
   private long switchedAtNanos;
   private long chain;
   private long markPeriod = NO_PERIOD;
@@ -113,6 +117,7 @@ final class Served {
         && cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);
     }
+    forgetAbandonedTick();
     var slice = new Slice(SLICE_CHANGES);
     while (table.position() < end(through)) {
       if (slice.full()) {
@@ -129,6 +134,15 @@ final class Served {
     }
     acceptTick();
     return applied;
+  }
+
+  /** The history in which the table goes on may have had more changes at the time of that tick. */
+  private void forgetAbandonedTick() {
+    EpochHistory offered = Objects.requireNonNull(feed.catalog()).history();
+    if (tickEpoch != 0 && !offered.hasEpoch(tickEpoch) && !lost()) {
+      tickEpoch = 0;
+      freshness.forget();
+    }
   }
 
   /** A lost state takes only its own disk's log, which may hold writes that are lost too. */
@@ -240,6 +254,7 @@ final class Served {
       block = Block.FORKED;
     } else if (same != null && tick.atNanos() > freshness.logNanos()) {
       freshness.accept(tick);
+      tickEpoch = tick.catalog().epoch();
       block = block == Block.FORKED && next == null ? Block.NONE : block;
     }
   }

@@ -169,6 +169,22 @@ class ServedTest {
   }
 
   @Test
+  void aTickOfAnEpochThatWasAbandonedProvesNothingInTheHistoryThatGoesOn() {
+    serve(at(3));
+    feed.offer(WENT_BACK, 1, at(3).head(), "own");
+    feed.tick = new Tick(0, Batch.FIRST_CHAIN, env.clock().nanos(), 0, WENT_BACK.head());
+    stops();
+    assertThat(served.freshAsOfNanos()).isEqualTo(feed.tick.atNanos());
+
+    feed.tick = null;
+    feed.offer(at(9).begin(new Epoch(3, 10, 2)), 1, at(3).head(), "own");
+    saveAt(0);
+
+    assertThat(stops()).containsExactly(1L);
+    assertThat(served.freshAsOfNanos()).isEqualTo(Table.UNKNOWN);
+  }
+
+  @Test
   void aVersionOfRelease030IsKnownByTheTimeOfItsCommit() {
     serve(Step.publishedAt(1000));
     feed.offer(EpochHistory.NONE, 0, Point.NONE, "");

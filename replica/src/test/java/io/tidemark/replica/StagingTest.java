@@ -69,6 +69,18 @@ class StagingTest {
   }
 
   @Test
+  void aDeltaOfOneHistoryIsNotTakenByATableThatWentOnInAnother() throws Exception {
+    WholeLog.loadEmpty(table, parts.served());
+    parts.served().switched(WholeLog.ID, Batch.FIRST_CHAIN, true, WholeLog.WENT_BACK);
+    Step delta = delta(new RowChunk(0, Shards.COUNT, new byte[0]));
+
+    begin(delta.committedIn(WholeLog.at(10)));
+    sim.runFor(ofSeconds(5));
+
+    assertThat(ends).containsExactly(new Staging.Failed("the origins' history changed meanwhile"));
+  }
+
+  @Test
   void aStageThatTheTableOvertookIsVerifiedThoughNoWriteFollows() throws Exception {
     WholeLog.loadEmpty(table, parts.served());
     Digest empty = table.digest();

@@ -460,13 +460,11 @@ class WriterTest {
     }
   }
 
-  /** Has the log state a restart, as it does for the first beat of a new process. */
-  private static void restartInTheLog(TestCluster cluster, int seq) {
-    var consensus = cluster.member("a").consensus;
+  /** Saves a change in this epoch, and begins another. */
+  private static void restartInTheLog(TestCluster cluster, int seq) throws Exception {
     cluster.write("a", "other", seq, "x").positions();
-    var beat =
-        new Proposal.Beat(Objects.requireNonNull(consensus.leader()), seq, 0, false, List.of());
-    consensus.submit(beat, Duration.ofMinutes(1)).join();
+    cluster.stop("a");
+    cluster.startAll();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -139,6 +140,28 @@ class OldCopiesTest {
       Object[] follow = {"follow", "--from", copy.url(), "--until-end", "--reload"};
       assertThat(standby.run(follow).err()).contains("has lost its version 2");
       publish(copy, "emil");
+      assertThat(standby.run(follow).err()).contains("has lost its version 2");
+    }
+  }
+
+  /** A lone origin's clock goes back with its disk. */
+  @Test
+  void andAtOneThatWasPublishedInTheSameMillisecond() throws IOException {
+    try (var standby = new OneOrigin(dir.resolve("standby"));
+        var primary = new HttpProxy(lost.url())) {
+      for (int look = 0; look < 10_000; look++) {
+        primary.edit(
+            "/v1/versions",
+            list ->
+                new String(list, UTF_8)
+                    .replaceAll("(published.:.)[^\"]+", "$12027-01-01T00:00:00Z")
+                    .getBytes(UTF_8));
+      }
+      publish(lost, "dora");
+      publish(copy, "emil");
+      Object[] follow = {"follow", "--from", primary.url(), "--until-end", "--reload"};
+      ok(standby.run(follow));
+      primary.leadTo(copy.url());
       assertThat(standby.run(follow).err()).contains("has lost its version 2");
     }
   }

@@ -84,10 +84,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       throws IOException {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
-    Long published = upstream.publishedMillis(upstream.look(), state.version());
+    List<String> identities = upstream.identities(upstream.look(), state.version());
     undoFirst(state);
     try (var file = new NamelessFile()) {
-      if (published == null || !download(state, file.path())) {
+      if (identities.isEmpty() || !download(state, file.path())) {
         return;
       }
       if (direct.areOpen()) {
@@ -97,13 +97,13 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       Upstream.requireLog(state.log(), look.log());
       state.place().require(upstream, look);
       if (look.version() != state.version()
-          || !published.equals(upstream.publishedMillis(look, state.version()))
+          || !identities.equals(upstream.identities(look, state.version()))
           || Taken.read(origins).version() >= state.version()) {
         return;
       }
       long ageMs = TableAge.millis(upstream.origins(), look.origin());
       List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
-      String id = Taken.id(state, published, direct.areOpen() ? direct.settled() : at);
+      String id = Taken.id(state, identities.getFirst(), direct.areOpen() ? direct.settled() : at);
       upload(
           PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false, ageMs)
               .following(state.version()),

@@ -19,8 +19,7 @@ import tools.jackson.databind.JsonNode;
  * asked anew each time, as another follower or an operator may change them.
  *
  * @param version the last that was published here; 0 before the first
- * @param publishedMillis when that was published there, which tells it from another with its
- *     number; null if release 0.2.0 took it
+ * @param identity one of its {@link Upstream#identities}; null if release 0.2.0 took it
  * @param settled for followed versions, the position here through which no direct write was left
  *     for the table to keep
  * @param served the one that subscribers here are given, which is an older one after a halt or a
@@ -29,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  */
 record Taken(
     long version,
-    @Nullable Long publishedMillis,
+    @Nullable String identity,
     NavigableMap<Long, Long> settled,
     long served,
     Map<Long, Long> numbers) {
@@ -37,12 +36,12 @@ record Taken(
   static final int RECENT = 16;
 
   private static final Pattern ID =
-      Pattern.compile(Copy.SEED + "-v(\\d+)-at-\\d+(?:-of-(\\d+)-here-(\\d+))?");
+      Pattern.compile(Copy.SEED + "-v(\\d+)-at-\\d+(?:-of-([-\\p{XDigit}]+)-here-(\\d+))?");
 
   /** The id under which a table is published here. */
-  static String id(Baseline state, long publishedMillis, long settled) {
+  static String id(Baseline state, String identity, long settled) {
     return "%s-v%s-at-%s-of-%s-here-%s"
-        .formatted(Copy.SEED, state.version(), state.position(), publishedMillis, settled);
+        .formatted(Copy.SEED, state.version(), state.position(), identity, settled);
   }
 
   /** Whether an entry of a cluster's list of versions is a table that it took from another. */
@@ -71,9 +70,8 @@ record Taken(
       } else if (id.matches()) {
         followed = Long.parseLong(id.group(1));
         if (followed >= newest.version) {
-          Long published = id.group(2) == null ? null : Long.valueOf(id.group(2));
           settled.put(followed, Long.valueOf(Objects.requireNonNullElse(id.group(3), "0")));
-          newest = new Taken(followed, published, settled, 0, Map.of());
+          newest = new Taken(followed, id.group(2), settled, 0, Map.of());
         }
       }
       standsFor.put(own.path("version").asLong(), followed);
@@ -83,7 +81,7 @@ record Taken(
         numbers.put(followed, own.path("version").asLong());
       }
     }
-    return new Taken(newest.version, newest.publishedMillis, settled, served, numbers);
+    return new Taken(newest.version, newest.identity, settled, served, numbers);
   }
 
   /** That position for the last table that was taken up to this followed version; or 0. */

@@ -281,10 +281,20 @@ public final class Upstream {
     return answer;
   }
 
-  /** When a version was published there; null if there is no such version. */
-  @Nullable Long publishedMillis(Look look, long version) {
-    JsonNode published = version(look, version).path("published");
-    return published.isString() ? Instant.parse(published.asString()).toEpochMilli() : null;
+  /**
+   * What tells a version there from a lost one with its number, the surest first: its commit's
+   * point, which one of release 0.3.0 lacks, and its time. Empty if there is no such version.
+   */
+  List<String> identities(Look look, long version) {
+    JsonNode listed = version(look, version);
+    if (listed.isMissingNode()) {
+      return List.of();
+    }
+    String millis =
+        Long.toString(Instant.parse(listed.path("published").asString()).toEpochMilli());
+    return listed.hasNonNull("commit")
+        ? List.of(listed.path("commit").asString(), millis)
+        : List.of(millis);
   }
 
   /** The version whose table this one restores; 0 if it is no rollback. */
@@ -328,9 +338,8 @@ public final class Upstream {
     if (taken.version() == 0 || look.version() > taken.version()) {
       return;
     }
-    Long published = publishedMillis(look, taken.version());
-    if (published == null
-        || (taken.publishedMillis() != null && !published.equals(taken.publishedMillis()))) {
+    List<String> there = identities(look, taken.version());
+    if (there.isEmpty() || (taken.identity() != null && !there.contains(taken.identity()))) {
       throw new Failure(
           "the followed cluster has lost its version %d, which was taken here. Only an empty cluster can follow it now"
               .formatted(taken.version()));

@@ -38,4 +38,5 @@ bin/test --long                                             # out/tests/results.
 
 - Lint became the longest step, at 537 s: Maven's JVM is held to the quick compiler, which suits short builds alone.
 - `-Dlong=true` meant two things, so it could not go to every JVM. The larger numbers of seeds are now `-Dsoak=true`.
+- `BadNightsTest` once counted two subscribers that were not its own. One of its stories closes its subscribers after their cluster, and another JVM can take the freed ports at once. A test's JVM now keeps its clusters' ports until it ends.
 - The first failure that came and went was no race, but [a rare seed](changed-tests/row-hash-order.md).

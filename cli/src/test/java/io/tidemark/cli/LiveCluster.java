@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 
@@ -29,16 +30,18 @@ import tools.jackson.databind.node.ArrayNode;
 final class LiveCluster implements AutoCloseable {
   static final Duration LIMIT = Duration.ofMinutes(2);
 
+  /** Held until the JVM ends, or a subscriber that outlives its cluster would join the next. */
+  private static final List<ServerSocket> PORTS = new CopyOnWriteArrayList<>();
+
   private final Path dir;
   private LocalCluster nodes;
   private final Origins caller;
-  private final ServerSocket ports;
 
   LiveCluster(Path dir, int subscribers) throws IOException {
     this.dir = dir;
     nodes = LocalCluster.openOrCreate(dir.resolve("cluster"));
     nodes.up(new Layout(3, 1, subscribers, 1, null, false, true), Integer.getInteger("portBase"));
-    ports = HeldPorts.of(nodes);
+    PORTS.add(HeldPorts.of(nodes));
     caller = nodes.connect();
   }
 
@@ -149,6 +152,5 @@ final class LiveCluster implements AutoCloseable {
     caller.close();
     nodes.down();
     nodes.close();
-    ports.close();
   }
 }

@@ -10,3 +10,4 @@ data:
     https://tidemark-origin-0.tidemark-origin:7402,\
     https://tidemark-origin-1.tidemark-origin:7402,\
     https://tidemark-origin-2.tidemark-origin:7402"
+  TIDEMARK_RELAY: https://tidemark-relay:7412

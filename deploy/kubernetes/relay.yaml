@@ -1,4 +1,13 @@
-# Relays need no service and no lasting disk: nodes learn of them from the origins.
+# Nodes learn of the relays from the origins. While every origin is down, a new one asks here.
+apiVersion: v1
+kind: Service
+metadata: {name: tidemark-relay}
+spec:
+  selector: {app: tidemark-relay}
+  ports:
+    - {name: http, port: 7412}
+---
+# Relays need no lasting disk.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: tidemark-relay}

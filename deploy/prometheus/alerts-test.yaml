@@ -124,3 +124,19 @@ tests:
         exp_samples:
           - {labels: '{cluster="erasure"}', value: 1}
           - {labels: '{cluster="link"}', value: 1}
+  - name: the loss of every relay is critical, and a cluster that has none raises nothing
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x10}
+      - {series: 'tidemark_fleet_relays{cluster="c", instance="a", state="live"}', values: 0x10}
+      - {series: 'tidemark_fleet_relays{cluster="c", instance="a", state="silent"}', values: 6x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="live"}', values: 400x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="behind"}', values: 4600x10}
+      - {series: 'tidemark_origin_in_touch{cluster="small", instance="b"}', values: 1x10}
+      - {series: 'tidemark_fleet_relays{cluster="small", instance="b", state="live"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNoRelays", cluster="c", severity="critical"}', value: 1}
+          - {labels: '{alertname="TidemarkFleetStale", cluster="c", severity="critical"}', value: 1}

@@ -66,6 +66,16 @@ groups:
         annotations:
           summary: "{{ $value }} relays are silent or behind."
           runbook: docs/runbook.md#tidemarkrelaysdown
+      - alert: TidemarkNoRelays
+        expr: >-
+          max by (cluster) (tidemark_fleet_relays{state="live"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) == 0
+          and on (cluster) max by (cluster) (tidemark_fleet_relays) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No relay is live, so the origins feed the subscribers themselves.
+          runbook: docs/runbook.md#tidemarknorelays
   - name: tidemark-data
     rules:
       - alert: TidemarkFeedLate

@@ -48,6 +48,7 @@ final class FleetSubscriber extends TableSubscriber {
 
   record Options(
       List<String> origins,
+      List<String> relays,
       Path directory,
       String name,
       String region,

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Node;
@@ -27,6 +28,7 @@ public final class SubscriberBuilder {
 
   private final List<Listener> listeners = new ArrayList<>();
   private List<String> origins = List.of();
+  private List<String> relays = List.of();
   private @Nullable Path directory;
   private @Nullable String name;
   private String region = Node.DEFAULT_REGION;
@@ -44,7 +46,7 @@ public final class SubscriberBuilder {
 
   SubscriberBuilder() {}
 
-  /** The origins' HTTP URLs. A relay's URL among them lets it start with every origin down. */
+  /** The origins' HTTP URLs. */
   public SubscriberBuilder origins(List<String> urls) {
     origins = List.copyOf(urls);
     return this;
@@ -52,6 +54,19 @@ public final class SubscriberBuilder {
 
   public SubscriberBuilder origins(String... urls) {
     return origins(List.of(urls));
+  }
+
+  /**
+   * The HTTP URLs of a few relays, or of a load balancer for them. They are asked only when no
+   * origin answers, so that a new host starts while every origin is down.
+   */
+  public SubscriberBuilder relays(List<String> urls) {
+    relays = List.copyOf(urls);
+    return this;
+  }
+
+  public SubscriberBuilder relays(String... urls) {
+    return relays(List.of(urls));
   }
 
   /** A folder for its checkpoint and log, locked while it runs. All of it can be lost. */
@@ -193,6 +208,7 @@ public final class SubscriberBuilder {
       return new FleetSubscriber(
           new FleetSubscriber.Options(
               origins,
+              HttpDirectory.relayUrls(relays, loaded != null),
               directory,
               ownName,
               region,

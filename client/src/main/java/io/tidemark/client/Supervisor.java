@@ -103,7 +103,7 @@ final class Supervisor implements AutoCloseable {
   Supervisor(FleetSubscriber.Options options, Audience audience) throws IOException {
     this.options = options;
     this.audience = audience;
-    directory = new HttpDirectory(options.origins(), options.credentials());
+    directory = new HttpDirectory(options.origins(), options.relays(), options.credentials());
     folder = new FileDisk(options.directory());
     Observer observer = audience.observer(() -> true);
     shown = new Incarnation(options, directory, folder, new Fuse(this::wake), observer, null, null);

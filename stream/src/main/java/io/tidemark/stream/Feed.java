@@ -66,6 +66,14 @@ public interface Feed {
   /** The name of the parent that now delivers; null when cut off. An origin gives its own. */
   @Nullable String upstream();
 
+  /**
+   * Whether waiting would bring nothing: no origin serves this node, and the relays that it reaches
+   * say that none serves them, and hold no more than the head.
+   */
+  default boolean nothingFresherInReach() {
+    return false;
+  }
+
   /** Calls the listener after any of the above has changed, until the returned action is run. */
   Runnable listen(Runnable listener);
 }

@@ -50,6 +50,11 @@ public final class Follower extends LocalFeed {
     return uplink.upstream();
   }
 
+  @Override
+  public boolean nothingFresherInReach() {
+    return uplink.nothingFresherInReach();
+  }
+
   /**
    * Sets what is reported up the tree. The supplier is called on the loop, a few times a second.
    */

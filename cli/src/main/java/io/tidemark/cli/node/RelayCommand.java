@@ -28,6 +28,7 @@ public final class RelayCommand extends NodeCommand {
   private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(2);
 
   @Mixin ClusterOptions cluster;
+  @Mixin RelayOptions relays;
   @Mixin BulkOptions bulk;
 
   @Option(
@@ -48,6 +49,7 @@ public final class RelayCommand extends NodeCommand {
     Urgency.demoteCompiler();
     return RelayNode.start(
         options(Role.RELAY, cluster.urls(), cluster.credentials()),
+        relays.urls(cluster),
         bulk.settings(),
         DEFAULTS.withFrames(frameInterval, DEFAULTS.frameTimePerChild()));
   }

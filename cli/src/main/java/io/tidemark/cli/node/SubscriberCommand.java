@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
     })
 public final class SubscriberCommand extends NodeCommand {
   @Mixin ClusterOptions cluster;
+  @Mixin RelayOptions relays;
   @Mixin BulkOptions bulk;
 
   @Option(
@@ -58,7 +59,7 @@ public final class SubscriberCommand extends NodeCommand {
 
   @Override
   RunningNode start() throws IOException {
-    SubscriberBuilder builder = Subscriber.builder();
+    SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster));
     try {
       Optional.ofNullable(bulk.budget).ifPresent(builder::bulkBytesPerSecond);
       builder.memoryCapBytes(memoryCap == null ? TableSettings.sidecarCapBytes() : memoryCap);

@@ -37,6 +37,10 @@ final class CatalogPoll {
     return result;
   }
 
+  synchronized boolean wasAnswered() {
+    return !answers.isEmpty();
+  }
+
   /** Takes one address's catalog, or why it gave none. */
   synchronized void count(@Nullable Catalog catalog, @Nullable Throwable failure) {
     if (catalog != null) {

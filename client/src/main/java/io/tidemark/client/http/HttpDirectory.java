@@ -1,5 +1,10 @@
 package io.tidemark.client.http;
 
+import java.io.IOException;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import io.tidemark.core.Failures;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Catalog;
@@ -16,38 +21,70 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the catalog from an origin or a relay. Look-ups are rare, so each has a thread and a
+ * Fetches the catalog from an origin, or from a relay if no origin answers. Look-ups are rare, so each has a thread and a
  * connection of its own, and nothing is left behind in thousands of subscribers or at the origins.
  */
 public final class HttpDirectory implements Directory {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpDirectory.class);
   private static final Call LOOKUP =
       Call.get("/v1/catalog").patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
 
-  private final List<String> urls;
+  private final List<String> origins;
+  private final List<String> relays;
   private final @Nullable Credentials credentials;
+  private volatile boolean warned;
 
   /** Throws {@link IllegalArgumentException} if a URL cannot be called. */
-  public HttpDirectory(List<String> urls, @Nullable Credentials credentials) {
-    this.urls = Origins.parse(urls, credentials != null).stream().map(URI::toString).toList();
+  public HttpDirectory(List<String> origins, List<String> relays, @Nullable Credentials credentials) {
+    this.origins = Origins.parse(origins, credentials != null).stream().map(URI::toString).toList();
+    this.relays = relayUrls(relays, credentials != null);
     this.credentials = credentials;
+  }
+
+  /** As {@link Origins#parse}, but there need be none. */
+  public static List<String> relayUrls(List<String> urls, boolean hasCredentials) {
+    return urls.stream().allMatch(entry -> entry.replace(",", "").isBlank())
+        ? List.of()
+        : Origins.parse(urls, hasCredentials).stream().map(URI::toString).toList();
   }
 
   @Override
   public CompletableFuture<Catalog> lookup() {
-    return askAll(null);
+    CatalogPoll poll = poll(origins, null);
+    return poll.result().exceptionallyCompose(failure -> poll.wasAnswered() ? failedFuture(failure) : askRelays(null, failure));
   }
 
   /** One answer is enough if it is of the log that is held, as nearly all are. */
   @Override
   public CompletableFuture<Catalog> lookup(UUID held) {
-    return ask(urls)
-        .thenCompose(found -> found.logId().equals(held) ? completedFuture(found) : askAll(held));
+    return ask(origins)
+        .exceptionallyCompose(failure -> askRelays(held, failure))
+        .thenCompose(found -> found.logId().equals(held) ? completedFuture(found) : poll(origins, held).result());
   }
 
-  private CompletableFuture<Catalog> askAll(@Nullable UUID held) {
+  /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */
+  private CompletableFuture<Catalog> askRelays(@Nullable UUID held, Throwable ofOrigins) {
+    if (relays.isEmpty()) {
+      return failedFuture(ofOrigins);
+    }
+    return (held == null ? poll(relays, null).result() : ask(relays))
+        .exceptionallyCompose(ofRelays -> failedFuture(new IOException(Failures.describe(ofOrigins) + "; nor a relay: " + Failures.describe(ofRelays))))
+        .thenCompose(found -> {
+          if (held != null && !found.logId().equals(held)) {
+            return failedFuture(ofOrigins);
+          }
+          if (!warned) {
+            warned = true;
+            LOG.warn("took the catalog from a relay, as no origin answers: {}", Failures.describe(ofOrigins));
+          }
+          return completedFuture(found);
+        });
+  }
+
+  private CatalogPoll poll(List<String> urls, @Nullable UUID held) {
     var poll = new CatalogPoll(urls.size(), held);
     urls.forEach(url -> ask(List.of(url)).whenComplete(poll::count));
-    return poll.result();
+    return poll;
   }
 
   private CompletableFuture<Catalog> ask(List<String> anyOf) {

@@ -65,7 +65,7 @@ public final class Namesakes {
       Report known = counted.get(i).report();
       if (known.incarnation() == report.incarnation()) {
         if (report.supersedes(known)) {
-          counted.set(i, new Sighting(report, now, counted.get(i).restarts()));
+          counted.set(i, new Sighting(report, now, counted.get(i).firstHeardNanos(), counted.get(i).restarts()));
         }
         return;
       }
@@ -74,7 +74,7 @@ public final class Namesakes {
     if (former == null) {
       Optional<Sighting> ended = predecessor(report, now);
       ended.ifPresent(this::replace);
-      add(new Sighting(report, now, ended.map(old -> Restarts.after(old, now)).orElse(null)));
+      add(new Sighting(report, now, now, ended.map(old -> Restarts.after(old, now)).orElse(null)));
     } else if (report.sequence() > former.sequence() && !report.leaving()) {
       hearAgain(former.echo(), new Sighting(report, now));
     }
@@ -147,7 +147,7 @@ public final class Namesakes {
             ? "%d processes use the name %s: give each its own".formatted(running, name)
             : "another process uses the name " + name;
     return new Sighting(
-        each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos(), each.restarts());
+        each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos(), each.firstHeardNanos(), each.restarts());
   }
 
   /**

@@ -29,6 +29,7 @@ final class Faults {
     BROKEN_DISK,
     CLOCK_SKEW,
     UNLIST_RELAY,
+    ALL_RELAYS,
     CUT_OFF_ZONE,
     ROT,
     REFRESH,
@@ -45,7 +46,7 @@ final class Faults {
     REFRESH_ALL
   }
 
-  /** Those that hit one node. Done to relays alone, they must cause no snapshot load. */
+  /** Those that hit one node, or every relay. Done to relays alone, they must cause no snapshot load. */
   static final List<Kind> TO_ONE_NODE =
       List.of(Kind.values()).subList(0, Kind.CUT_OFF_ZONE.ordinal());
 
@@ -76,6 +77,8 @@ final class Faults {
 
   private static final List<Kind> ABSENCES =
       List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
+
+  private static final List<Kind> OUTAGES = List.of(Kind.KILL, Kind.POWER_LOSS, Kind.WIPE, Kind.PAUSE, Kind.ISOLATE);
 
   private final Fleet fleet;
   private final Simulation sim;
@@ -159,6 +162,13 @@ final class Faults {
       case CLOCK_SKEW -> {
         host.clock().wallOffset(Duration.ofSeconds(random.nextLong(-3600, 3600)));
         host.clock().driftPpm(random.nextDouble(-200, 200));
+      }
+      case ALL_RELAYS -> {
+        Kind each = OUTAGES.get(random.nextInt(OUTAGES.size()));
+        story.accept("every relay suffers " + each);
+        var undo = new ArrayList<Runnable>();
+        fleet.relays().forEach(relay -> undo.add(hit(each, relay)));
+        return () -> undo.forEach(Runnable::run);
       }
       case UNLIST_RELAY -> {
         if (member instanceof SimRelay) {

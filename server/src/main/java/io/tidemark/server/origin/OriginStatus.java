@@ -43,6 +43,7 @@ record OriginStatus(
         "log_after", feed.after(),
         "log_bytes", feed.bytes(),
         "children", feed.children(),
+        "waiting_children", feed.waitingChildren(),
         "bulk_bytes_sent", bulk.bytesSent(),
         "bulk_bytes_received", bulk.bytesReceived(),
         "bulk_bytes_sent_by_role", sentByRole());
@@ -64,6 +65,7 @@ record OriginStatus(
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
     metrics.gauge("log_bytes", "The size of the log on disk.", feed::bytes);
     metrics.gauge("children", "Nodes that this one is the primary parent of.", feed::children);
+    metrics.gauge("origin_waiting_children", "Subscribers that it has no room to feed.", feed::waitingChildren);
     metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
     metrics.gauge(
         "origin_table_rows",

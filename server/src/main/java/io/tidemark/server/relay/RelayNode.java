@@ -1,5 +1,6 @@
 package io.tidemark.server.relay;
 
+import java.util.List;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.bulk.Bulk;
@@ -54,7 +55,12 @@ public final class RelayNode implements RunningNode {
 
   public static RelayNode start(NodeOptions options, BulkSettings bulk, StreamSettings stream)
       throws IOException {
-    var directory = new HttpDirectory(options.origins(), options.credentials());
+    return start(options, List.of(), bulk, stream);
+  }
+
+  /** {@code otherRelays} are the URLs to ask for the catalog when no origin answers. */
+  public static RelayNode start(NodeOptions options, List<String> otherRelays, BulkSettings bulk, StreamSettings stream) throws IOException {
+    var directory = new HttpDirectory(options.origins(), otherRelays, options.credentials());
     var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, bulk, stream);
     var http = node.host.http();
     node.addMetrics(http.metrics());

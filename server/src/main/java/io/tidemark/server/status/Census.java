@@ -1,5 +1,6 @@
 package io.tidemark.server.status;
 
+import io.tidemark.origin.fleet.Restarts;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.api.status.FleetStatus;
@@ -38,6 +39,9 @@ record Census(
     @Nullable Long feedLagMillis) {
   static final Duration LIMIT = Duration.ofSeconds(5);
 
+  /** A subscriber that has been loading for longer is worth a look. */
+  private static final Duration USUAL_START = Duration.ofMinutes(10);
+
   /** Every state, the worst first. */
   static final List<String> STATES =
       List.of("diverged", FleetStatus.SILENT, "cut_off", "behind", "loading", "live");
@@ -56,6 +60,17 @@ record Census(
     roster.nodes(role).forEach(node -> nodes.put(node.name(), node));
     survey.heard(role).forEach(report -> nodes.put(report.node().name(), report.node()));
     return nodes.values().stream().map(this::member).sorted(WORST_FIRST).toList();
+  }
+
+  /** Whether it is loading as any new process does: not for long, nor over and over. */
+  boolean isStarting(Member member) {
+    Sighting sighting = survey.sightings().get(member.name());
+    if (sighting == null || !member.state().equals("loading") || !member.problems().isEmpty()) {
+      return false;
+    }
+    Restarts restarts = sighting.restarts();
+    return (restarts == null || restarts.alone())
+        && survey.nowNanos() - sighting.firstHeardNanos() < USUAL_START.toNanos();
   }
 
   private Member member(Node node) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Findings {
   private static final int NAMED = 3;
 
+  /** It is critical when over one in so many subscribers are stale, and at least so many. */
+  private static final int MANY_STALE = 10;
+
   private final List<Problem> problems = new ArrayList<>();
 
   /** The worst first. */
@@ -53,9 +56,9 @@ final class Findings {
     }
   }
 
-  void members(String role, List<Member> members) {
+  void members(String role, List<Member> members, Predicate<Member> starting) {
     for (String state : Census.STATES.subList(0, Census.STATES.size() - 1)) {
-      some(role, members, member -> member.state().equals(state), state.replace('_', ' '));
+      some(role, members, starting.negate().and(member -> member.state().equals(state)), state.replace('_', ' '));
     }
     some(
         role,
@@ -128,10 +131,14 @@ final class Findings {
     if (ageMillis > maxAge.toMillis()) {
       add(Level.WARNING, "the live table was built %s ago".formatted(Words.time(ageMillis)));
     }
+    int loaded = totals.subscribers() - totals.count("loading");
+    int stale = loaded - totals.live();
     if (totals.live() * 2 < totals.subscribers()) {
       add(
           Level.CRITICAL,
           "%d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
+    } else if (stale >= MANY_STALE && stale * MANY_STALE > loaded) {
+      add(Level.CRITICAL, "%d of %d subscribers are not known to be current".formatted(stale, loaded));
     }
   }
 

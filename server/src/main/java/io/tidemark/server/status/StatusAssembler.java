@@ -100,8 +100,8 @@ public record StatusAssembler(
     verdict.origins(self, watch.current(), origins);
     verdict.closed(awaited.get());
     verdict.table(age, query.maxVersionAge(), totals);
-    verdict.members("relay", relays);
-    verdict.members("subscriber", subscribers);
+    verdict.members("relay", relays, census::isStarting);
+    verdict.members("subscriber", subscribers, census::isStarting);
     verdict.leftBehind(
         subscribers,
         number -> control.history().get(number).map(old -> ageMillis(control.history(), old)));

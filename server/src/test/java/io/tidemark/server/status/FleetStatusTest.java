@@ -91,6 +91,49 @@ class FleetStatusTest {
   }
 
   @Test
+  void overATenthOfALargeFleetBeingStaleIsCritical() throws IOException {
+    var large = new Story(100);
+    large.refresh();
+    var metrics = new Metrics();
+    new FleetMetrics(large.observer()).register(metrics);
+    for (int i = 0; i <= 10; i++) {
+      large.actors.get("sub-" + i).state = Health.State.BEHIND;
+      large.run(Duration.ofSeconds(1));
+      assertThat(large.observer().status(StatusAssembler.Query.TOTALS).orElseThrow().verdict())
+          .isEqualTo(i < 10 ? Level.WARNING : Level.CRITICAL);
+    }
+    assertThat(new String(metrics.scrape().bytes(), UTF_8)).contains("tidemark_fleet_verdict 2.0");
+  }
+
+  private void restartAndLoad(String name) {
+    story.actors.get(name).incarnation++;
+    story.actors.get(name).state = Health.State.LOADING;
+    story.run(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void aSubscriberThatStartsIsNoWarningUntilItHasTakenLong() {
+    story.refresh();
+    restartAndLoad("sub-1");
+    assertThat(member("sub-1").state()).isEqualTo("loading");
+    assertThat(status().problems()).isEmpty();
+
+    story.run(Duration.ofMinutes(10));
+    assertThat(status().problems()).map(FleetStatus.Problem::text).contains("1 of 4 subscribers loading: sub-1");
+  }
+
+  @Test
+  void aSubscriberThatStartsOverAndOverOrWithAProblemIsAWarning() {
+    story.refresh();
+    restartAndLoad("sub-1");
+    restartAndLoad("sub-1");
+    story.actors.get("sub-2").problems = Problem.Kind.TABLE.of("it does not fit");
+    restartAndLoad("sub-2");
+
+    assertThat(status().problems()).map(FleetStatus.Problem::text).containsExactly("2 of 4 subscribers loading: sub-2, sub-1");
+  }
+
+  @Test
   void aSubscriberThatMayHaveAnotherHistoryOfThisLogHasNoLag() {
     story.refresh();
     story.actors.get("sub-0").state = Health.State.CUT_OFF;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * The parents that a node may have, in its order of preference, as they follow from the catalog.
  *
  * <p>Relays have one fixed order, by a hash of their names, and only ever follow an origin or a
- * relay that comes earlier. So no loop forms, even between nodes with different catalogs.
+ * relay that comes earlier. So no loop forms, even between nodes with different catalogs. A relay that is not listed may as a last resort follow any that is. That one feeds it only while it is cut off itself, so no loop can pass for a way to the origins.
  *
  * @param tiers first the usual ones, among which it keeps a primary and its standbys, and then each
  *     further resort. None is empty
@@ -40,9 +40,19 @@ record Candidates(List<List<Node>> tiers) {
       relays.add(self);
     }
     relays.sort(FIXED_ORDER);
-    return self.role() == Role.RELAY
-        ? ofRelay(self, origins, relays)
-        : ofSubscriber(self, origins, relays);
+    if (self.role() != Role.RELAY) {
+      return ofSubscriber(self, origins, relays);
+    }
+    var tiers = new ArrayList<>(ofRelay(self, origins, relays).tiers());
+    if (!isListed(self, catalog)) {
+      tiers.add(rank(self, catalog.nodes(Role.RELAY)));
+    }
+    return inTiers(tiers);
+  }
+
+  /** No relay follows one that is not, as when it started with every origin down. */
+  static boolean isListed(Node relay, Catalog catalog) {
+    return catalog.nodes(Role.RELAY).stream().anyMatch(it -> it.name().equals(relay.name()));
   }
 
   private static Candidates ofSubscriber(Node self, List<Node> origins, List<Node> relays) {

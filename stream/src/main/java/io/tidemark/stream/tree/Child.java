@@ -36,6 +36,9 @@ final class Child implements Link.Receiver {
   List<StateDigest> sentDigests = List.of();
   boolean primary;
 
+  /** Whether it is a new relay that ranks above this one: see {@link Candidates}. */
+  boolean outOfOrder;
+
   /** The time between frames that it asked for. Only a relay has a say. */
   int wantedMillis;
 

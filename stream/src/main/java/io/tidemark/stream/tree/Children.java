@@ -145,12 +145,13 @@ public final class Children {
       child.refuse("it is stopping", RETRY_LATER.dividedBy(3));
     } else if (catalog == null || (self.role() == Role.ORIGIN && !rooted.getAsBoolean())) {
       child.refuse("it has not caught up yet", RETRY_SOON);
-    } else if (!Candidates.mayFeed(self, node)) {
+    } else if (!Candidates.mayFeed(self, node) && (rooted.getAsBoolean() || Candidates.isListed(node, catalog))) {
       child.refuse("it does not rank above this node", RETRY_LATER);
     } else if (node.role() == Role.SUBSCRIBER && all.size() > MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);
     } else {
       child.node = node;
+      child.outOfOrder = !Candidates.mayFeed(self, node);
       frames.sendCatalog(child);
       serveNow(child);
     }
@@ -233,7 +234,9 @@ public final class Children {
   private void serve(Collection<Child> children, boolean coded) {
     for (Child child : children) {
       child.inStep &= coded;
-      if (!child.hasRoom()) {
+      if (child.outOfOrder && rooted.getAsBoolean()) {
+        env.loop().execute(() -> child.refuse("the origins are back", RETRY_LATER));
+      } else if (!child.hasRoom()) {
         child.inStep = false;
       } else if (child.lane == null) {
         frames.sendHead(child);

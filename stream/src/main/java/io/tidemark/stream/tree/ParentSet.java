@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.HashSet;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -30,6 +31,8 @@ final class ParentSet {
 
   /** Only one dial in this time counts as the one that a subscriber cannot do without. */
   private static final long URGE_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long FALL_BACK_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Env env;
   private final Up.Hello hello;
@@ -129,6 +132,39 @@ final class ParentSet {
       origins += isOrigin && parent.isRooted() ? 1 : 0;
     }
     return heard && origins >= majority;
+  }
+
+  /**
+   * Whether this is a subscriber that has just lost its relays and is calling on an origin.
+   * Thousands do so together, and must not also each ask the directory.
+   */
+  boolean isFallingBack() {
+    return hello.node().role() == Role.SUBSCRIBER
+        && env.clock().nanos() - live.newestTickNanos() < FALL_BACK_NANOS
+        && connected.stream().anyMatch(parent -> parent.node.role() == Role.ORIGIN);
+  }
+
+  /** Whether it is level with relays that are cut off, and has tried every origin in vain. */
+  boolean hasAllInReach() {
+    long now = env.clock().nanos();
+    if (primary == null || primary.isRooted() || primary.isSilent(now)) {
+      return false;
+    }
+    var untried = new HashSet<>(candidates.keySet());
+    untried.removeIf(node -> node.role() != Role.ORIGIN || hasFailed(node));
+    for (Parent parent : connected) {
+      if (parent.isSilent(now)) {
+        untried.remove(parent.node);
+      } else if (parent.hasAnswered() ? parent.isRooted() || parent.head() > live.head() : !hasFailed(parent.node)) {
+        return false;
+      }
+    }
+    return untried.isEmpty();
+  }
+
+  private boolean hasFailed(Node node) {
+    Candidate known = candidates.get(node);
+    return known == null || known.penalty().count() > 0;
   }
 
   /** How things stand. Leads count up to {@code readNanos}, when all input had been read. */

@@ -53,6 +53,7 @@ public final class Uplink {
   private volatile String featureProblem = "";
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
+  private boolean nothingFresher;
   private boolean leaving;
   private boolean closed;
 
@@ -106,6 +107,11 @@ public final class Uplink {
   /** Whether this node would hear of anything that the origins save. */
   public boolean isRooted() {
     return roster.isRooted();
+  }
+
+  /** As {@link io.tidemark.stream.Feed#nothingFresherInReach}. */
+  public boolean nothingFresherInReach() {
+    return nothingFresher;
   }
 
   /** What is wrong with the disk, the directory or the credentials. Safe on any thread. */
@@ -200,7 +206,11 @@ public final class Uplink {
     env.loop().schedule(REVIEW_EVERY, () -> env.loop().afterInput(this::review));
     parents.review();
     reviewFeatures();
-    lineage.review(roster.isRooted());
+    lineage.review(roster.isRooted() || roster.isFallingBack());
+    if (nothingFresher != roster.hasAllInReach()) {
+      nothingFresher = !nothingFresher;
+      live.changed();
+    }
     Parent primary = roster.primary();
     leftOut =
         primary != null

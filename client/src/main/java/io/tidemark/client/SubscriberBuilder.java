@@ -1,7 +1,7 @@
 package io.tidemark.client;
 
-import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;

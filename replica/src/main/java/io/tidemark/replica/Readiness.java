@@ -4,9 +4,9 @@ import io.tidemark.core.Tick;
 import java.time.Duration;
 
 /**
- * Decides when a table whose version may be served starts to serve: once it has caught up, or once
- * no fresh source has been in reach for a while. It then stays ready, or an outage would take every
- * host out at once.
+ * Decides when a table whose version may be served starts to serve: once it has caught up, or has
+ * all that relays hold which are cut off from the origins, or once no fresh source has been in
+ * reach for a while. It then stays ready, or an outage would take every host out at once.
  */
 final class Readiness {
   /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
@@ -62,7 +62,15 @@ final class Readiness {
     waitedOut |= served.foreign() && recent != null && !refreshing;
     waitedOut &= !replaysOwnLog(now);
     boolean current = caughtUp && !refreshing;
-    if (!(current || waitedOut) || !admission.admitsTable() || parts.integrity().emptied()) {
+    boolean hasAll =
+        parts.feed().nothingFresherInReach()
+            && !blocked
+            && !refreshing
+            && parts.table().loaded()
+            && parts.table().position() >= parts.feed().head();
+    if (!(current || hasAll || waitedOut)
+        || !admission.admitsTable()
+        || parts.integrity().emptied()) {
       return false;
     }
     // It settles for less than it last served only at the origins' word, or as a last resort.

@@ -1,16 +1,14 @@
 package io.tidemark.client.http;
 
-import java.io.IOException;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import io.tidemark.core.Failures;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Failures;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.stream.Directory;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +17,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the catalog from an origin, or from a relay if no origin answers. Look-ups are rare, so each has a thread and a
- * connection of its own, and nothing is left behind in thousands of subscribers or at the origins.
+ * Fetches the catalog from an origin, or from a relay if no origin answers. Look-ups are rare, so
+ * each has a thread and a connection of its own, and nothing is left behind in thousands of
+ * subscribers or at the origins.
  */
 public final class HttpDirectory implements Directory {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDirectory.class);
@@ -35,7 +36,8 @@ public final class HttpDirectory implements Directory {
   private volatile boolean warned;
 
   /** Throws {@link IllegalArgumentException} if a URL cannot be called. */
-  public HttpDirectory(List<String> origins, List<String> relays, @Nullable Credentials credentials) {
+  public HttpDirectory(
+      List<String> origins, List<String> relays, @Nullable Credentials credentials) {
     this.origins = Origins.parse(origins, credentials != null).stream().map(URI::toString).toList();
     this.relays = relayUrls(relays, credentials != null);
     this.credentials = credentials;
@@ -51,7 +53,9 @@ public final class HttpDirectory implements Directory {
   @Override
   public CompletableFuture<Catalog> lookup() {
     CatalogPoll poll = poll(origins, null);
-    return poll.result().exceptionallyCompose(failure -> poll.wasAnswered() ? failedFuture(failure) : askRelays(null, failure));
+    return poll.result()
+        .exceptionallyCompose(
+            failure -> poll.wasAnswered() ? failedFuture(failure) : askRelays(null, failure));
   }
 
   /** One answer is enough if it is of the log that is held, as nearly all are. */
@@ -59,7 +63,8 @@ public final class HttpDirectory implements Directory {
   public CompletableFuture<Catalog> lookup(UUID held) {
     return ask(origins)
         .exceptionallyCompose(failure -> askRelays(held, failure))
-        .thenCompose(found -> found.logId().equals(held) ? completedFuture(found) : poll(origins, held).result());
+        .thenCompose(found ->
+            found.logId().equals(held) ? completedFuture(found) : poll(origins, held).result());
   }
 
   /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */
@@ -68,14 +73,21 @@ public final class HttpDirectory implements Directory {
       return failedFuture(ofOrigins);
     }
     return (held == null ? poll(relays, null).result() : ask(relays))
-        .exceptionallyCompose(ofRelays -> failedFuture(new IOException(Failures.describe(ofOrigins) + "; nor a relay: " + Failures.describe(ofRelays))))
+        .exceptionallyCompose(ofRelays ->
+            failedFuture(
+                new IOException(
+                    Failures.describe(ofOrigins)
+                        + "; nor a relay: "
+                        + Failures.describe(ofRelays))))
         .thenCompose(found -> {
           if (held != null && !found.logId().equals(held)) {
             return failedFuture(ofOrigins);
           }
           if (!warned) {
             warned = true;
-            LOG.warn("took the catalog from a relay, as no origin answers: {}", Failures.describe(ofOrigins));
+            LOG.warn(
+                "took the catalog from a relay, as no origin answers: {}",
+                Failures.describe(ofOrigins));
           }
           return completedFuture(found);
         });

@@ -65,7 +65,10 @@ public final class Namesakes {
       Report known = counted.get(i).report();
       if (known.incarnation() == report.incarnation()) {
         if (report.supersedes(known)) {
-          counted.set(i, new Sighting(report, now, counted.get(i).firstHeardNanos(), counted.get(i).restarts()));
+          counted.set(
+              i,
+              new Sighting(
+                  report, now, counted.get(i).firstHeardNanos(), counted.get(i).restarts()));
         }
         return;
       }
@@ -147,7 +150,10 @@ public final class Namesakes {
             ? "%d processes use the name %s: give each its own".formatted(running, name)
             : "another process uses the name " + name;
     return new Sighting(
-        each.report().with(Problem.Kind.NAME.of(reason)), each.heardNanos(), each.firstHeardNanos(), each.restarts());
+        each.report().with(Problem.Kind.NAME.of(reason)),
+        each.heardNanos(),
+        each.firstHeardNanos(),
+        each.restarts());
   }
 
   /**

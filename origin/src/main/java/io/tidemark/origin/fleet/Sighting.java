@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstHeardNanos when the first of that process did
  * @param restarts null if this origin has seen none
  */
-public record Sighting(Report report, long heardNanos, long firstHeardNanos, @Nullable Restarts restarts) {
+public record Sighting(
+    Report report, long heardNanos, long firstHeardNanos, @Nullable Restarts restarts) {
   /** A node reports every second, and counts as silent once it has not for this long. */
   public static final Duration SILENCE = Duration.ofSeconds(5);
 

@@ -46,7 +46,10 @@ final class Faults {
     REFRESH_ALL
   }
 
-  /** Those that hit one node, or every relay. Done to relays alone, they must cause no snapshot load. */
+  /**
+   * Those that hit one node, or every relay. Done to relays alone, they must cause no snapshot
+   * load.
+   */
   static final List<Kind> TO_ONE_NODE =
       List.of(Kind.values()).subList(0, Kind.CUT_OFF_ZONE.ordinal());
 
@@ -78,7 +81,8 @@ final class Faults {
   private static final List<Kind> ABSENCES =
       List.of(Kind.KILL, Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.ISOLATE);
 
-  private static final List<Kind> OUTAGES = List.of(Kind.KILL, Kind.POWER_LOSS, Kind.WIPE, Kind.PAUSE, Kind.ISOLATE);
+  private static final List<Kind> OUTAGES =
+      List.of(Kind.KILL, Kind.POWER_LOSS, Kind.WIPE, Kind.PAUSE, Kind.ISOLATE);
 
   private final Fleet fleet;
   private final Simulation sim;

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The simulated nodes, and the writer, pipeline and operator that keep their origins busy. */
 final class Fleet {
@@ -37,6 +38,7 @@ final class Fleet {
   private final List<Member> isolated = new ArrayList<>();
   private Duration logRetention = Duration.ofDays(1);
   private boolean writing = true;
+  private @Nullable SimRelay namedRelay;
 
   Fleet(Simulation sim, int zones, int relayCount, int subscriberCount) {
     this(sim, zones, 3, relayCount, subscriberCount);
@@ -233,6 +235,11 @@ final class Fleet {
     }
   }
 
+  /** From now on this relay answers look-ups when no origin does, as with {@code --relay}. */
+  void nameRelay(SimRelay relay) {
+    namedRelay = relay;
+  }
+
   /** Look-ups go over HTTP, which is not simulated: any origin that can be reached answers. */
   Directory directory(Member asker, Env env) {
     return () -> {
@@ -241,7 +248,8 @@ final class Fleet {
           servingOrigin()
               .filter(_ -> !isolated(asker))
               .map(OriginHost::life)
-              .map(life -> life.origin().member().catalog());
+              .map(life -> life.origin().member().catalog())
+              .or(() -> Optional.ofNullable(namedRelay).map(SimRelay::catalog));
       Runnable reply =
           catalog.isPresent()
               ? () -> answer.complete(catalog.get())

@@ -1,6 +1,7 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
@@ -27,6 +28,10 @@ final class SimRelay extends Member {
             node,
             fleet.directory(this, env),
             fleet.streamSettings());
+  }
+
+  @Nullable Catalog catalog() {
+    return relay == null ? null : relay.catalog();
   }
 
   long position() {

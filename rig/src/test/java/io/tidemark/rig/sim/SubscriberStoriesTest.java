@@ -278,6 +278,28 @@ class SubscriberStoriesTest {
     assertThat(canary.health().stalenessMillis()).isEqualTo(Health.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withEveryOriginDownItServesOnceItHasAllThatTheRelaysHold(boolean emptied) {
+    sim.runFor(ofSeconds(2));
+    canary.host.kill();
+    sim.runFor(ofSeconds(2));
+    fleet.writing(false);
+    sim.runUntil(fleet::isIdle, ofSeconds(5));
+    sim.runFor(ofSeconds(1));
+    fleet.origins().forEach(origin -> origin.host.kill());
+    sim.runFor(ofSeconds(10));
+    fleet.nameRelay(fleet.relays().getFirst());
+    if (emptied) {
+      canary.wipe();
+    }
+    canary.start();
+
+    sim.runUntil(() -> replica().ready(), ofSeconds(8));
+    assertThat(canary.health().position()).isEqualTo(fleet.truth().head());
+    assertThat(canary.health().stalenessMillis()).isGreaterThanOrEqualTo(10_000);
+  }
+
   @Test
   void aReloadReplacesTheTableSoDeletedRowsStayDeleted() {
     fleet.isolate(List.of(canary));

@@ -65,7 +65,10 @@ record OriginStatus(
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
     metrics.gauge("log_bytes", "The size of the log on disk.", feed::bytes);
     metrics.gauge("children", "Nodes that this one is the primary parent of.", feed::children);
-    metrics.gauge("origin_waiting_children", "Subscribers that it has no room to feed.", feed::waitingChildren);
+    metrics.gauge(
+        "origin_waiting_children",
+        "Subscribers that it has no room to feed.",
+        feed::waitingChildren);
     metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
     metrics.gauge(
         "origin_table_rows",

@@ -1,6 +1,5 @@
 package io.tidemark.server.relay;
 
-import java.util.List;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.bulk.Bulk;
@@ -22,6 +21,7 @@ import io.tidemark.node.http.Response;
 import io.tidemark.stream.Relay;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,9 @@ public final class RelayNode implements RunningNode {
   }
 
   /** {@code otherRelays} are the URLs to ask for the catalog when no origin answers. */
-  public static RelayNode start(NodeOptions options, List<String> otherRelays, BulkSettings bulk, StreamSettings stream) throws IOException {
+  public static RelayNode start(
+      NodeOptions options, List<String> otherRelays, BulkSettings bulk, StreamSettings stream)
+      throws IOException {
     var directory = new HttpDirectory(options.origins(), otherRelays, options.credentials());
     var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, bulk, stream);
     var http = node.host.http();

@@ -1,6 +1,5 @@
 package io.tidemark.server.status;
 
-import io.tidemark.origin.fleet.Restarts;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.api.status.FleetStatus;
@@ -14,6 +13,7 @@ import io.tidemark.core.Role;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.FleetWatch;
+import io.tidemark.origin.fleet.Restarts;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;

@@ -58,7 +58,11 @@ final class Findings {
 
   void members(String role, List<Member> members, Predicate<Member> starting) {
     for (String state : Census.STATES.subList(0, Census.STATES.size() - 1)) {
-      some(role, members, starting.negate().and(member -> member.state().equals(state)), state.replace('_', ' '));
+      some(
+          role,
+          members,
+          starting.negate().and(member -> member.state().equals(state)),
+          state.replace('_', ' '));
     }
     some(
         role,
@@ -138,7 +142,9 @@ final class Findings {
           Level.CRITICAL,
           "%d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));
     } else if (stale >= MANY_STALE && stale * MANY_STALE > loaded) {
-      add(Level.CRITICAL, "%d of %d subscribers are not known to be current".formatted(stale, loaded));
+      add(
+          Level.CRITICAL,
+          "%d of %d subscribers are not known to be current".formatted(stale, loaded));
     }
   }
 

@@ -119,7 +119,9 @@ class FleetStatusTest {
     assertThat(status().problems()).isEmpty();
 
     story.run(Duration.ofMinutes(10));
-    assertThat(status().problems()).map(FleetStatus.Problem::text).contains("1 of 4 subscribers loading: sub-1");
+    assertThat(status().problems())
+        .map(FleetStatus.Problem::text)
+        .contains("1 of 4 subscribers loading: sub-1");
   }
 
   @Test
@@ -130,7 +132,9 @@ class FleetStatusTest {
     story.actors.get("sub-2").problems = Problem.Kind.TABLE.of("it does not fit");
     restartAndLoad("sub-2");
 
-    assertThat(status().problems()).map(FleetStatus.Problem::text).containsExactly("2 of 4 subscribers loading: sub-2, sub-1");
+    assertThat(status().problems())
+        .map(FleetStatus.Problem::text)
+        .containsExactly("2 of 4 subscribers loading: sub-2, sub-1");
   }
 
   @Test

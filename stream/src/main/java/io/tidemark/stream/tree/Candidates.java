@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * The parents that a node may have, in its order of preference, as they follow from the catalog.
  *
  * <p>Relays have one fixed order, by a hash of their names, and only ever follow an origin or a
- * relay that comes earlier. So no loop forms, even between nodes with different catalogs. A relay that is not listed may as a last resort follow any that is. That one feeds it only while it is cut off itself, so no loop can pass for a way to the origins.
+ * relay that comes earlier. So no loop forms, even between nodes with different catalogs.
  *
  * @param tiers first the usual ones, among which it keeps a primary and its standbys, and then each
  *     further resort. None is empty
@@ -40,14 +40,23 @@ record Candidates(List<List<Node>> tiers) {
       relays.add(self);
     }
     relays.sort(FIXED_ORDER);
-    if (self.role() != Role.RELAY) {
-      return ofSubscriber(self, origins, relays);
+    return self.role() == Role.RELAY
+        ? ofRelay(self, origins, relays)
+        : ofSubscriber(self, origins, relays);
+  }
+
+  /**
+   * The one exception to the order: a relay that is not listed may as a last resort try any that
+   * is. That one feeds it only while it is cut off itself and does not list it either, so such a
+   * link never passes for a way to the origins.
+   */
+  Candidates withLastResort(Node self, Catalog catalog) {
+    if (self.role() != Role.RELAY || isListed(self, catalog)) {
+      return this;
     }
-    var tiers = new ArrayList<>(ofRelay(self, origins, relays).tiers());
-    if (!isListed(self, catalog)) {
-      tiers.add(rank(self, catalog.nodes(Role.RELAY)));
-    }
-    return inTiers(tiers);
+    var more = new ArrayList<>(tiers);
+    more.add(rank(self, catalog.nodes(Role.RELAY)));
+    return inTiers(more);
   }
 
   /** No relay follows one that is not, as when it started with every origin down. */

@@ -145,7 +145,8 @@ public final class Children {
       child.refuse("it is stopping", RETRY_LATER.dividedBy(3));
     } else if (catalog == null || (self.role() == Role.ORIGIN && !rooted.getAsBoolean())) {
       child.refuse("it has not caught up yet", RETRY_SOON);
-    } else if (!Candidates.mayFeed(self, node) && (rooted.getAsBoolean() || Candidates.isListed(node, catalog))) {
+    } else if (!Candidates.mayFeed(self, node)
+        && (rooted.getAsBoolean() || Candidates.isListed(node, catalog))) {
       child.refuse("it does not rank above this node", RETRY_LATER);
     } else if (node.role() == Role.SUBSCRIBER && all.size() > MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.HashSet;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,8 @@ final class ParentSet {
     }
     Map<Node, Candidate> before = Map.copyOf(candidates);
     candidates.clear();
-    List<List<Node>> tiers = Candidates.of(hello.node(), catalog).tiers();
+    List<List<Node>> tiers =
+        Candidates.of(hello.node(), catalog).withLastResort(hello.node(), catalog).tiers();
     for (int tier = 0; tier < tiers.size(); tier++) {
       for (Node node : tiers.get(tier)) {
         Candidate known = before.get(node);
@@ -155,7 +156,9 @@ final class ParentSet {
     for (Parent parent : connected) {
       if (parent.isSilent(now)) {
         untried.remove(parent.node);
-      } else if (parent.hasAnswered() ? parent.isRooted() || parent.head() > live.head() : !hasFailed(parent.node)) {
+      } else if (parent.hasAnswered()
+          ? parent.isRooted() || parent.head() > live.head()
+          : !hasFailed(parent.node)) {
         return false;
       }
     }

@@ -150,7 +150,7 @@ public final class ExportRoutes {
           writing.run(lines, job);
           lines.finish();
         };
-    return stream(counting);
+    return stream(counting).withHeader(CountedLines.HEADER, "true");
   }
 
   private Response stream(Writing writing) {

@@ -14,3 +14,5 @@ And after the origins had gone back to old copies, a host halted the rollout of 
 `ServedNoteTest` now reads a file that release 0.2.0 wrote. The test on that release's whole folder has its origins up, so it would pass with an unreadable note.
 
 **Left:** A host that is away until the number is taken again still refuses that build. Its snapshot cannot tell the two apart, as the origins cut fresh ones.
+
+**Closed in 0.4.0,** where a version is known by [the point of its commit](../histories.md).

@@ -1,4 +1,4 @@
-# Subscribers stayed live on a version that the origins had lost (partly open)
+# Subscribers stayed live on a version that the origins had lost
 
 **Found by** two independent tests, of the core and of the operator's tools.
 
@@ -39,3 +39,5 @@ For the healthy side, 150 seeds of the simulator ran with a build that fails on 
 
 **Still open** (`LostVersionStoriesTest.itNeverSaysLive…`). While the number is not taken again, a subscriber says `live` on the lost version for about 8 s, as a catalog that went back looks like one that is late.
 Withholding ticks beside an older catalog was considered, but would make healthy subscribers stale behind every late parent.
+
+**Closed in 0.4.0,** where a version is known by [the point of its commit](../histories.md).

@@ -6,6 +6,6 @@
 
 **Cause.** Going back to old copies keeps the log id and is marked nowhere.
 
-**Open.** No fix was tried, for lack of time.
+**Fix.** An adoption notes the epoch in which it was opened: see [histories](../histories.md#adoption).
 
-**Test.** `known-issues/src/test/old-copies/old-copies-reopen-adoption.py` is expected to fail.
+**Test.** `known-issues/src/test/old-copies/old-copies-reopen-adoption.py` holds, and so does `OldCopiesStoriesTest.anAdoptionInTheCopies…`.

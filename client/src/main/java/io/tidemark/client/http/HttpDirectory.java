@@ -108,7 +108,7 @@ public final class HttpDirectory implements Directory {
     var order = new ArrayList<>(anyOf);
     Collections.shuffle(order); // Spreads a fleet that starts at once.
     try (var nodes = new Origins(order, credentials, Grant.PARENTS)) {
-      return Catalog.fromBytes(nodes.call(LOOKUP));
+      return Catalog.fromBytesOrTree(nodes.call(LOOKUP));
     }
   }
 }

@@ -150,7 +150,7 @@ sealed interface Down {
     return switch (kind) {
       case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
       case 2 -> new Pong(in.fixed(1), in.fixed(2));
-      case 3 -> new NewCatalog(Catalog.fromBytes(in.bytes(1)));
+      case 3 -> new NewCatalog(Catalog.fromBytesOrTree(in.bytes(1)));
       case 4 -> new Jump(in.uint(1), in.fixed(2));
       case 5 -> Frame.read(book, in);
       case 6 -> new Part(in.bool(1), in.bytes(2));

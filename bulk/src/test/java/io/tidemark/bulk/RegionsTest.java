@@ -84,8 +84,8 @@ class RegionsTest {
     assertThat(shares[4]).isLessThan(2);
   }
 
+  /** This seed has missed the limit with other sizes of message. The next test shows the cause. */
   @Test
-  @ExpectedToFail("the last block waits for a lane that lost packets")
   void anUnluckyLaneDoesNotHoldUpSubscribers() {
     whatCrossesFillsTheSubscribersLinks(3003);
   }

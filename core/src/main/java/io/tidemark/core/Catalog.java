@@ -313,12 +313,20 @@ public record Catalog(
         });
   }
 
-/**
- * The same, unless this build lacks one of its features, which may have changed the rest. It then has only the tree and the features: enough to report that, and of no other use.
- */
-public static Catalog fromBytesOrTree(byte[] bytes) { try { return fromBytes(bytes); } catch (MissingFeatureException _) {
-FieldReader in = new Decoder(bytes).format("catalog", FORMAT).fields();
-return new Catalog(in.uuid(1), in.uint(2), in.messages(3, Node::read), List.of(), 0, null, 0, 0).withFeatures(Features.read(in)); } }
+  /**
+   * The same, unless this build lacks one of its features, which may have changed the rest. It then
+   * has only the tree and the features: enough to report that, and of no other use.
+   */
+  public static Catalog fromBytesOrTree(byte[] bytes) {
+    try {
+      return fromBytes(bytes);
+    } catch (MissingFeatureException _) {
+      FieldReader in = new Decoder(bytes).format("catalog", FORMAT).fields();
+      return new Catalog(
+              in.uuid(1), in.uint(2), in.messages(3, Node::read), List.of(), 0, null, 0, 0)
+          .withFeatures(Features.read(in));
+    }
+  }
 
   private void write(FieldWriter out) {
     out.uuid(1, logId).uint(2, revision).messages(3, nodes, Node::write);
@@ -332,7 +340,8 @@ return new Catalog(in.uuid(1), in.uint(2), in.messages(3, Node::read), List.of()
   }
 
   private static Catalog read(FieldReader in) {
-    List<String> features = Features.read(in); Features.require(features);
+    List<String> features = Features.read(in);
+    Features.require(features);
     return new Catalog(
         in.uuid(1),
         in.uint(2),

@@ -186,7 +186,9 @@ class FieldsTest {
     var sent = new Encoder().raw(catalog.toBytes());
     new FieldWriter(sent).uint(4, 7);
 
-    assertThatThrownBy(() -> Catalog.fromBytes(sent.toBytes())).isInstanceOf(MissingFeatureException.class); Catalog read = Catalog.fromBytesOrTree(sent.toBytes());
+    assertThatThrownBy(() -> Catalog.fromBytes(sent.toBytes()))
+        .isInstanceOf(MissingFeatureException.class);
+    Catalog read = Catalog.fromBytesOrTree(sent.toBytes());
 
     assertThat(read.features()).containsExactly("later");
     assertThat(read.nodes()).isEqualTo(catalog.nodes());

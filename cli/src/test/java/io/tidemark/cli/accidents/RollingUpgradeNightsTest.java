@@ -71,7 +71,9 @@ class RollingUpgradeNightsTest {
     assertRefusedFor("origin-2, origin-3, late, missed, relay-1 and 1 more");
     // A later origin builds this, and both builds store, relay and load it.
     publishKeepingTheCounter("second");
-    goBack(origins.get(0)); upgrade(origins.get(0)); upgrade(origins.get(1));
+    goBack(origins.get(0));
+    upgrade(origins.get(0));
+    upgrade(origins.get(1));
     upgrade(origins.get(2));
     assertOldRelaysForwardWhatTheyDoNotKnow(early);
     assertRefusedFor("late, missed, relay-1, relay-2");
@@ -97,7 +99,9 @@ class RollingUpgradeNightsTest {
     missed.stop();
     assertServesButIsCutOff(missed.start().awaitReady());
     upgrade(missed);
-    assertAnOldOriginStops(origins.getLast()); assertGoingBackSaysWhyItIsTooLate(relays.getFirst()); assertGoingBackSaysWhyItIsTooLate(late);
+    assertAnOldOriginStops(origins.getLast());
+    assertGoingBackSaysWhyItIsTooLate(relays.getFirst());
+    assertGoingBackSaysWhyItIsTooLate(late);
 
     loaded = false;
     writes.get();
@@ -157,9 +161,17 @@ class RollingUpgradeNightsTest {
     origin.start().awaitReady();
   }
 
-private void assertGoingBackSaysWhyItIsTooLate(NodeProcess node) throws Exception { leaveService(node); node.stop(); node.classesFirst = null; node.start();
-soon().untilAsserted(() -> assertThat(node.get("/v1/status").path("reason").asString()).contains(LACKS));
-assertThat(node.get("/v1/status").path("state").asString()).isIn("loading", "cut_off"); upgrade(node); }
+  private void assertGoingBackSaysWhyItIsTooLate(NodeProcess node) throws Exception {
+    leaveService(node);
+    node.stop();
+    node.classesFirst = null;
+    node.start();
+    soon()
+        .untilAsserted(
+            () -> assertThat(node.get("/v1/status").path("reason").asString()).contains(LACKS));
+    assertThat(node.get("/v1/status").path("state").asString()).isIn("loading", "cut_off");
+    upgrade(node);
+  }
 
   private NodeProcess subscriber(String name) throws IOException {
     return cluster.subscriber(name, name).start();
@@ -176,7 +188,11 @@ assertThat(node.get("/v1/status").path("state").asString()).isIn("loading", "cut
     }
   }
 
-private void goBack(NodeProcess origin) throws IOException { origin.stop(); origin.classesFirst = null; origin.start().awaitReady(); }
+  private void goBack(NodeProcess origin) throws IOException {
+    origin.stop();
+    origin.classesFirst = null;
+    origin.start().awaitReady();
+  }
 
   private NodeProcess serve(NodeProcess subscriber) {
     subscriber.awaitReady();

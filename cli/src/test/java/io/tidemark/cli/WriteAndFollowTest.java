@@ -78,6 +78,8 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(inPod("a", "write", "--follow", feed).err()).contains("line 2");
     assertThat(inPod("b", "write", "--follow", feed).err()).contains("TIDEMARK_NAME");
     assertThat(saved()).isEqualTo(1);
+    // The second pod has a file of its own at that path.
+    Files.move(Files.copy(feed, dir.resolve("own")), feed, ATOMIC_MOVE);
     assertThat(inPod("b", "write", "--follow", feed, "--name", "").err()).contains("line 2");
     assertThat(saved()).isEqualTo(2);
   }

@@ -42,6 +42,17 @@ class WriteNameTest extends WriteStory {
     assertThat(saved()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200_000})
+  void linesThatEndInCarriageReturnsAreRefusedAsSuch(int count) throws Exception {
+    String text = line.replace('\n', '\r').repeat(count);
+    for (String end : List.of("", "\n")) {
+      assertThat(load(Files.writeString(feed, text + end)).err())
+          .contains("line 1", "carriage return", "nothing was saved");
+    }
+    assertThat(saved()).isZero();
+  }
+
   @Test
   void theSameBytesDoNothingFromAnyPathOrAPipe() throws Exception {
     load(append(feed, 3));
@@ -127,6 +138,7 @@ class WriteNameTest extends WriteStory {
 
   @Test
   void aNamedPipeIsFollowedOnce() throws Exception {
+    assertThat(pipe(line, "--follow", "--name", name, "--resume")).contains("no load named");
     pipe(line.repeat(3), "--follow", "--name", name);
     assertThat(pipe(line.repeat(3), "--follow", "--name", name)).contains("--resume");
     assertThat(pipe(line.repeat(2), "--name", name)).contains("nothing was saved");

@@ -2,6 +2,7 @@ package io.tidemark.formats;
 
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -20,6 +21,9 @@ public final class Lines {
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, LINE_BYTES, 7 * Limits.OVERFULL_ROW_BYTES);
 
   private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  /** No JSON value has this in it. */
+  private static final String BARE_RETURN = "}\r{";
 
   /** Takes one line that is not blank, with its number counted from 1. */
   public interface Visitor {
@@ -43,6 +47,7 @@ public final class Lines {
             visitor.line(number, bytes, start, end - start);
           }
         } catch (IllegalArgumentException e) {
+          requireLineFeeds(number, bytes, start, end);
           throw FormatException.at("line " + number, e);
         }
         start = end + 1;
@@ -88,8 +93,10 @@ public final class Lines {
   private @Nullable Block next(boolean full) throws IOException {
     var block = new Encoder(rest.length + blockBytes).raw(rest);
     int end = 0;
-    while (end == 0 && !ended) {
+    for (int checked = 0; end == 0 && !ended; ) {
       int from = block.length();
+      requireLineFeeds(nextLine, block.array(), checked, from);
+      checked = Math.max(0, from - BARE_RETURN.length());
       if (from > lineBytes) {
         throw new FormatException(
             "line %d: longer than any row can be, at over %d bytes".formatted(nextLine, lineBytes));
@@ -110,6 +117,15 @@ public final class Lines {
       nextLine++;
     }
     return end == 0 ? null : new Block(first, bytes, end);
+  }
+
+  /** Throws if this part of a line is several lines that end in carriage returns alone. */
+  public static void requireLineFeeds(long line, byte[] bytes, int from, int limit) {
+    if (new String(bytes, from, limit - from, StandardCharsets.ISO_8859_1).contains(BARE_RETURN)) {
+      throw new FormatException(
+          "line %d: ends in a carriage return (CR) alone; convert the line ends to LF or CRLF"
+              .formatted(line));
+    }
   }
 
   /** Where a range starts once any byte-order mark is skipped. */

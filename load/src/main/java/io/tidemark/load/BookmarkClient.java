@@ -12,6 +12,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.write.Carrier;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -133,6 +134,16 @@ public final class BookmarkClient {
         now = moved.now;
       }
     }
+  }
+
+  /** Makes it hold the other's name. It is forgotten as a finished load is. */
+  void pointTo(BookmarkClient other) {
+    set(other.name + Bookmark.LOADED);
+  }
+
+  /** The name that {@link #pointTo} gave it. */
+  Optional<String> target() {
+    return Optional.ofNullable(read().place()).map(text -> text.replace(Bookmark.LOADED, ""));
   }
 
   private Bookmark seen(Decoder answer) {

@@ -37,7 +37,13 @@ public record Bookmarks(String name, Function<String, BookmarkClient> clients) {
     return open(Bookmark.OF_LOAD + unnamed().id(file.toRealPath()));
   }
 
-  /** Exists once a follower of a file has had this name. */
+  /** Names the bookmark of the last follower to start on this file, or this entry of a folder. */
+  BookmarkClient ofFollowed(FileId file, String entry) {
+    String subject = Bookmark.OF_FILE + file.inode() + "/" + file.bornMicros() + "/" + entry;
+    return open(Bookmark.OF_LOAD + unnamed().id(subject.getBytes(UTF_8)));
+  }
+
+  /** Names the bookmark of the last follower to start under this name. */
   BookmarkClient ofFollowersName() {
     return open(Bookmark.OF_LOAD + id(Bookmark.OF_FILE.getBytes(UTF_8)));
   }

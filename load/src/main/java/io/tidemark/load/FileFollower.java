@@ -28,6 +28,7 @@ public final class FileFollower {
   private final LogFolder folder;
   private final Bookmarks bookmarks;
   private final BookmarkClient bookmark;
+  private final Followers followers;
   private final FeedProof proof;
   private final Consumer<String> progress;
 
@@ -38,6 +39,7 @@ public final class FileFollower {
     this.folder = new LogFolder(path);
     this.bookmarks = bookmarks;
     this.bookmark = bookmarks.ofFollower(path);
+    this.followers = new Followers(folder, bookmarks);
     this.proof = proof;
     this.progress = progress;
   }
@@ -48,12 +50,13 @@ public final class FileFollower {
    * @param answer holds for the files as they are now
    */
   public void run(Choice answer) throws IOException, InterruptedException {
+    Choice unspent = takeOver(answer) ? Choice.ASK : answer;
     Bookmark now = bookmark.read();
     TailState beginning = null;
-    for (Choice choice = answer; ; choice = Choice.ASK) {
+    for (Choice choice = unspent; ; choice = Choice.ASK) {
       try {
         TailState state = start(now, beginning, choice);
-        LoadedFile.recordFollower(bookmarks);
+        followers.record();
         if (proof.start()) {
           progress.accept(
               "reads count the lag of this file from now on, until `tidemark sources retire %s`"
@@ -73,6 +76,21 @@ public final class FileFollower {
         now = moved.now;
       }
     }
+  }
+
+  /** Returns whether it has taken the place of a follower with another name or path. */
+  private boolean takeOver(Choice choice) throws IOException {
+    String note = bookmark.read().place();
+    TailState ahead = followers.ahead(note == null ? null : TailState.lastSure(note), choice);
+    if (ahead != null) {
+      try {
+        // It cannot go back to the first line after a restore, as the backup may hold the other's.
+        bookmark.move(new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
+      } catch (BookmarkClient.Moved byATwin) {
+        return takeOver(choice);
+      }
+    }
+    return ahead != null;
   }
 
   private TailState start(Bookmark now, @Nullable TailState beginning, Choice choice)

@@ -25,17 +25,7 @@ public final class FileNotes {
 
   /** Whether the first was noted after its files had changed again, or further on in one file. */
   public static boolean isPast(String note, String other) {
-    TailState first = TailState.fromNote(note);
-    TailState second = TailState.fromNote(other);
-    long later = lastModifiedMillis(first) - lastModifiedMillis(second);
-    return later > 0
-        || (later == 0
-            && first.current().file().inode() == second.current().file().inode()
-            && first.current().offset() > second.current().offset());
-  }
-
-  private static long lastModifiedMillis(TailState place) {
-    return place.files().stream().mapToLong(FileOffset::modifiedMillis).max().orElseThrow();
+    return TailState.fromNote(note).isPast(TailState.fromNote(other));
   }
 
   /** The note as release 0.3.0 reads it. */

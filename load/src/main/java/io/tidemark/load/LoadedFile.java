@@ -1,6 +1,5 @@
 package io.tidemark.load;
 
-import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
 import io.tidemark.transfer.Failure;
@@ -8,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,13 +19,7 @@ final class LoadedFile {
 
   /** Records that the named load reads this file. */
   static void record(Path file, Bookmarks bookmarks) throws IOException {
-    bookmarks.ofLoadedFile(file).set(bookmarks.ofLoad().name() + Bookmark.LOADED);
-  }
-
-  static void recordFollower(Bookmarks bookmarks) {
-    if (!bookmarks.name().isEmpty()) {
-      bookmarks.ofFollowersName().set(Bookmark.LOADED);
-    }
+    bookmarks.ofLoadedFile(file).pointTo(bookmarks.ofLoad());
   }
 
   static void requireNoFollowersName(Bookmarks bookmarks) {
@@ -35,33 +27,6 @@ final class LoadedFile {
       throw new Failure(
           "nothing was saved: `write --follow` has saved a file under the name '%s'. If these lines are new work, give them another --name, or use --again"
               .formatted(bookmarks.name()));
-    }
-  }
-
-  /** Throws if a follower of this path has recorded the file that is there now. */
-  static void requireNotFollowed(Path file, Bookmarks bookmarks) throws IOException {
-    for (Path path : new HashSet<>(List.of(LogFolder.inRealFolder(file), file.toRealPath()))) {
-      requireNotFollowedAt(path, bookmarks);
-    }
-  }
-
-  private static void requireNotFollowedAt(Path path, Bookmarks bookmarks) throws IOException {
-    LogFile live = new LogFolder(path).live();
-    if (live == null) {
-      return;
-    }
-    try (OpenFile content = OpenFile.open(live)) {
-      for (Bookmarks name : bookmarks.andUnnamed()) {
-        String note = name.ofFollower(path).read().place();
-        TailState state = note == null ? null : TailState.lastSure(note);
-        if (state != null
-            && live.id().mayBe(state.current().file())
-            && content.holds(state.current())) {
-          throw new Failure(
-              "nothing was saved: `write --follow %s` has saved this file up to line %d, and saves the rest when it runs. To save all of it once more, use --again"
-                  .formatted(path, state.current().line()));
-        }
-      }
     }
   }
 
@@ -106,10 +71,7 @@ final class LoadedFile {
       loads.put(run.saved(), run.finished());
     }
     var named = new ArrayList<>(List.of(bookmarks.ofLoad()));
-    String last = bookmarks.ofLoadedFile(file).read().place();
-    if (last != null) {
-      named.add(bookmarks.open(last.replace(Bookmark.LOADED, "")));
-    }
+    bookmarks.ofLoadedFile(file).target().map(bookmarks::open).ifPresent(named::add);
     for (BookmarkClient load : named) {
       LoadNote note = LoadNote.of(load.read());
       if (note != null) {

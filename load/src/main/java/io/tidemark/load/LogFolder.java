@@ -83,6 +83,18 @@ public final class LogFolder {
     return describe(path);
   }
 
+  /** Of the folder, whatever path leads to it. */
+  FileId id() throws IOException {
+    learnOfBirths();
+    return id(attributes(folder));
+  }
+
+  private FileId id(Map<String, Object> about) {
+    long born =
+        keepsBirths && readsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
+    return new FileId(number(about, "ino"), born);
+  }
+
   /** Changes when a file is made, renamed or removed. */
   FileTime modified() throws IOException {
     return Files.getLastModifiedTime(folder);
@@ -104,7 +116,7 @@ public final class LogFolder {
   private Listing listOnce() throws IOException {
     // The path comes first: whatever has been rotated away from that file is then listed too.
     LogFile live = live();
-    var rotated = new ArrayList<>(files(entry -> !rank(entry).isEmpty()));
+    var rotated = new ArrayList<>(files(folder, entry -> !rank(entry).isEmpty()));
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (LogFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
@@ -132,15 +144,41 @@ public final class LogFolder {
 
   /** This file, if it has a name here that is neither the path nor that of a rotated file. */
   @Nullable LogFile findAside(FileId id) throws IOException {
-    return files(entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
+    return files(folder, entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
         .filter(file -> file.id().mayBe(id))
         .findAny()
         .orElse(null);
   }
 
-  private List<LogFile> files(Predicate<Path> wanted) throws IOException {
+  /**
+   * The files with rotated names in the subfolders that have changed since then, but for those that
+   * are still being compressed. A subfolder that has the path's own name in it is another feed's.
+   */
+  List<LogFile> archived(long sinceMillis) throws IOException {
     var found = new ArrayList<LogFile>();
-    try (var entries = Files.newDirectoryStream(folder, wanted::test)) {
+    try (var subfolders =
+        Files.newDirectoryStream(
+            folder, entry -> Files.isDirectory(entry) && Files.isReadable(entry))) {
+      for (Path each : subfolders) {
+        if (Files.getLastModifiedTime(each).toMillis() >= sinceMillis
+            && !Files.exists(each.resolve(path.getFileName()))) {
+          var there = new Listing(files(each, entry -> !rank(entry).isEmpty()), null);
+          for (LogFile file : there.rotated()) {
+            if (!file.isPacked()
+                || (file.isCompressed()
+                    && there.namesakes(file).stream().allMatch(LogFile::isPacked))) {
+              found.add(file);
+            }
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private List<LogFile> files(Path in, Predicate<Path> wanted) throws IOException {
+    var found = new ArrayList<LogFile>();
+    try (var entries = Files.newDirectoryStream(in, wanted::test)) {
       for (Path entry : entries) {
         LogFile file = describe(entry);
         if (file != null) {
@@ -169,12 +207,10 @@ public final class LogFolder {
     }
     try {
       Map<String, Object> about = attributes(file);
-      long born =
-          keepsBirths && readsBirths ? time(about, "creationTime").to(TimeUnit.MICROSECONDS) : 0;
       FileTime modified = time(about, "lastModifiedTime");
       return new LogFile(
           file,
-          new FileId(number(about, "ino"), born),
+          id(about),
           modified.toMillis(),
           number(about, "size"),
           rank(file),

@@ -109,13 +109,17 @@ public final class NamedLoad {
       legacy.retire(run);
       return new LoadNote(1, input.id(), run.saved(), false);
     } else if (choice == Choice.RESUME && attempt == 0) {
-      throw new Failure(
-          "nothing was saved: there is no load named '%s' to resume. Check the name, or leave out --resume to save all of this input"
-              .formatted(bookmarks.name()));
+      throw nothingToResume(bookmarks);
     } else if (choice == Choice.ASK) {
       LoadedFile.requireNoFollowersName(bookmarks);
     }
     return new LoadNote(1, input.id(), Prefix.EMPTY, false);
+  }
+
+  static Failure nothingToResume(Bookmarks bookmarks) {
+    return new Failure(
+        "nothing was saved: there is no load named '%s' to resume. Check the name, or leave out --resume to save all of this input"
+            .formatted(bookmarks.name()));
   }
 
   private void requireResumable(LoadNote note) throws IOException {
@@ -139,7 +143,7 @@ public final class NamedLoad {
     if (file != null && input.hasIncrements()) {
       LoadedFile.record(file, bookmarks);
       if (choice != Choice.AGAIN) {
-        LoadedFile.requireNotFollowed(file, bookmarks);
+        new Followers(new LogFolder(LogFolder.inRealFolder(file)), bookmarks).requireNone();
       }
     }
     if (savedLine > 0 && savedLine < input.lastLine()) {

@@ -193,6 +193,9 @@ final class OpenFile implements Closeable {
       while (end > 0 && bytes[end - 1] != '\n') {
         end--;
       }
+      if (end == 0) {
+        Lines.requireLineFeeds(saved.line() + 1, bytes, 0, bytes.length);
+      }
       if (end > 0 && most > Sender.PIECE_BYTES) {
         // A long line goes alone, as all that was read with it may be too much for one write.
         int length = 0;

@@ -65,7 +65,9 @@ public final class PipeFollower {
   }
 
   private static LoadNote start(@Nullable LoadNote note, Bookmarks bookmarks, Choice choice) {
-    if (note == null && choice != Choice.AGAIN) {
+    if (note == null && choice == Choice.RESUME) {
+      throw NamedLoad.nothingToResume(bookmarks);
+    } else if (note == null && choice == Choice.ASK) {
       LoadedFile.requireNoFollowersName(bookmarks);
     }
     if (note == null || choice == Choice.AGAIN) {

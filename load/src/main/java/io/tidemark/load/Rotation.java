@@ -27,10 +27,20 @@ final class Rotation {
       @Nullable String pending,
       boolean behind) {}
 
+  /**
+   * What is known of the time since the last look.
+   *
+   * @param recent whether it was too short for a file to be filled and truncated unseen
+   * @param events those at the path, since the current file was last seen there
+   * @param awaitsTruncation whether that look found a copy which the file still started with
+   */
+  record Interval(boolean recent, PathWatch.Counts events, boolean awaitsTruncation) {}
+
   private final LogFolder folder;
+  private final ArchivedCopies archived;
   private final OpenFiles open;
   private final FolderScan scan;
-  private final boolean recent;
+  private final Interval interval;
   private final Choice choice;
   private final List<TrackedFile> files;
   private final List<LogFile> fresh;
@@ -44,17 +54,15 @@ final class Rotation {
 
   private @Nullable String pending;
 
-  /**
-   * @param recent whether the last look was too short a time ago for two rotations
-   */
   Rotation(
       LogFolder folder,
       OpenFiles open,
       FolderScan scan,
       FileOffset saved,
-      boolean recent,
+      Interval interval,
       Choice choice) {
-    this.recent = recent;
+    this.interval = interval;
+    this.archived = new ArchivedCopies(folder, open);
     this.folder = folder;
     this.open = open;
     this.scan = scan;
@@ -98,11 +106,33 @@ final class Rotation {
     // The path has not changed hands, so none of these ever had it. An empty one may be a copy
     // that has only just begun.
     long horizon =
-        scan.unknown.stream()
+        Stream.concat(scan.unknown.stream(), harmlessCopies(horizonMillis).stream())
             .filter(file -> file.size() > 0)
             .mapToLong(LogFile::modifiedMillis)
             .reduce(horizonMillis, TailState::raise);
     return new Plan(files, horizon, List.of(), null, false);
+  }
+
+  /**
+   * The new files in subfolders that are no copies of the current one. Throws for one that may be,
+   * as a truncation leaves no other trace if the saved bytes have come back.
+   */
+  private List<LogFile> harmlessCopies(long horizonMillis) throws IOException, Ambiguity {
+    OpenFile self = open.of(Objects.requireNonNull(live));
+    if (self.repeats(saved)) {
+      return List.of();
+    }
+    var harmless = new ArrayList<LogFile>();
+    var doubtful = new ArrayList<LogFile>();
+    for (LogFile file : archived.since(saved, horizonMillis)) {
+      boolean other =
+          (!hasChanged() && self.isEmpty()) || (file.isReadable() && isCopyOfNameless(file));
+      (other ? harmless : doubtful).add(file);
+    }
+    if (hasChanged() && !doubtful.isEmpty()) {
+      throw archived.question(doubtful);
+    }
+    return harmless;
   }
 
   /** Looks for the rotated files that are gone, if lines of theirs may be unsaved. */
@@ -163,9 +193,7 @@ final class Rotation {
   private boolean wasRefilled(LogFile self) throws IOException, Ambiguity {
     for (LogFile file : withLines()) {
       if (file.isReadable() && open.of(self).startsWithAllOf(open.of(file))) {
-        pending =
-            "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write %s --name NAME`. Then move it away"
-                .formatted(self, file, file);
+        pending = spareOrMissed(self, file);
         return false;
       }
       if (file.isReadable() && isCopyOfNameless(file)) {
@@ -186,14 +214,13 @@ final class Rotation {
     return false;
   }
 
-  /** A rotation may rename a file aside, and only then copy it to its rotated name. */
+  private static String spareOrMissed(LogFile later, LogFile copy) {
+    return "%s starts with all of %s, which is either a spare copy, or the copy from before a truncation. If it is the latter, save it with `tidemark write %s --name NAME`. Then move it away"
+        .formatted(later, copy, copy);
+  }
+
   private boolean isCopyOfNameless(LogFile file) throws IOException, Ambiguity {
-    TrackedFile before = files.size() < 2 ? null : files.get(files.size() - 2);
-    return before != null
-        && before.file() == null
-        && before.content() != null
-        && !before.saved().copy()
-        && before.content().startsWithAllOf(open.of(file));
+    return files.size() > 1 && files.get(files.size() - 2).isNamelessOriginalOf(open.of(file));
   }
 
   private boolean repeatsAnother(LogFile file) throws IOException, Ambiguity {
@@ -228,6 +255,7 @@ final class Rotation {
     for (LogFile file : withLines()) {
       if (mayBeCopy(file)) {
         takeCopy(file, seen);
+        requireOnlyCopy(file);
         return true;
       }
     }
@@ -241,6 +269,16 @@ final class Rotation {
     return false;
   }
 
+  /** Of two copies of the same lines, the first may have been followed by no truncation. */
+  private void requireOnlyCopy(LogFile copy) throws IOException, Ambiguity {
+    for (LogFile later : scan.isWatched() ? withLines() : List.<LogFile>of()) {
+      if ((interval.awaitsTruncation || open.of(later).repeats(saved))
+          && open.of(later).startsWithAllOf(open.of(copy))) {
+        throw new Ambiguity(spareOrMissed(later, copy));
+      }
+    }
+  }
+
   /** A copy is shorter than what is saved if lines came between it and the truncation. */
   private boolean mayBeCopy(LogFile file) throws IOException, Ambiguity {
     OpenFile content = open.of(file);
@@ -252,7 +290,7 @@ final class Rotation {
 
   private void takeCopy(LogFile copy, boolean seen) throws IOException, Ambiguity {
     rebind(files.size() - 1, copy, true);
-    if (!seen || !(recent || hasPredecessor() || open.of(copy).repeats(saved))) {
+    if (!seen || !(interval.recent || hasPredecessor() || open.of(copy).repeats(saved))) {
       doubts.add(
           "%s may be the file that was saved up to line %d, or another"
               .formatted(copy, saved.line()));
@@ -277,17 +315,26 @@ final class Rotation {
     if (old == null && aside != null && open.of(aside).holds(saved)) {
       files.set(files.size() - 1, TrackedFile.of(saved, null, open.of(aside)));
     }
+    LogFile copy =
+        interval.recent && old == null && isTruncated() ? archived.ofTruncated(saved) : null;
+    if (copy != null && !open.of(Objects.requireNonNull(live)).repeats(saved)) {
+      files.set(files.size() - 1, TrackedFile.of(saved.in(copy, true), null, open.of(copy)));
+      return true;
+    }
+    boolean skipped = interval.events.arrivals() > 1;
     if (live != null
-        && recent
+        && interval.recent
+        && !skipped
         && (old != null || (isTruncated() && !saved.hasUnsaved()))
         && (aside == null || !aside.isBackup())
         && !mayBeEdited(open.of(live), old)) {
       return emptyIsNew || open.of(live).hasWholeLine();
     }
-    return ask(
+    String event =
         aside != null
             ? "it has become " + aside
-            : isTruncated() ? "it has been truncated or edited" : "that file is gone");
+            : isTruncated() ? "it has been truncated or edited" : "that file is gone";
+    return ask(skipped ? event + ", and others may have come and gone unread" : event);
   }
 
   private boolean mayBeEdited(OpenFile next, @Nullable OpenFile old) throws IOException {
@@ -297,6 +344,7 @@ final class Rotation {
     OpenFile before = old == null ? next : old;
     boolean rotates = old == null ? next.wasEmpty() : saved.file().isOpenAndLinked();
     return next.holds(saved)
+        || (!rotates && interval.events.edits() > 0)
         || ((!rotates || before.wasVaried())
             && (next.startsLike(saved) || next.hasLastLineOf(before)));
   }
@@ -354,7 +402,7 @@ final class Rotation {
     append(between);
     LogFile newest = files.getLast().file();
     int number = newest == null ? -1 : RotationOrder.number(newest);
-    if (!recent
+    if (!interval.recent
         && number > 1
         && scan.listing.rotated().stream().noneMatch(f -> RotationOrder.number(f) == number - 1)) {
       doubts.add("no rotated file has the number " + (number - 1));

@@ -31,7 +31,7 @@ final class Tail implements Closeable {
   /** For a copy that was seen to appear: syncing a large one delays its truncation. */
   private static final Duration LONG_PATIENCE = Duration.ofMinutes(1);
 
-  /** A folder that was looked at this recently has had at most one rotation. */
+  /** A folder that was looked at this recently has had at most one truncation. */
   private static final Duration RECENT = Duration.ofSeconds(2);
 
   /** How many rotated files that are saved to their ends stay recorded, for their late lines. */
@@ -42,7 +42,7 @@ final class Tail implements Closeable {
     Saved save(TailState state, List<Change> changes);
   }
 
-  private record Look(long nanos, FolderScan scan, Rotation.Plan plan) {
+  private record Look(long nanos, PathWatch.Counts events, FolderScan scan, Rotation.Plan plan) {
     List<FileId> ids() {
       return plan.files().stream().map(each -> each.saved().file()).toList();
     }
@@ -53,6 +53,7 @@ final class Tail implements Closeable {
 
   private final LogFolder folder;
   private final OpenFiles open;
+  private final PathWatch watch;
   private final Store store;
   private final Consumer<String> progress;
   private final LongSupplier nanos;
@@ -69,6 +70,7 @@ final class Tail implements Closeable {
   private Choice choice;
   private LogFolder.@Nullable Listing listing;
   private long listedNanos;
+  private PathWatch.Counts explained = PathWatch.Counts.NONE;
   private boolean copySeenToAppear;
   private boolean emptyIsNew;
   private boolean level;
@@ -85,6 +87,7 @@ final class Tail implements Closeable {
       LongSupplier nanos) {
     this.folder = folder;
     this.open = new OpenFiles(folder);
+    this.watch = new PathWatch(folder.path);
     this.stored = state;
     this.choice = choice;
     this.store = store;
@@ -159,8 +162,10 @@ final class Tail implements Closeable {
     long startNanos = nanos.getAsLong();
     var scan = new FolderScan(files, horizonMillis, folder.list(), listing, open);
     boolean recent = listing != null && nanos.getAsLong() - listedNanos < RECENT.toNanos();
-    var rotation = new Rotation(folder, open, scan, files.getLast().saved(), recent, choice);
-    return new Look(startNanos, scan, rotation.plan(horizonMillis, accepted, emptyIsNew));
+    PathWatch.Counts events = watch.count(!scan.isLive(scan.tracked.getLast()));
+    var interval = new Rotation.Interval(recent, events.since(explained), pending.hasBegun());
+    var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
+    return new Look(startNanos, events, scan, rotation.plan(horizonMillis, accepted, emptyIsNew));
   }
 
   private boolean advance() throws IOException, Ambiguity {
@@ -175,6 +180,9 @@ final class Tail implements Closeable {
     awaitTruncation(look);
     List<FileId> before = ids();
     adopt(look, Math.min(first.plan.horizonMillis(), look.plan.horizonMillis()));
+    if (look.scan.isLive(look.plan.files().getLast())) {
+      explained = first.events; // Later ones may be of a file that neither look has seen.
+    }
     boolean listed = !look.plan.behind() && accepted.isEmpty();
     int index = read == null ? -1 : ids().lastIndexOf(look.ids().get(read.index));
     if (read == null || index < 0) {
@@ -383,6 +391,8 @@ final class Tail implements Closeable {
 
   @Override
   public void close() throws IOException {
-    open.close();
+    try (watch) {
+      open.close();
+    }
   }
 }

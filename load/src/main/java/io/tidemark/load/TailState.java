@@ -50,6 +50,19 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
     return files.getLast();
   }
 
+  /** Whether it was noted after the files had changed again, or further on in one file. */
+  boolean isPast(TailState other) {
+    long later = lastModifiedMillis() - other.lastModifiedMillis();
+    return later > 0
+        || (later == 0
+            && current().file().inode() == other.current().file().inode()
+            && current().offset() > other.current().offset());
+  }
+
+  private long lastModifiedMillis() {
+    return files.stream().mapToLong(FileOffset::modifiedMillis).max().orElseThrow();
+  }
+
   String toNote() {
     var out = new Encoder().bool(complete).varint(horizonMillis);
     out.list(

@@ -17,6 +17,11 @@ record TrackedFile(FileOffset saved, @Nullable LogFile file, @Nullable OpenFile 
     return new TrackedFile(content == null ? saved : saved.withSize(content.size()), file, content);
   }
 
+  /** A rotation may rename a file aside, and only then copy it to its rotated name. */
+  boolean isNamelessOriginalOf(OpenFile copy) throws IOException {
+    return file == null && content != null && !saved.copy() && content.startsWithAllOf(copy);
+  }
+
   boolean isMissing() {
     return file == null && content == null;
   }

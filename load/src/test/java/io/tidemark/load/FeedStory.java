@@ -104,11 +104,15 @@ abstract class FeedStory {
     assertThat(saved).isEqualTo(written);
   }
 
+  void assertAsks(String... words) {
+    List<Change> before = List.copyOf(saved);
+    assertThatThrownBy(() -> followFor(10)).hasMessageContainingAll(words);
+    assertThat(saved).isEqualTo(before);
+  }
+
   /** For a folder in which the record does not show which file is which. */
   void assertAllSavedOnceAfterOneAnswer() throws IOException {
-    List<Change> before = List.copyOf(saved);
-    assertThatThrownBy(() -> followFor(10)).hasMessageContaining("--resume");
-    assertThat(saved).isEqualTo(before);
+    assertAsks("--resume");
     answer(Choice.RESUME);
     assertAllSavedOnce();
   }

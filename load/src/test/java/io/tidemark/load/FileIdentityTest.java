@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,12 +52,6 @@ class FileIdentityTest extends FeedStory {
     if (way == Way.RENAME_AND_COMPRESS || way == Way.COPY_AND_COMPRESS) {
       pack(rotated(1));
     }
-  }
-
-  private void assertAsks(String... words) {
-    List<Change> before = List.copyOf(saved);
-    assertThatThrownBy(() -> followFor(10)).hasMessageContainingAll(words);
-    assertThat(saved).isEqualTo(before);
   }
 
   @ParameterizedTest

@@ -1,0 +1,55 @@
+package io.tidemark.load;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the copy that was made of a followed file in a subfolder before it was truncated, as
+ * logrotate's {@code olddir} does. Backups lie in subfolders too, so a file there is never read from
+ * its first line.
+ */
+record ArchivedCopies(LogFolder folder, OpenFiles open) {
+  /** The copy from before a truncation that was just seen, if there is one. */
+  @Nullable LogFile ofTruncated(FileOffset saved) throws IOException, Ambiguity {
+    List<LogFile> all = RotationOrder.byTime(folder.archived(0));
+    List<LogFile> later = all.stream().filter(file -> isLater(file, saved)).toList();
+    if (later.size() > 1) {
+      throw question(later);
+    } else if (all.isEmpty()) {
+      return null;
+    }
+    // Once it is compressed, it has the time that the followed file had before the rotation.
+    LogFile last = all.getLast();
+    long bornMillis = TimeUnit.MICROSECONDS.toMillis(last.id().bornMicros());
+    return Math.max(last.modifiedMillis(), bornMillis) >= saved.modifiedMillis()
+            && open.of(last).holds(saved)
+        ? last
+        : null;
+  }
+
+  /** The files that were written there since the record, and have its saved bytes. */
+  List<LogFile> since(FileOffset saved, long horizonMillis) throws IOException, Ambiguity {
+    var copies = new ArrayList<LogFile>();
+    for (LogFile file : folder.archived(saved.modifiedMillis())) {
+      if (isLater(file, saved)
+          && file.modifiedMillis() > horizonMillis
+          && (!file.isReadable() || (!open.isEmpty(file) && open.of(file).holds(saved)))) {
+        copies.add(file);
+      }
+    }
+    return copies;
+  }
+
+  private static boolean isLater(LogFile file, FileOffset saved) {
+    return file.size() > 0 && file.modifiedMillis() > saved.modifiedMillis();
+  }
+
+  Ambiguity question(List<LogFile> copies) {
+    return new Ambiguity(
+        "lines of %s may be missing: it may have been copied to %s and truncated. If so, move the copies that are not saved into its folder. If those are spare copies, move them out of its subfolders. Then follow again"
+            .formatted(folder.path, copies));
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.load;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.transfer.Failure;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what has been saved of a file by followers with any name and path. At its start, each leaves
+ * the name of its bookmark under its {@code --name}, its folder's identity and its file's.
+ */
+record Followers(LogFolder folder, Bookmarks bookmarks) {
+  void record() throws IOException {
+    for (BookmarkClient pointer : pointers()) {
+      pointer.pointTo(bookmarks.ofFollower(folder.path));
+    }
+  }
+
+  /**
+   * Where another follower of these files has stopped, if that is further on. Throws unless the user
+   * has said whether to go on from there.
+   */
+  @Nullable TailState ahead(@Nullable TailState own, Choice choice) throws IOException {
+    TailState furthest = null;
+    Set<String> others = names();
+    others.remove(bookmarks.ofFollower(folder.path).name());
+    for (TailState state : states(others)) {
+      TailState behind = furthest == null ? own : furthest;
+      // Once it has a bookmark of its own, a copy has been said to be another file.
+      if ((behind == null || state.isPast(behind)) && hasLinesOf(state, own == null)) {
+        furthest = state;
+      }
+    }
+    if (furthest != null && choice == Choice.ASK) {
+      throw new Failure(
+          "nothing was saved: a follower with another --name or path has saved %s up to line %d. To go on from there, stop that one, retire its source, and follow once with --resume. If those lines are to count again, follow once with --again"
+              .formatted(folder.path, furthest.current().line()));
+    }
+    return choice == Choice.RESUME ? furthest : null;
+  }
+
+  /** Throws if a follower has recorded the file at the path, or will come to it. */
+  void requireNone() throws IOException {
+    LogFile live = folder.live();
+    for (TailState state : states(names())) {
+      FileOffset saved = state.current();
+      if (live != null && holds(live, saved, false)) {
+        throw new Failure(
+            "nothing was saved: `write --follow %s` has saved this file up to line %d, and saves the rest when it runs. To save all of it once more, use --again"
+                .formatted(folder.path, saved.line()));
+      } else if (folder.list().rotated().stream()
+          .anyMatch(file -> file.modifiedMillis() >= saved.modifiedMillis())) {
+        throw new Failure(
+            "nothing was saved: `write --follow %s` has saved earlier files at this path, and saves this one when it runs. To save it here as well, use --again"
+                .formatted(folder.path));
+      }
+    }
+  }
+
+  private boolean hasLinesOf(TailState state, boolean copiesToo) throws IOException {
+    LogFolder.Listing listing = folder.list();
+    for (LogFile file :
+        Stream.concat(Stream.ofNullable(listing.live()), listing.rotated().stream()).toList()) {
+      for (FileOffset saved : state.files()) {
+        if (saved.offset() > 0 && holds(file, saved, copiesToo)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean holds(LogFile file, FileOffset saved, boolean copiesToo)
+      throws IOException {
+    boolean same = file.id().mayBe(saved.file());
+    if (file.isPacked() || !(same || copiesToo)) {
+      return file.id().isSurely(saved.file());
+    }
+    try (OpenFile content = OpenFile.open(file)) {
+      return same ? content.holds(saved) : content.repeats(saved);
+    } catch (NoSuchFileException rotatedMeanwhile) {
+      return same;
+    }
+  }
+
+  private List<TailState> states(Set<String> names) {
+    var states = new ArrayList<TailState>();
+    for (String name : names) {
+      String note = bookmarks.open(name).read().place();
+      Stream.ofNullable(note == null ? null : TailState.lastSure(note)).forEach(states::add);
+    }
+    return states;
+  }
+
+  /** Of the bookmarks that may be this file's. Earlier releases left no pointers. */
+  private Set<String> names() throws IOException {
+    var names = new LinkedHashSet<String>();
+    for (Bookmarks under : bookmarks.andUnnamed()) {
+      names.add(under.ofFollower(folder.path).name());
+      names.add(under.ofFollower(target()).name());
+    }
+    for (BookmarkClient pointer : pointers()) {
+      pointer.target().filter(name -> name.startsWith(Bookmark.OF_FILE)).ifPresent(names::add);
+    }
+    return names;
+  }
+
+  private List<BookmarkClient> pointers() throws IOException {
+    Path target = target();
+    var pointers = new ArrayList<BookmarkClient>();
+    pointers.add(bookmarks.ofFollowed(new LogFolder(target).id(), target.getFileName().toString()));
+    LogFile live = folder.live();
+    if (live != null) {
+      pointers.add(bookmarks.ofFollowed(live.id(), ""));
+    }
+    if (!bookmarks.name().isEmpty()) {
+      pointers.add(bookmarks.ofFollowersName());
+    }
+    return pointers;
+  }
+
+  private Path target() throws IOException {
+    try {
+      return folder.path.toRealPath();
+    } catch (NoSuchFileException justRotated) {
+      return folder.path;
+    }
+  }
+}

@@ -88,6 +88,14 @@ class RenamedFollowerTest extends WriteStory {
   }
 
   @Test
+  void norIsTheTargetOfAFollowedLink() throws IOException {
+    Path target = Files.createFile(Files.createDirectory(dir.resolve("data")).resolve("out"));
+    follow(Files.createSymbolicLink(feed, target), 3, "");
+    assertThat(load(Files.writeString(target, line.repeat(4))).err()).contains("--follow");
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
   void norIsItsNextFileWhileTheFollowerIsDown() throws IOException {
     follow(feed, 3, "");
     Files.move(feed, dir.resolve("feed.jsonl.1"));

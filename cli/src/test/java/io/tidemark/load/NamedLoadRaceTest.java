@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -100,9 +101,47 @@ class NamedLoadRaceTest {
   void ofTwoRunsUnderOneNameOnlyOneCounts(int lines, int others) {
     forEachRequest((name, at) -> {
       long before = origin.head();
-      boolean saved = load(name, lines, Choice.ASK, at.apply(() -> load(name, others, Choice.ASK)));
+      var rival = new AtomicBoolean();
+      Runnable other = () -> rival.set(load(name, others, Choice.ASK));
+      boolean saved = load(name, lines, Choice.ASK, at.apply(other));
       assertThat(origin.head() - before).as(name).isEqualTo(saved ? lines : others);
+      assertThat(saved).as(name).isEqualTo(lines == others || !rival.get());
     });
+  }
+
+  @Test
+  void aRunThatWasKilledBeforeItSavedAnythingStandsInNobodysWay() {
+    forEachRequest((name, at) -> {
+      long before = origin.head();
+      try {
+        load(
+            name,
+            3,
+            Choice.ASK,
+            at.apply(() -> {
+              throw new CancellationException();
+            }));
+      } catch (CancellationException killed) {
+        assertThat(load(name, 4, Choice.ASK)).isTrue();
+        assertThat(origin.head() - before).as(name).isEqualTo(4);
+      }
+    });
+  }
+
+  @Test
+  void aRunThatFinishesAfterItWasResumedLeavesTheLaterPlace() {
+    load(
+        "grown",
+        2,
+        Choice.AGAIN,
+        write -> {
+          if (write.note().endsWith(Bookmark.LOADED)) {
+            assertThat(load("grown", 5, Choice.RESUME)).isTrue();
+          }
+        });
+    assertThat(count()).isEqualTo(5);
+    assertThat(load("grown", 6, Choice.RESUME)).isTrue();
+    assertThat(count()).isEqualTo(6);
   }
 
   @ParameterizedTest

@@ -2,9 +2,9 @@ package io.tidemark.formats;
 
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

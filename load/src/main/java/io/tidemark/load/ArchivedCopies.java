@@ -1,15 +1,15 @@
 package io.tidemark.load;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the copy that was made of a followed file in a subfolder before it was truncated, as
- * logrotate's {@code olddir} does. Backups lie in subfolders too, so a file there is never read from
- * its first line.
+ * logrotate's {@code olddir} does. Backups lie in subfolders too, so a file there is never read
+ * from its first line.
  */
 record ArchivedCopies(LogFolder folder, OpenFiles open) {
   /** The copy from before a truncation that was just seen, if there is one. */

@@ -85,7 +85,8 @@ public final class FileFollower {
     if (ahead != null) {
       try {
         // It cannot go back to the first line after a restore, as the backup may hold the other's.
-        bookmark.move(new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
+        bookmark.move(
+            new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
       } catch (BookmarkClient.Moved byATwin) {
         return takeOver(choice);
       }

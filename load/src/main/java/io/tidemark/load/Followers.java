@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what has been saved of a file by followers with any name and path. At its start, each leaves
- * the name of its bookmark under its {@code --name}, its folder's identity and its file's.
+ * Finds what has been saved of a file by followers with any name and path. At its start, each
+ * leaves the name of its bookmark under its {@code --name}, its folder's identity and its file's.
  */
 record Followers(LogFolder folder, Bookmarks bookmarks) {
   void record() throws IOException {
@@ -24,8 +24,8 @@ record Followers(LogFolder folder, Bookmarks bookmarks) {
   }
 
   /**
-   * Where another follower of these files has stopped, if that is further on. Throws unless the user
-   * has said whether to go on from there.
+   * Where another follower of these files has stopped, if that is further on. Throws unless the
+   * user has said whether to go on from there.
    */
   @Nullable TailState ahead(@Nullable TailState own, Choice choice) throws IOException {
     TailState furthest = null;

@@ -23,10 +23,6 @@ final class PathWatch implements Closeable {
    */
   record Counts(long arrivals, long edits) {
     static final Counts NONE = new Counts(0, 0);
-
-    Counts since(Counts earlier) {
-      return new Counts(arrivals - earlier.arrivals, edits - earlier.edits);
-    }
   }
 
   private final Path path;

@@ -10,13 +10,16 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,12 @@ final class Tail implements Closeable {
   private final Spell blank;
   private final Spell torn;
   private final Spell finishedStill;
+
+  /**
+   * The files that have been seen at the path with no whole line, since the current one left it.
+   */
+  private final Map<FileId, OpenFile> blanks = new HashMap<>();
+
   private TailState stored;
   private List<TrackedFile> files;
   private long horizonMillis;
@@ -141,7 +150,9 @@ final class Tail implements Closeable {
               .formatted(folder.path, e.getMessage());
     } finally {
       // A truncated file stays open too, for what was seen of it.
-      open.keepOnly(held(), files.getLast().saved().file());
+      open.keepOnly(
+          Stream.concat(held().stream(), blanks.values().stream()).toList(),
+          files.getLast().saved().file());
     }
     // A file that is still being compressed may yet settle it.
     LogFolder.Listing now = folder.list();
@@ -163,9 +174,22 @@ final class Tail implements Closeable {
     var scan = new FolderScan(files, horizonMillis, folder.list(), listing, open);
     boolean recent = listing != null && nanos.getAsLong() - listedNanos < RECENT.toNanos();
     PathWatch.Counts events = watch.count(!scan.isLive(scan.tracked.getLast()));
-    var interval = new Rotation.Interval(recent, events.since(explained), pending.hasBegun());
+    var interval =
+        new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
     var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
     return new Look(startNanos, events, scan, rotation.plan(horizonMillis, accepted, emptyIsNew));
+  }
+
+  /** A file that has come and gone is harmless if it is held open, and is still empty. */
+  private PathWatch.Counts unexplained(PathWatch.Counts events, @Nullable LogFile live)
+      throws IOException {
+    long empty = 0;
+    for (var each : blanks.entrySet()) {
+      boolean gone = live == null || !live.id().equals(each.getKey());
+      empty += gone && each.getValue().isEmpty() ? 1 : 0;
+    }
+    return new PathWatch.Counts(
+        events.arrivals() - explained.arrivals() - empty, events.edits() - explained.edits());
   }
 
   private boolean advance() throws IOException, Ambiguity {
@@ -180,8 +204,12 @@ final class Tail implements Closeable {
     awaitTruncation(look);
     List<FileId> before = ids();
     adopt(look, Math.min(first.plan.horizonMillis(), look.plan.horizonMillis()));
+    LogFile live = look.scan.listing.live();
     if (look.scan.isLive(look.plan.files().getLast())) {
       explained = first.events; // Later ones may be of a file that neither look has seen.
+      blanks.clear();
+    } else if (live != null) {
+      blanks.put(live.id(), open.of(live));
     }
     boolean listed = !look.plan.behind() && accepted.isEmpty();
     int index = read == null ? -1 : ids().lastIndexOf(look.ids().get(read.index));

@@ -131,6 +131,27 @@ class UnseenRotationTest extends FeedStory {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void oneThatWasSeenEmptyIsAQuestionOnlyIfItGotLines(boolean filled) throws IOException {
+    append(feed, "a", "b");
+    for (int number = 3; number > 1; number--) {
+      follow();
+      rename(archived(number));
+    }
+    follow();
+    if (filled) {
+      append(feed, "unread");
+    }
+    rename(archived(1));
+    append(feed, "c");
+    if (filled) {
+      assertAsks("come and gone");
+    } else {
+      assertAllSavedOnce();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anEditOfEveryLineUnderARunningFollowerIsAQuestion(boolean backup) throws IOException {
     append(feed, "a", "b");
     follow();

@@ -9,6 +9,7 @@ import io.tidemark.cli.fleet.AdoptCommand;
 import io.tidemark.cli.fleet.CheckCommand;
 import io.tidemark.cli.fleet.ForgetCommand;
 import io.tidemark.cli.fleet.GetCommand;
+import io.tidemark.cli.fleet.OriginsCommand;
 import io.tidemark.cli.fleet.RollbackCommand;
 import io.tidemark.cli.fleet.RolloutCommand;
 import io.tidemark.cli.fleet.StatusCommand;
@@ -96,6 +97,7 @@ public final class Main {
     commands.put("versions", VersionsCommand.class);
     commands.put("rollout", RolloutCommand.class);
     commands.put("rollback", RollbackCommand.class);
+    commands.put("origins", OriginsCommand.class);
     commands.put("forget", ForgetCommand.class);
 
     // Losing the origins.

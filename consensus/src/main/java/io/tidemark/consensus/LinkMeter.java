@@ -2,7 +2,8 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.Message.Pulse;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -21,38 +22,35 @@ final class LinkMeter {
 
   private static final long NONE = Long.MAX_VALUE / 2;
 
-  private final int rank;
+  private final String self;
   private final Consumer<Duration> listener;
-  private final long[] usual;
-  private final int[] grades;
+  private final Map<String, Long> usual = new HashMap<>();
+  private final Map<String, Integer> grades = new HashMap<>();
   private long least = NONE;
   private long periodBegan;
 
-  LinkMeter(int rank, int members, long now, Consumer<Duration> listener) {
-    this.rank = rank;
+  LinkMeter(String self, long now, Consumer<Duration> listener) {
+    this.self = self;
     this.listener = listener;
-    this.usual = new long[members];
-    this.grades = new int[members];
+
     this.periodBegan = now;
-    Arrays.fill(usual, NONE);
   }
 
-  void onPulse(int from, Pulse pulse, long now) {
-    int grade = rank < pulse.grades().length ? pulse.grades()[rank] : 0;
-    if (grade > grades[from]) {
+  void onPulse(String from, Pulse pulse, long now) {
+    int grade = pulse.grades().getOrDefault(self, 0);
+    if (grade > grades.getOrDefault(from, 0)) {
       listener.accept(LOSS);
     }
-    grades[from] = grade;
+    grades.put(from, grade);
     long roundTrip = now - pulse.echo();
     // An echo may be of an earlier process's clock.
     if (pulse.echo() != 0 && roundTrip >= 0) {
-      usual[from] = Math.min(usual[from], roundTrip);
-      least = Math.min(least, roundTrip - usual[from]);
+      least = Math.min(least, roundTrip - usual.merge(from, roundTrip, Math::min));
     }
     if (now - periodBegan >= PERIOD_NANOS && least != NONE) {
       listener.accept(Duration.ofNanos(least));
       long creep = (now - periodBegan) / CREEP_DIVISOR;
-      Arrays.setAll(usual, peer -> usual[peer] + creep);
+      usual.replaceAll((_, nanos) -> nanos + creep);
       least = NONE;
       periodBegan = now;
     }

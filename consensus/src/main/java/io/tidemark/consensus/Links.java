@@ -1,6 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.Envelope;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.core.Decoder;
@@ -20,16 +21,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Two links to each peer, always open: one for what goes in the log's order, and one for all that
  * must not wait behind it. A member sends only on links that it dialled, at its own address for
  * that name. What cannot be sent is dropped.
+ *
+ * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
+ * may be out of date.
  */
 final class Links {
   private static final int FORMAT = 3;
   private static final long REDIAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long REDIAL_REMOVED_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Each end of a link sends an empty frame this often, which shows that the link works. */
   private static final long PING_NANOS = Duration.ofMillis(500).toNanos();
@@ -48,42 +56,73 @@ final class Links {
 
   private static final byte[] PING = {};
 
+  private record Pair(Outgoing prompt, Outgoing inLine) {}
+
   interface Inbox {
-    void receive(int from, Envelope envelope);
+    void receive(String from, Envelope envelope);
   }
 
   private final Env env;
   private final Settings settings;
   private final Inbox inbox;
-  private final byte[] greeting;
+  private final Map<String, Pair> pairs = new TreeMap<>();
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final Set<Incoming> incoming = new LinkedHashSet<>();
+  private Map<String, String> addresses = Map.of();
+  private Members members;
   private long pingAt;
   private boolean closed;
 
-  Links(Env env, Settings settings, Map<String, String> addresses, Inbox inbox) {
+  Links(Env env, Settings settings, Inbox inbox) {
     this.env = env;
     this.settings = settings;
     this.inbox = inbox;
-    this.greeting =
-        FieldWriter.toBytes(
-            FORMAT, out -> out.string(1, settings.self()).strings(2, settings.members()));
-    for (String name : settings.members()) {
-      if (!name.equals(settings.self())) {
-        String address = Objects.requireNonNull(addresses.get(name), "no address for " + name);
-        outgoing.add(new Outgoing(name, address));
-        outgoing.add(new Outgoing(name, address));
-      }
+    this.members = settings.founders();
+  }
+
+  /** From now on has links to these, and to no others. */
+  void keep(Map<String, String> wanted, Members newest) {
+    members = newest;
+    if (wanted.equals(addresses)) {
+      return;
     }
+    Map<String, String> before = addresses;
+    Predicate<String> moved = name -> !Objects.equals(wanted.get(name), before.get(name));
+    outgoing.stream().filter(out -> moved.test(out.peer)).forEach(Outgoing::drop);
+    outgoing.removeIf(out -> moved.test(out.peer));
+    pairs.keySet().removeIf(moved);
+    addresses = wanted;
+    wanted.forEach((name, address) ->
+        pairs.computeIfAbsent(name, _ -> new Pair(add(name, address), add(name, address))));
+  }
+
+  private Outgoing add(String name, String address) {
+    var out =
+        new Outgoing(name, address, settings.founders().addresses().getOrDefault(name, address));
+    outgoing.add(out);
+    return out;
+  }
+
+  /** The address at which that peer answers, or is being tried. */
+  @Nullable String addressOf(String peer) {
+    Pair pair = pairs.get(peer);
+    return pair == null ? null : pair.prompt.address;
+  }
+
+  /** Until the members have changed, all must have been told the same ones. */
+  private List<String> founders() {
+    return members.version() == 0 ? settings.members() : List.of();
   }
 
   void listen() {
     env.network().listen(Plane.RAFT, Incoming::new);
   }
 
-  void send(int to, Envelope envelope) {
-    int peer = to < settings.rank() ? to : to - 1;
-    outgoing.get(2 * peer + (envelope.message() instanceof Message.InLine ? 1 : 0)).send(envelope);
+  void send(String to, Envelope envelope) {
+    Pair pair = pairs.get(to);
+    if (pair != null) {
+      (envelope.message() instanceof Message.InLine ? pair.inLine : pair.prompt).send(envelope);
+    }
   }
 
   void tick(long now) {
@@ -143,7 +182,9 @@ final class Links {
 
   private final class Outgoing implements Link.Receiver {
     private final String peer;
-    private final String address;
+    private String address;
+    private String otherAddress;
+    private boolean answered = true;
     private @Nullable Link link;
 
     /** A snapshot's pieces that are not yet encoded, and what must follow them. */
@@ -154,7 +195,8 @@ final class Links {
 
     private String problem = "no answer yet";
 
-    Outgoing(String peer, String address) {
+    Outgoing(String peer, String address, String otherAddress) {
+      this.otherAddress = otherAddress;
       this.peer = peer;
       this.address = address;
     }
@@ -189,8 +231,17 @@ final class Links {
     }
 
     void dial(long now) {
+      if (!answered) {
+        String tried = address;
+        address = otherAddress;
+        otherAddress = tried;
+      }
+      answered = false;
       link = env.network().connect(address, Plane.RAFT, this);
-      link.send(greeting);
+      link.send(
+          FieldWriter.toBytes(
+              FORMAT,
+              out -> out.string(1, settings.self()).strings(2, founders()).string(3, peer)));
       deadline = now + CONNECT_NANOS;
     }
 
@@ -214,6 +265,7 @@ final class Links {
         return;
       }
       problem = "";
+      answered = true;
       deadline = env.clock().nanos() + SILENCE_NANOS;
     }
 
@@ -221,7 +273,9 @@ final class Links {
     public void onClose(String reason) {
       link = null;
       unsent.clear();
-      deadline = env.clock().nanos() + REDIAL_NANOS;
+      deadline =
+          env.clock().nanos()
+              + (members.removed().containsKey(peer) ? REDIAL_REMOVED_NANOS : REDIAL_NANOS);
       problem = reason;
     }
   }
@@ -240,7 +294,7 @@ final class Links {
 
   private final class Incoming implements Link.Receiver {
     private final Link link;
-    private int from = -1;
+    private @Nullable String from;
     private long heardAt = env.clock().nanos();
 
     Incoming(Link link) {
@@ -252,7 +306,7 @@ final class Links {
     public void onFrame(byte[] frame) {
       Decoder.require(!closed, "shutting down");
       heardAt = env.clock().nanos();
-      if (from < 0) {
+      if (from == null) {
         greet(new Decoder(frame).format("Raft message", FORMAT).fields());
       } else if (frame.length > 0) {
         // Raft itself tells guests from members, by the log id in each message.
@@ -268,15 +322,17 @@ final class Links {
       Decoder.require(
           link.peerMayBe(Role.ORIGIN) && link.peerMayBeNamed(name),
           "its credentials are for another node");
-      if (!in.strings(2).equals(settings.members())
-          || !settings.members().contains(name)
-          || name.equals(settings.self())) {
-        String refusal = "it is %s of %s".formatted(settings.self(), settings.members());
+      List<String> told = in.strings(2);
+      if (!in.string(3).equals(settings.self())
+          || name.equals(settings.self())
+          || !(told.isEmpty() || founders().isEmpty() || told.equals(founders()))) {
+        String refusal =
+            "it is " + settings.self() + (founders().isEmpty() ? "" : " of " + founders());
         link.send(new Encoder().string(refusal).toBytes());
         drop();
         return;
       }
-      from = settings.members().indexOf(name);
+      from = name;
       link.send(PING);
     }
 

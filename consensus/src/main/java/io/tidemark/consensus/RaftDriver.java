@@ -4,6 +4,9 @@ import io.tidemark.consensus.journal.DamageException;
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Disowned;
 import io.tidemark.consensus.raft.EntryId;
+import io.tidemark.consensus.raft.Members;
+import io.tidemark.consensus.raft.Raft;
+import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Failures;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,13 +36,14 @@ public final class RaftDriver {
   private final Env env;
   private final Disk disk;
   private final Settings settings;
-  private final Map<String, String> addresses;
+
   private final StatusReporter reporter;
   private final Machine machine;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private CompletableFuture<?> opening = CompletableFuture.completedFuture(null);
   private @Nullable Running running;
   private volatile Consumer<Duration> linkListener = _ -> {};
+  private @Nullable UUID toJoin;
   private boolean closed;
 
   /**
@@ -46,16 +51,14 @@ public final class RaftDriver {
    *
    * @param env whose workers sync the journal, and so must be as urgent as the loop
    * @param disk a folder for the journal alone
-   * @param addresses where each peer listens, by name
    */
-  public RaftDriver(
-      Env env, Disk disk, Settings settings, Map<String, String> addresses, Machine machine) {
+  public RaftDriver(Env env, Disk disk, Settings settings, Machine machine) {
     this.env = env;
     this.disk = disk;
     this.settings = settings;
-    this.addresses = Map.copyOf(addresses);
+
     this.machine = machine;
-    this.reporter = new StatusReporter(env.clock(), machine);
+    this.reporter = new StatusReporter(env.clock(), machine, Status.opening(settings));
   }
 
   /**
@@ -83,16 +86,9 @@ public final class RaftDriver {
     }
     if (!closed) {
       running =
-          new Running(
-              env,
-              settings,
-              addresses,
-              opened,
-              machine,
-              reporter,
-              delay -> linkListener.accept(delay),
-              failed);
+          new Running(env, opened, machine, reporter, delay -> linkListener.accept(delay), failed);
       running.disowned().thenAccept(this::onDisowned);
+      Optional.ofNullable(toJoin).ifPresent(running::mayJoin);
       running.start();
     }
   }
@@ -134,14 +130,7 @@ public final class RaftDriver {
   private void reportFailingDisk(String what, Throwable failure) {
     String trouble = what + " (" + Failures.describe(failure) + ")";
     reporter.report(
-        new Status(
-            null,
-            false,
-            0,
-            null,
-            false,
-            "its disk, which fails",
-            Map.of(settings.self(), trouble)));
+        Status.unopened(settings, "its disk, which fails", Map.of(settings.self(), trouble)));
   }
 
   private @Nullable Void onUnopened(Throwable failure) {
@@ -164,6 +153,32 @@ public final class RaftDriver {
    */
   public @Nullable EntryId propose(byte[] entry) {
     return running == null ? null : running.propose(entry);
+  }
+
+  /** See {@link Raft#change}. The status says when it has ended. */
+  public boolean change(Members next) {
+    return running != null && running.change(next);
+  }
+
+  /** Lets that cluster add this member, which was told of no founders. Safe on any thread. */
+  public void mayJoin(UUID logId) {
+    env.loop()
+        .execute(() -> {
+          toJoin = logId;
+          if (running != null) {
+            running.mayJoin(logId);
+          }
+        });
+  }
+
+  /** Where a peer answers, or is being tried; null if it is not known. */
+  public @Nullable String addressOf(String peer) {
+    return running == null ? null : running.addressOf(peer);
+  }
+
+  /** Why a peer may not have answered, in words. */
+  public String obstacle(String peer) {
+    return running == null ? "no answer yet" : running.obstacle(peer);
   }
 
   /**
@@ -206,9 +221,9 @@ public final class RaftDriver {
 
   /**
    * Fails if this member cannot go on: the folder is of other members or of a later format, a lone
-   * member's journal is damaged, or the machine threw. Never completes otherwise. A disk that is
-   * full or fails is not such a case: it is tried again, and the status names it. Safe on any
-   * thread.
+   * member's journal is damaged, the machine threw, or it has been {@linkplain RemovedException
+   * removed}. Never completes otherwise. A disk that is full or fails is not such a case: it is
+   * tried again, and the status names it. Safe on any thread.
    */
   public CompletableFuture<Void> failed() {
     return failed;

@@ -6,6 +6,7 @@ import io.tidemark.consensus.raft.Disowned;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Event;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Output;
 import io.tidemark.consensus.raft.Raft;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -53,6 +53,7 @@ final class Running implements Output {
           Event.STOOD_AGAINST_A_LATE_LEADER,
           Event.LOST_QUORUM,
           Event.HANDED_OVER_WHEN_SICK,
+          Event.HANDED_OVER_AS_NO_VOTER,
           Event.GAVE_UP_HANDING_OVER,
           Event.LOWERED_FLOOR,
           Event.INSTALLED_SNAPSHOT);
@@ -88,22 +89,20 @@ final class Running implements Output {
 
   Running(
       Env env,
-      Settings settings,
-      Map<String, String> addresses,
       Journal.Opened opened,
       Machine machine,
       StatusReporter reporter,
       Consumer<Duration> onLinkDelay,
       CompletableFuture<Void> failed) {
     this.env = env;
-    this.settings = settings;
+    this.settings = opened.settings();
     this.journal = opened.journal();
     this.machine = machine;
     this.reporter = reporter;
     this.failed = failed;
-    this.links = new Links(env, settings, addresses, this::receive);
+    this.links = new Links(env, settings, this::receive);
     this.tickedAt = env.clock().nanos();
-    this.meter = new LinkMeter(settings.rank(), settings.members().size(), tickedAt, onLinkDelay);
+    this.meter = new LinkMeter(settings.self(), tickedAt, onLinkDelay);
     this.raft = new Raft(settings, opened.stored(), tickedAt, env.random(), this);
   }
 
@@ -153,7 +152,7 @@ final class Running implements Output {
     settle();
   }
 
-  private void receive(int from, Envelope envelope) {
+  private void receive(String from, Envelope envelope) {
     guard(() -> {
       long now = env.clock().nanos();
       raft.receive(now, from, envelope);
@@ -170,6 +169,22 @@ final class Running implements Output {
       settleSoon();
     }
     return id;
+  }
+
+  boolean change(Members next) {
+    boolean began = stopped == null && raft.change(next);
+    if (began) {
+      settleSoon();
+    }
+    return began;
+  }
+
+  void mayJoin(UUID logId) {
+    raft.mayJoin(logId);
+  }
+
+  @Nullable String addressOf(String peer) {
+    return links.addressOf(peer);
   }
 
   void handOver(Predicate<String> heirs, CompletableFuture<Boolean> done) {
@@ -213,6 +228,7 @@ final class Running implements Output {
   }
 
   private void tie() {
+    links.keep(raft.addresses(), raft.members());
     UUID logId = raft.logId();
     if (logId != null && !logId.equals(tiedTo)) {
       tiedTo = logId;
@@ -306,6 +322,8 @@ final class Running implements Output {
         || last.term() != raft.term()
         || last.leading() != raft.isLeading()
         || last.started() != raft.isStarted()
+        || last.settled() != raft.isSettled()
+        || !last.members().equals(raft.members())
         || !Objects.equals(last.leader(), raft.leader())) {
       statusAt = now + STATUS_NANOS;
       if (settings.self().equals(last.leader()) && !settings.self().equals(raft.leader())) {
@@ -340,13 +358,13 @@ final class Running implements Output {
   }
 
   @Override
-  public void send(int to, Envelope envelope) {
+  public void send(String to, Envelope envelope) {
     links.send(to, envelope);
   }
 
   @Override
-  public String obstacle(int peer) {
-    return links.obstacle(settings.members().get(peer));
+  public String obstacle(String peer) {
+    return links.obstacle(peer);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.io.Clock;
 import java.time.Duration;
@@ -17,11 +18,13 @@ final class StatusReporter {
 
   private final Clock clock;
   private final Machine machine;
-  private volatile Status status = Status.OPENING;
+  private volatile Status status;
   private @Nullable String loggedWait;
   private long quietUntil;
+  private long loggedVersion;
 
-  StatusReporter(Clock clock, Machine machine) {
+  StatusReporter(Clock clock, Machine machine, Status first) {
+    this.status = first;
     this.clock = clock;
     this.machine = machine;
     this.quietUntil = clock.nanos() + QUIET_WAIT.toNanos();
@@ -36,16 +39,25 @@ final class StatusReporter {
     if (wait != null && !wait.equals(loggedWait) && clock.nanos() > quietUntil) {
       loggedWait = wait;
       quietUntil = clock.nanos() + QUIET_WAIT.toNanos();
-      LOG.warn(
-          "Waiting for {}, which may hold saved writes that this origin lacks. If one peer is lost"
-              + " for good, restart with --start-without NAME",
-          wait);
+      if (wait.equals(Status.TO_BE_ADDED)) {
+        LOG.info("Waiting for {}", wait);
+      } else {
+        LOG.warn(
+            "Waiting for {}, which may hold saved writes that this origin lacks. If one peer is lost"
+                + " for good, restart with --start-without NAME",
+            wait);
+      }
     }
     Status before = status;
     if (next.equals(before)) {
       return;
     }
     status = next;
+    Members members = next.members();
+    if (next.settled() && members.version() > loggedVersion) {
+      loggedVersion = members.version();
+      LOG.info("The origins are now {}, of which {} vote", members.addresses(), members.voters());
+    }
     if (before.started()) {
       next.sick()
           .forEach((name, trouble) -> {

@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
@@ -180,8 +181,8 @@ final class Fleet {
       Map<String, String> addresses = new HashMap<>();
       members.forEach(member -> addresses.put(member, sim.host(member).address()));
       lastWrite = 0;
-      var settings = new Settings(name, members, startWithout, snapshotBytes);
-      driver = new RaftDriver(env, host.disk().folder("raft"), settings, addresses, this);
+      var settings = new Settings(name, Members.founders(addresses), startWithout, snapshotBytes);
+      driver = new RaftDriver(env, host.disk().folder("raft"), settings, this);
       driver.start();
     }
 

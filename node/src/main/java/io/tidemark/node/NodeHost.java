@@ -79,6 +79,15 @@ public final class NodeHost implements AutoCloseable {
     }
   }
 
+  /** Ends the process at once, for a reason that is no fault of the program's. */
+  public static void exit(int status, String reason) {
+    try {
+      LOG.error("stopping: {}", reason);
+    } finally {
+      Runtime.getRuntime().halt(status);
+    }
+  }
+
   public Node self() {
     return self;
   }

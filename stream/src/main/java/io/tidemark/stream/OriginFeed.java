@@ -159,6 +159,11 @@ public final class OriginFeed extends LocalFeed {
         });
   }
 
+  /** From now on asks these origins for what it lacks. */
+  public void peers(List<Node> others) {
+    env.loop().execute(() -> peers = List.copyOf(others));
+  }
+
   /** Durably deletes the whole log, which is of an abandoned history. Nothing has been appended. */
   public CompletableFuture<Void> discard() {
     return onLoop(

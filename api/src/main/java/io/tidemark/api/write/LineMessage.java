@@ -29,13 +29,13 @@ public sealed interface LineMessage {
   }
 
   /**
-   * Which log the origin holds, and whether it leads. It comes first, at each change of leader, and
-   * as a sign of life.
+   * Which log the origin holds, and whether it leads. It comes first, at each change of leader or
+   * members, and as a sign of life.
    */
-  record Standing(UUID logId, long term, boolean leads, @Nullable Former former)
+  record Standing(UUID logId, long term, boolean leads, @Nullable Former former, OriginUrls origins)
       implements LineMessage {
     public Standing(UUID logId, long term, boolean leads) {
-      this(logId, term, leads, null);
+      this(logId, term, leads, null, OriginUrls.NONE);
     }
   }
 
@@ -67,7 +67,7 @@ public sealed interface LineMessage {
               1,
               to -> {
                 to.uuid(1, m.logId).uint(2, m.term).bool(3, m.leads);
-                to.message(4, m.former, Former::write);
+                to.message(4, m.former, Former::write).message(5, m.origins, OriginUrls::write);
               });
       case Answer m -> out.message(2, to -> to.uint(1, m.id).uint(2, m.status).bytes(3, m.body));
     }
@@ -81,7 +81,12 @@ public sealed interface LineMessage {
   private static @Nullable LineMessage read(int kind, FieldReader in) {
     return switch (kind) {
       case 1 ->
-          new Standing(in.uuid(1), in.uint(2), in.bool(3), in.optionalMessage(4, Former::read));
+          new Standing(
+              in.uuid(1),
+              in.uint(2),
+              in.bool(3),
+              in.optionalMessage(4, Former::read),
+              OriginUrls.read(in.view(5).fields()));
       case 2 -> new Answer(in.uint(1), in.upTo(2, 599), in.bytes(3));
       default -> null;
     };

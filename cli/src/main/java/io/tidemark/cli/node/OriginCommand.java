@@ -1,6 +1,7 @@
 package io.tidemark.cli.node;
 
 import io.tidemark.cli.Quantities;
+import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
@@ -9,6 +10,7 @@ import io.tidemark.publish.build.HeapTarget;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -40,8 +42,16 @@ public final class OriginCommand extends NodeCommand {
       names = "--peers",
       split = ",",
       paramLabel = "NAME=HOST:PORT",
-      description = "All three or five members, the same on each. Default: a cluster of one.")
+      description =
+          "The three or five members that form a cluster, the same on each. Default: a cluster of one.")
   Map<String, Address> peers = new LinkedHashMap<>();
+
+  @Option(
+      names = "--join",
+      paramLabel = "URL[,URL...]",
+      description =
+          "In place of --peers: the HTTP addresses of a cluster. An empty origin waits for `tidemark origins add`.")
+  List<String> join = List.of();
 
   @Option(
       names = "--credentials",
@@ -93,6 +103,16 @@ public final class OriginCommand extends NodeCommand {
 
   @Mixin BulkOptions bulk;
 
+  private List<String> joinUrls() {
+    try {
+      return join.isEmpty()
+          ? join
+          : Origins.parse(join, credentials != null).stream().map(URI::toString).toList();
+    } catch (IllegalArgumentException e) {
+      throw usage("--join: " + e.getMessage());
+    }
+  }
+
   @Override
   RunningNode start() throws IOException {
     if (!peers.isEmpty()) {
@@ -104,14 +124,18 @@ public final class OriginCommand extends NodeCommand {
       listen = listen == null ? own : listen;
       advertise = advertise == null ? own.toString() : advertise;
     }
-    if (!peers.keySet().containsAll(startWithout)) {
+    if (!join.isEmpty() && !peers.isEmpty()) {
+      throw usage("give either --peers or --join");
+    }
+    if (join.isEmpty() && !peers.keySet().containsAll(startWithout)) {
       throw usage("--start-without must name a member of --peers");
     }
     var addresses = new LinkedHashMap<String, String>();
     peers.forEach((member, address) -> addresses.put(member, address.toString()));
     HeapTarget.set();
     return OriginNode.start(
-        options(Role.ORIGIN, List.of(), credentials == null ? null : Credentials.load(credentials)),
+        options(
+            Role.ORIGIN, joinUrls(), credentials == null ? null : Credentials.load(credentials)),
         new OriginOptions(
             addresses,
             startWithout,

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The steps of "Moving an origin to a new address" in docs/operating.md. */
+/** Until the members change, an origin can also be moved by a new {@code --peers} on each. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class MovedOriginNightsTest {
   @ParameterizedTest(name = "with its disk: {0}")

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,15 @@ final class NodeProcess implements AutoCloseable {
 
   boolean isAlive() {
     return process.isAlive();
+  }
+
+  int awaitExit() {
+    soon().until(() -> !isAlive());
+    return process.exitValue();
+  }
+
+  String log() throws IOException {
+    return Files.readString(Path.of(dir + ".log"));
   }
 
   void signal(String name) throws IOException, InterruptedException {

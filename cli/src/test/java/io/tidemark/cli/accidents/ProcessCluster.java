@@ -48,6 +48,19 @@ final class ProcessCluster implements AutoCloseable {
     }
   }
 
+  /** Starts an origin that waits to be added. */
+  NodeProcess join(String name) throws IOException {
+    var origin = new NodeProcess("origin", name, dir.resolve(name), Ports.three());
+    origin.args.addAll(
+        List.of(
+            "--wave-interval",
+            "0s",
+            "--join",
+            origins.stream().map(NodeProcess::url).collect(joining(","))));
+    origins.add(origin);
+    return origin.start();
+  }
+
   /** A sidecar that has yet to be started. Its second port is for Redis. */
   NodeProcess subscriber(String name, String folder) {
     NodeProcess node = child("subscriber", name, folder);

@@ -41,6 +41,7 @@ public final class Origins implements AutoCloseable {
   private final HttpCaller caller;
   private final @Nullable Credentials credentials;
   private final Set<URI> foreign = ConcurrentHashMap.newKeySet();
+  private volatile List<URI> learned = List.of();
   private volatile URI preferred;
   private volatile Map<String, String> logHeader = Map.of();
   private volatile boolean choosesLog;
@@ -94,6 +95,16 @@ public final class Origins implements AutoCloseable {
 
   public List<URI> urls() {
     return urls;
+  }
+
+  /**
+   * From now on also tries these origins, which the cluster has named. Returns those that were not
+   * given.
+   */
+  public List<URI> learn(List<String> named) {
+    learned =
+        parse(named, credentials != null).stream().filter(url -> !urls.contains(url)).toList();
+    return learned;
   }
 
   /** The body of a successful answer. */
@@ -164,7 +175,10 @@ public final class Origins implements AutoCloseable {
         try {
           Reply reply =
               Exchange.send(
-                  caller, server, call.headers(logHeader), only == null && urls.size() > 1);
+                  caller,
+                  server,
+                  call.headers(logHeader),
+                  only == null && urls.size() + learned.size() > 1);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
             return reader.read(reply);
@@ -193,6 +207,7 @@ public final class Origins implements AutoCloseable {
   private List<URI> order() {
     URI first = preferred;
     var order = new ArrayList<>(urls);
+    order.addAll(learned);
     if (order.contains(first)) {
       Collections.rotate(order, -order.indexOf(first));
     } else {

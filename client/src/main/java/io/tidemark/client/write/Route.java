@@ -1,6 +1,7 @@
 package io.tidemark.client.write;
 
 import io.tidemark.api.write.LineMessage;
+import io.tidemark.api.write.OriginUrls;
 import io.tidemark.client.RefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,12 +33,17 @@ final class Route {
   private record Failure(RefusedException error, long term, long atNanos, boolean own) {}
 
   private final List<OriginConnection> lines;
+
+  /** Those to the addresses given. Only they choose the log, as the others were named by one. */
+  private final List<OriginConnection> given;
+
   private final LogPin logPin;
   private final Map<OriginConnection, Failure> failures = new HashMap<>();
   private @Nullable OriginConnection current;
 
   Route(List<OriginConnection> lines, LogPin logPin) {
     this.lines = lines;
+    this.given = List.copyOf(lines);
     this.logPin = logPin;
   }
 
@@ -61,10 +67,10 @@ final class Route {
     var logs = new ArrayList<LineMessage.Standing>(lines.size());
     int failed = 0;
     for (OriginConnection line : lines) {
-      if (line.standing() != null) {
+      if (line.standing() != null && (given.contains(line) || !isForeign(line))) {
         open.add(line);
         logs.add(standing(line));
-      } else if (line.problem() != null) {
+      } else if (line.problem() != null && given.contains(line)) {
         failed++;
       }
     }
@@ -80,6 +86,20 @@ final class Route {
     }
     current = best;
     return best;
+  }
+
+  /** As the origins of the log that is written to name them. */
+  OriginUrls newestOrigins() {
+    OriginUrls newest = OriginUrls.NONE;
+    for (OriginConnection line : lines) {
+      LineMessage.Standing standing = line.standing();
+      if (standing != null
+          && standing.logId().equals(logPin.log())
+          && standing.origins().version() > newest.version()) {
+        newest = standing.origins();
+      }
+    }
+    return newest;
   }
 
   private boolean isBetter(

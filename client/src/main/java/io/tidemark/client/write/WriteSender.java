@@ -1,19 +1,24 @@
 package io.tidemark.client.write;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
 
 import io.tidemark.api.write.LineMessage;
+import io.tidemark.api.write.OriginUrls;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.net.SocketFailures;
+import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -49,11 +54,13 @@ public final class WriteSender implements Carrier {
 
   private final Origins origins;
   private final List<OriginConnection> lines;
+  private final Events events = new Events();
   private final Route route;
   private final DeadlineClock clock;
   private final List<PendingCall> errands = new ArrayList<>();
   private long usualNanos = FIRST_USUAL.toNanos();
   private @Nullable Future<?> idleLook;
+  private long originsVersion;
   private boolean looking;
   private long lookedNanos;
   private @Nullable Throwable shaken;
@@ -80,9 +87,11 @@ public final class WriteSender implements Carrier {
   private WriteSender(Origins origins, boolean loyal, Duration loading) {
     this.clock = new DeadlineClock(System::nanoTime, loading);
     this.origins = origins.choosingLog(false); // Its allegiance does, and can outlive a restore.
-    var events = new Events();
+
     this.lines =
-        origins.urls().stream().map(url -> new OriginConnection(url, origins, events)).toList();
+        origins.urls().stream()
+            .map(url -> new OriginConnection(url, origins, events))
+            .collect(toCollection(CopyOnWriteArrayList::new));
     this.route =
         new Route(
             lines,
@@ -155,9 +164,30 @@ public final class WriteSender implements Carrier {
     }
   }
 
+  /** Keeps a line to each origin that the cluster names, beside those to the addresses given. */
+  private void learnOrigins() {
+    OriginUrls newest = route.newestOrigins();
+    if (newest.version() <= originsVersion) {
+      return;
+    }
+    originsVersion = newest.version();
+    List<URI> learned = origins.learn(newest.urls());
+    List<OriginConnection> extra = lines.subList(origins.urls().size(), lines.size());
+    List<OriginConnection> gone =
+        extra.stream().filter(line -> !learned.contains(line.url)).toList();
+    extra.removeAll(gone);
+    for (URI url : learned) {
+      if (extra.stream().noneMatch(line -> line.url.equals(url))) {
+        extra.add(new OriginConnection(url, origins, events));
+      }
+    }
+    gone.forEach(line -> line.end(new IOException("it is no longer an origin")));
+  }
+
   private void dispatch() {
     try {
       dispatchAll();
+      learnOrigins();
     } catch (RuntimeException | Error e) {
       shaken = e;
     }

@@ -33,7 +33,8 @@ final class BallotFile {
           .strings(3, members)
           .uuid(4, ballot.logId())
           .uint(5, ballot.term())
-          .optionalString(6, ballot.vote());
+          .optionalString(6, ballot.vote())
+          .uint(7, ballot.membersVersion());
       return ByteBuffer.allocate(HEADER_BYTES + out.length())
           .putLong(Shards.hash(out.array(), 0, out.length()))
           .putInt(out.length())
@@ -102,6 +103,6 @@ final class BallotFile {
         in.uint(1),
         in.fixed(2),
         in.strings(3),
-        new Ballot(in.optionalUuid(4), in.uint(5), in.optionalString(6)));
+        new Ballot(in.optionalUuid(4), in.uint(5), in.optionalString(6), in.uint(7)));
   }
 }

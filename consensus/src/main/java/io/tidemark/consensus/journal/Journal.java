@@ -28,9 +28,11 @@ public final class Journal implements Closeable {
   /**
    * A journal, and what it holds.
    *
+   * @param settings those given, but with no founders if the journal was made under others
    * @param damage why its files were set aside, or null
    */
-  public record Opened(Journal journal, Stored stored, @Nullable String damage) {}
+  public record Opened(
+      Journal journal, Settings settings, Stored stored, @Nullable String damage) {}
 
   private final Disk disk;
   private final JournalFiles segments;
@@ -99,7 +101,7 @@ public final class Journal implements Closeable {
    *
    * @param salt a random number, in case the journal is new
    * @throws DamageException if a lone member's journal is damaged
-   * @throws IllegalStateException if it was made for other members
+   * @throws OtherMembersException if it was made for other members
    * @throws MalformedException if it is of a later format
    * @throws IOException if the disk fails, which may pass
    */
@@ -111,7 +113,7 @@ public final class Journal implements Closeable {
         throw e;
       }
       setAside(disk);
-      return new Opened(blank(disk, settings, salt), Stored.EMPTY, e.getMessage());
+      return new Opened(blank(disk, settings, salt), settings, Stored.EMPTY, e.getMessage());
     }
   }
 
@@ -120,24 +122,21 @@ public final class Journal implements Closeable {
       if (!contents(disk).isEmpty()) {
         throw new DamageException("the ballot is missing");
       }
-      return new Opened(blank(disk, settings, salt), Stored.EMPTY, null);
+      return new Opened(blank(disk, settings, salt), settings, Stored.EMPTY, null);
     }
     disk.sync();
     BallotFile.Slot slot = BallotFile.read(disk);
-    if (!slot.members().equals(settings.members())) {
-      throw new IllegalStateException(
-          "this folder belongs to %s, not to %s: start with the old --name and --peers, or use an empty folder"
-              .formatted(describe(slot.members()), describe(settings.members())));
-    }
     var journal = new Journal(disk, settings, slot, true);
     var chain = new Chain();
     journal.segments.read(chain);
-    return new Opened(journal, chain.finish(slot.ballot(), readSnapshot(disk)), null);
-  }
-
-  private static String describe(List<String> members) {
-    return (members.size() == 1 ? "the one-member cluster " : "the cluster of ")
-        + String.join(", ", members);
+    Stored stored = chain.finish(slot.ballot(), readSnapshot(disk));
+    if (slot.members().equals(settings.members())) {
+      return new Opened(journal, settings, stored, null);
+    }
+    if (!stored.hasMembers() && !slot.members().isEmpty() && !settings.members().isEmpty()) {
+      throw new OtherMembersException(slot.members(), settings.members());
+    }
+    return new Opened(journal, settings.withoutFounders(), stored, null);
   }
 
   private static Snapshot readSnapshot(Disk disk) throws IOException {

@@ -7,6 +7,11 @@ import io.tidemark.consensus.raft.Message.AskVote;
 import io.tidemark.consensus.raft.Message.PreVote;
 import io.tidemark.consensus.raft.Message.PreVoteGranted;
 import io.tidemark.consensus.raft.Message.Vote;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Standing and voting. A member that trusts no leader polls its peers, and stands only once a
@@ -19,6 +24,12 @@ final class Election {
   private static final long HEAD_START = 30 * MS;
   private static final int MAX_DOUBLINGS = 4;
   private static final long SICK_HANDICAP = 300 * MS;
+
+  /**
+   * One that is no voter stands only in case its log is the longest, and no voter can be elected.
+   */
+  private static final long NON_VOTER_HANDICAP = SECOND;
+
   private static final long POLL_LASTS = 2 * SECOND;
   private static final long YIELD_EVERY = SECOND;
 
@@ -30,17 +41,18 @@ final class Election {
   private final FailureDetector health;
   private final Time time;
 
-  /** The members, one bit each, that granted this poll; 0 if there is no poll. */
-  private int grants;
+  /** The members that granted this poll, and when; empty if there is no poll. */
+  private final Map<String, Long> grants = new HashMap<>();
 
-  private final long[] grantedAt;
+  private final Set<String> votes = new HashSet<>();
   private long poll;
   private long polledAt;
   private boolean standing;
-  private int votes;
-  private int owedTo = Self.NOBODY;
+
+  private @Nullable String owedTo;
   private long owedRound;
   private long trustedAt;
+  private long ledAt;
   private long restUntil;
   private long loyalUntil;
   private long yieldedAt = Time.LONG_AGO;
@@ -51,13 +63,12 @@ final class Election {
     this.start = start;
     this.health = health;
     this.time = self.time;
-    this.grantedAt = new long[self.size];
   }
 
   void withdraw() {
-    grants = 0;
+    grants.clear();
     standing = false;
-    owedTo = Self.NOBODY;
+    owedTo = null;
   }
 
   void onNewTerm() {
@@ -75,10 +86,11 @@ final class Election {
 
   /** There is a leader that this member trusts, or is. */
   void onLed() {
-    grants = 0;
+    grants.clear();
     standing = false;
     vainTerms = 0;
     trustedAt = time.now();
+    ledAt = trustedAt;
     restUntil = trustedAt;
     loyalUntil = trustedAt;
   }
@@ -92,87 +104,90 @@ final class Election {
         || !self.storage.isBallotSynced()
         || !start.allows(self.log.last())
         || !health.hearsMajority()
-        || (health.isSick(self.rank) && time.since(trustedAt) < SICK_HANDICAP)) {
-      grants = 0;
+        || (health.isSick(self.name) && time.since(trustedAt) < SICK_HANDICAP)
+        || (!self.members().counts(self.name) && time.since(ledAt) < NON_VOTER_HANDICAP)) {
+      grants.clear();
       return false;
     }
-    if (grants == 0 || time.since(polledAt) > POLL_LASTS) {
-      grants = 1 << self.rank;
+    if (grants.isEmpty() || time.since(polledAt) > POLL_LASTS) {
+      grants.clear();
+      grants.put(self.name, time.now());
       poll = self.random.nextLong();
       polledAt = time.now();
     }
-    for (int peer : self.peers) {
+    for (String peer : self.peers()) {
       self.send(peer, new PreVote(self.term() + 1, poll, self.log.last()));
     }
-    return Integer.bitCount(grants) >= self.majority;
+    return self.members().isMajority(grants::containsKey);
   }
 
   /** For a member that trusts no leader. Says whether it granted: a refusal is silent. */
-  boolean onPreVote(int from, PreVote ask, boolean leaderLives) {
+  boolean onPreVote(String from, PreVote ask, boolean leaderLives) {
     if (time.now() < loyalUntil || !self.storage.isBallotSynced() || !isGoodEnough(ask.last())) {
       return false;
     }
     self.send(from, new PreVoteGranted(ask.poll(), self.storage.committed()));
     // Of two that poll at once, one makes way. It does so seldom, in case the other cannot win.
-    boolean precedes = grants != 0 && self.rank < from && ask.last().equals(self.log.last());
+    boolean precedes =
+        !grants.isEmpty() && self.name.compareTo(from) < 0 && ask.last().equals(self.log.last());
     if (!precedes && time.since(yieldedAt) > YIELD_EVERY) {
-      if (grants != 0) {
+      if (!grants.isEmpty()) {
         self.note(Event.YIELDED_TO_A_RIVAL);
       }
       yieldedAt = time.now();
       rest();
     } else if (!precedes && leaderLives) {
       // Followers find a leader late one by one, and the last would let two stand at once.
-      grants = 0;
+      grants.clear();
     }
     return true;
   }
 
   /** Says whether a majority now wants it to stand. */
-  boolean onGranted(int from, PreVoteGranted granted, boolean leaderLives) {
-    if (grants != 0 && granted.poll() == poll && self.log.holds(granted.committed())) {
-      grants |= 1 << from;
-      grantedAt[from] = time.now();
+  boolean onGranted(String from, PreVoteGranted granted, boolean leaderLives) {
+    if (!grants.isEmpty() && granted.poll() == poll && self.log.holds(granted.committed())) {
+      grants.put(from, time.now());
     }
-    for (int peer : self.peers) {
-      if (leaderLives && time.since(grantedAt[peer]) > GRANT_LASTS) {
-        grants &= ~(1 << peer);
-      }
+    if (leaderLives) {
+      grants
+          .entrySet()
+          .removeIf(grant ->
+              !grant.getKey().equals(self.name) && time.since(grant.getValue()) > GRANT_LASTS);
     }
-    return Integer.bitCount(grants) >= self.majority;
+    return self.members().isMajority(grants::containsKey);
   }
 
   /** Asks for votes while its own is still on its way to the disk. */
   void stand() {
     self.note(standing ? Event.STOOD_AGAIN : Event.STOOD);
     onNewTerm();
-    self.promise(self.term() + 1, self.name(self.rank));
+    self.promise(self.term() + 1, self.name);
     standing = true;
-    votes = 0;
-    owedTo = self.rank;
+    votes.clear();
+    owedTo = self.name;
     askForVotes();
   }
 
   void onNewRound() {
-    votes &= 1 << self.rank;
+    votes.retainAll(Set.of(self.name));
   }
 
   private void askForVotes() {
-    for (int peer : self.peers) {
-      if ((votes & (1 << peer)) == 0) {
+    for (String peer : self.peers()) {
+      if (!votes.contains(peer)) {
         self.send(peer, new AskVote(self.term(), self.round(), self.log.last()));
       }
     }
   }
 
   /** For a request of this term. */
-  void onAskVote(int from, AskVote ask) {
+  void onAskVote(String from, AskVote ask) {
     String vote = self.storage.ballot().vote();
-    if (vote != null && !vote.equals(self.name(from))) {
+    if (vote != null && !vote.equals(from)) {
       self.note(Event.REFUSED_SECOND_VOTE);
     } else if (isGoodEnough(ask.last())) {
       if (vote == null) {
-        self.promise(self.term(), self.name(from));
+        self.promise(self.term(), from);
         loyalUntil = Long.MAX_VALUE;
       }
       owedTo = from;
@@ -192,9 +207,9 @@ final class Election {
   }
 
   /** For a vote of this term. */
-  void onVote(int from, Vote vote) {
+  void onVote(String from, Vote vote) {
     if (standing && vote.round() == self.round() && self.log.holds(vote.committed())) {
-      votes |= 1 << from;
+      votes.add(from);
     }
   }
 
@@ -203,18 +218,18 @@ final class Election {
     if (!self.storage.isBallotSynced()) {
       return false;
     }
-    if (owedTo == self.rank) {
-      votes |= 1 << self.rank;
+    if (self.name.equals(owedTo)) {
+      votes.add(self.name);
       rest();
-    } else if (owedTo != Self.NOBODY) {
+    } else if (owedTo != null) {
       self.send(owedTo, new Vote(self.term(), owedRound, self.storage.committed()));
     }
-    owedTo = Self.NOBODY;
+    owedTo = null;
     if (loyalUntil == Long.MAX_VALUE) {
       rest();
       loyalUntil = restUntil;
     }
-    return standing && Integer.bitCount(votes) >= self.majority;
+    return standing && self.members().isMajority(votes::contains);
   }
 
   /** Gives a candidate its time: more, after each term that found no leader. */
@@ -222,6 +237,6 @@ final class Election {
     long least =
         (TERM_TIME << Math.max(0, vainTerms - 1)) + Math.min(2 * health.sharedLateness(), SECOND);
     restUntil = time.now() + least + self.random.nextLong(least);
-    grants = 0;
+    grants.clear();
   }
 }

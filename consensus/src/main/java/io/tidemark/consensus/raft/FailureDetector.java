@@ -4,10 +4,15 @@ import static io.tidemark.consensus.raft.Time.MS;
 import static io.tidemark.consensus.raft.Time.SECOND;
 
 import io.tidemark.consensus.raft.Message.Pulse;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,23 +57,35 @@ final class FailureDetector {
   private static final long RESIGNED = 2 * SECOND;
   private static final long TRY_AGAIN = 60 * SECOND;
 
+  /** What is known of one member, which may be this one. */
+  private static final class Chart {
+    @Nullable PeerWatch watch;
+    long strangerAt = Time.LONG_AGO;
+    long blamedAt = Time.LONG_AGO;
+    long sickAt = Time.LONG_AGO;
+    long chokedAt = Time.LONG_AGO;
+
+    /** The grades of the links among the others, and the part of them that fades. */
+    double background;
+
+    double hiccups;
+  }
+
+  /** The grades of the link between two members that are heard, each way. */
+  private record Pair(String a, String b, int there, int back) {
+    int hiccups() {
+      return there % PeerWatch.CHOKED + back % PeerWatch.CHOKED;
+    }
+  }
+
   private final Self self;
   private final Time time;
-  private final @Nullable PeerWatch[] watches;
-  private final long[] strangerAt;
-  private final long[] blamedAt;
-  private final long[] sickAt;
-  private final long[] chokedAt;
-
-  /** By member, the grades of the links among the others, and the part of them that fades. */
-  private final double[] backgrounds;
-
-  private final double[] hiccups;
+  private final Map<String, Chart> charts = new HashMap<>();
 
   /** The average, over time, of the hiccups of whichever link has the fewest. */
   private double commonHiccups;
 
-  private byte[] grades;
+  private Map<String, Integer> grades = Map.of();
   private long pulseAt;
   private long overloadedAt = Time.LONG_AGO;
   private long poorlyLedAt = Time.LONG_AGO;
@@ -86,15 +103,14 @@ final class FailureDetector {
   FailureDetector(Self self) {
     this.self = self;
     this.time = self.time;
-    this.watches = new PeerWatch[self.size];
-    this.strangerAt = new long[self.size];
-    Arrays.fill(strangerAt, Time.LONG_AGO);
-    this.blamedAt = strangerAt.clone();
-    this.sickAt = strangerAt.clone();
-    this.chokedAt = strangerAt.clone();
-    this.backgrounds = new double[self.size];
-    this.hiccups = new double[self.size];
-    this.grades = new byte[self.size];
+  }
+
+  private Chart chart(String member) {
+    return charts.computeIfAbsent(member, _ -> new Chart());
+  }
+
+  private Set<String> members() {
+    return self.contacts.newest().names();
   }
 
   /** Says whether pulses went out, so that heartbeats can share their packets. */
@@ -103,27 +119,35 @@ final class FailureDetector {
       return false;
     }
     pulseAt = time.now() + PULSE_EVERY - Time.TICK / 2;
-    grades = new byte[self.size];
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
-      grades[peer] = (byte) (watch == null ? 0 : watch.grade());
+    charts
+        .keySet()
+        .removeIf(name -> !name.equals(self.name) && !self.contacts.addresses().containsKey(name));
+    grades = new TreeMap<>();
+    for (String peer : self.peers()) {
+      PeerWatch watch = chart(peer).watch;
+      if (watch != null && watch.grade() > 0) {
+        grades.put(peer, watch.grade());
+      }
     }
     compareLogs();
-    commonHiccups = commonHiccups * COMMON_FADE + fewestHiccups() * (1 - COMMON_FADE);
-    for (int member = 0; member < self.size; member++) {
-      if (hasPoorLinks(member)) {
-        blamedAt[member] = time.now();
+    List<Pair> pairs = pairs();
+    commonHiccups =
+        commonHiccups * COMMON_FADE
+            + pairs.stream().mapToInt(Pair::hiccups).min().orElse(0) * (1 - COMMON_FADE);
+    for (String member : self.contacts.newest().names()) {
+      if (hasPoorLinks(member, pairs)) {
+        chart(member).blamedAt = time.now();
       }
       if (isChoked(member)) {
-        chokedAt[member] = time.now();
+        chart(member).chokedAt = time.now();
       }
       if (isSick(member)) {
-        sickAt[member] = time.now();
+        chart(member).sickAt = time.now();
       }
     }
     String trouble = Objects.requireNonNullElse(ownTrouble(), "");
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
+    for (String peer : self.peers()) {
+      PeerWatch watch = chart(peer).watch;
       long echo = watch == null ? 0 : watch.echo();
       self.send(
           peer,
@@ -135,8 +159,8 @@ final class FailureDetector {
 
   private void compareLogs() {
     EntryId furthest = EntryId.NONE;
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
+    for (String peer : self.peers()) {
+      PeerWatch watch = chart(peer).watch;
       furthest = watch == null ? furthest : furthest.max(watch.pulse().last());
     }
     if (!furthest.equals(peersLast)) {
@@ -151,34 +175,34 @@ final class FailureDetector {
     }
   }
 
-  void onPulse(int from, Pulse pulse) {
-    PeerWatch watch = watches[from];
+  void onPulse(String from, Pulse pulse) {
+    PeerWatch watch = chart(from).watch;
     if (watch == null || watch.life != pulse.life()) {
-      watches[from] = new PeerWatch(time, pulse);
+      chart(from).watch = new PeerWatch(time, pulse);
     } else {
       watch.onPulse(pulse);
     }
   }
 
-  void onStranger(int from) {
-    strangerAt[from] = time.now();
+  void onStranger(String from) {
+    chart(from).strangerAt = time.now();
   }
 
-  boolean isStranger(int peer) {
-    return time.since(strangerAt[peer]) < GONE;
+  boolean isStranger(String peer) {
+    return time.since(chart(peer).strangerAt) < GONE;
   }
 
-  private boolean isHeard(int member) {
-    PeerWatch watch = watches[member];
-    return member == self.rank || (watch != null && watch.silence() < GONE);
+  private boolean isHeard(String member) {
+    PeerWatch watch = chart(member).watch;
+    return member.equals(self.name) || (watch != null && watch.silence() < GONE);
   }
 
   /** The peer whose log ends last, if it is after this one and the peer's disk is in trouble. */
-  int strandedPeer() {
-    int stranded = Self.NOBODY;
+  Optional<String> strandedPeer() {
+    String stranded = null;
     EntryId best = self.log.last();
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
+    for (String peer : self.peers()) {
+      PeerWatch watch = chart(peer).watch;
       if (watch != null
           && isHeard(peer)
           && !watch.pulse().trouble().isEmpty()
@@ -187,20 +211,34 @@ final class FailureDetector {
         best = watch.pulse().last();
       }
     }
-    return stranded;
+    return Optional.ofNullable(stranded);
   }
 
   /** A leader that has just stepped down for want of one does not. */
   boolean hearsMajority() {
-    int heard = 1;
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
-      heard += watch != null && watch.silence() < Leader.MIN_QUORUM_WAIT ? 1 : 0;
-    }
-    return heard >= self.majority;
+    return self.members()
+        .isMajority(member -> member.equals(self.name) || silence(member) < Leader.MIN_QUORUM_WAIT);
   }
 
-  private boolean hasPoorLinks(int member) {
+  /** For how long no pulse has come from a peer. */
+  long silence(String peer) {
+    PeerWatch watch = chart(peer).watch;
+    return watch == null ? Long.MAX_VALUE : watch.silence();
+  }
+
+  private List<Pair> pairs() {
+    List<String> heard = members().stream().filter(this::isHeard).toList();
+    var pairs = new ArrayList<Pair>();
+    for (int i = 0; i < heard.size(); i++) {
+      String a = heard.get(i);
+      for (String b : heard.subList(i + 1, heard.size())) {
+        pairs.add(new Pair(a, b, grade(a, b), grade(b, a)));
+      }
+    }
+    return pairs;
+  }
+
+  private boolean hasPoorLinks(String member, List<Pair> pairs) {
     int own = 0;
     int ownLinks = 0;
     int poorLinks = 0;
@@ -208,54 +246,36 @@ final class FailureDetector {
     int rest = 0;
     int restLinks = 0;
     int restHiccups = 0;
-    for (int a = 0; a < self.size; a++) {
-      for (int b = a + 1; b < self.size; b++) {
-        if (isHeard(a) && isHeard(b)) {
-          int grade = grade(a, b) + grade(b, a);
-          if (a == member || b == member) {
-            own += grade;
-            ownLinks++;
-            poorLinks += grade > 1 ? 1 : 0;
-            touchedLinks += grade > 0 ? 1 : 0;
-          } else {
-            rest += grade;
-            restLinks++;
-            restHiccups += hiccupsBetween(a, b);
-          }
-        }
+    for (Pair pair : pairs) {
+      int grade = pair.there + pair.back;
+      if (pair.a.equals(member) || pair.b.equals(member)) {
+        own += grade;
+        ownLinks++;
+        poorLinks += grade > 1 ? 1 : 0;
+        touchedLinks += grade > 0 ? 1 : 0;
+      } else {
+        rest += grade;
+        restLinks++;
+        restHiccups += pair.hiccups();
       }
     }
-    hiccups[member] = Math.max(restHiccups, hiccups[member] * FADE);
-    backgrounds[member] = Math.max(rest, Math.max(hiccups[member], commonHiccups * restLinks));
+    chart(member).hiccups = Math.max(restHiccups, chart(member).hiccups * FADE);
+    chart(member).background =
+        Math.max(rest, Math.max(chart(member).hiccups, commonHiccups * restLinks));
     return own >= POOR + ownLinks - 2
         && poorLinks >= 2
         && 2 * touchedLinks > ownLinks
-        && CONTRAST * backgrounds[member] * ownLinks <= own * restLinks;
+        && CONTRAST * chart(member).background * ownLinks <= own * restLinks;
   }
 
-  private boolean isChoked(int member) {
-    return IntStream.range(0, self.size)
-        .anyMatch(to -> isHeard(to) && grade(member, to) >= PeerWatch.CHOKED);
+  private boolean isChoked(String member) {
+    return members().stream().anyMatch(to -> isHeard(to) && grade(member, to) >= PeerWatch.CHOKED);
   }
 
-  private int fewestHiccups() {
-    int fewest = Integer.MAX_VALUE;
-    for (int a = 0; a < self.size; a++) {
-      for (int b = a + 1; b < self.size; b++) {
-        fewest = isHeard(a) && isHeard(b) ? Math.min(fewest, hiccupsBetween(a, b)) : fewest;
-      }
-    }
-    return fewest == Integer.MAX_VALUE ? 0 : fewest;
-  }
-
-  private int hiccupsBetween(int a, int b) {
-    return grade(a, b) % PeerWatch.CHOKED + grade(b, a) % PeerWatch.CHOKED;
-  }
-
-  private int grade(int from, int to) {
-    PeerWatch watch = watches[to];
-    byte[] stated = watch == null ? grades : watch.pulse().grades();
-    return from < stated.length ? stated[from] : 0;
+  private int grade(String from, String to) {
+    PeerWatch watch = chart(to).watch;
+    Map<String, Integer> stated = watch == null ? grades : watch.pulse().grades();
+    return stated.getOrDefault(from, 0);
   }
 
   private @Nullable String ownTrouble() {
@@ -271,32 +291,32 @@ final class FailureDetector {
   }
 
   /** What is wrong with a member, in words, or null. */
-  @Nullable String trouble(int member) {
+  @Nullable String trouble(String member) {
     if (!isHeard(member)) {
       if (isStranger(member)) {
         return "it belongs to another cluster";
       }
-      return time.now() < GONE ? null : "it does not answer";
+      return time.now() < GONE ? null : Status.SILENT;
     }
-    PeerWatch watch = watches[member];
+    PeerWatch watch = chart(member).watch;
     String stated = watch == null ? ownTrouble() : watch.pulse().trouble();
     if (stated != null && !stated.isEmpty()) {
       return stated;
     }
-    return time.since(blamedAt[member]) < BLAME_LASTS ? "its link is lossy or choked" : null;
+    return time.since(chart(member).blamedAt) < BLAME_LASTS ? "its link is lossy or choked" : null;
   }
 
-  boolean isSick(int member) {
+  boolean isSick(String member) {
     return isHeard(member) && trouble(member) != null;
   }
 
-  boolean hasBeenWell(int member) {
-    return time.since(sickAt[member]) > RECOVERY;
+  boolean hasBeenWell(String member) {
+    return time.since(chart(member).sickAt) > RECOVERY;
   }
 
   /** How long a silence to bear from a peer. Where elections do not help, they only add load. */
-  long patience(int peer) {
-    PeerWatch watch = watches[peer];
+  long patience(String peer) {
+    PeerWatch watch = chart(peer).watch;
     long earned = watch == null ? GONE : watch.patience();
     return mayReplace(peer) ? earned : RESIGNED;
   }
@@ -304,9 +324,9 @@ final class FailureDetector {
   /**
    * How late a leader may be. One that is blamed should be handing over, unless that is late too.
    */
-  long tolerance(int peer) {
-    PeerWatch watch = watches[peer];
-    if (time.since(blamedAt[peer]) < BLAME_LASTS) {
+  long tolerance(String peer) {
+    PeerWatch watch = chart(peer).watch;
+    if (time.since(chart(peer).blamedAt) < BLAME_LASTS) {
       return BLAMED_TOLERANCE;
     }
     return watch == null ? GONE : watch.tolerance();
@@ -315,14 +335,14 @@ final class FailureDetector {
   /**
    * How much later its pulses come than anyone else's. What all share is this member's own fault.
    */
-  long lateness(int leader) {
-    PeerWatch watch = watches[leader];
+  long lateness(String leader) {
+    PeerWatch watch = chart(leader).watch;
     return watch == null ? 0 : watch.lateness() - sharedLateness();
   }
 
   /** The same for the pulse that has yet to come, which tells sooner but needs a steady sender. */
-  long overdue(int leader) {
-    PeerWatch watch = watches[leader];
+  long overdue(String leader) {
+    PeerWatch watch = chart(leader).watch;
     return watch == null ? 0 : watch.overdue() - least(PeerWatch::overdue);
   }
 
@@ -333,8 +353,8 @@ final class FailureDetector {
 
   private long least(ToLongFunction<PeerWatch> measure) {
     long shared = Long.MAX_VALUE;
-    for (int peer : self.peers) {
-      PeerWatch watch = watches[peer];
+    for (String peer : self.peers()) {
+      PeerWatch watch = chart(peer).watch;
       if (watch != null && isHeard(peer)) {
         shared = Math.min(shared, measure.applyAsLong(watch));
       }
@@ -343,8 +363,9 @@ final class FailureDetector {
   }
 
   /** Whether the links among all but this member are clean, so that one of them would do better. */
-  boolean othersAreClean(int member) {
-    return backgrounds[member] < (self.size - 1) * (self.size - 2) / 2.0 * NOISY;
+  boolean othersAreClean(String member) {
+    int others = members().size() - 1;
+    return chart(member).background < others * (others - 1) / 2.0 * NOISY;
   }
 
   /** The leader, which may be this member, is alive but does badly. */
@@ -389,14 +410,11 @@ final class FailureDetector {
    * unless it is sick while a majority has been well. A choked link is no such case: the others'
    * may be too, and seem well only while they carry little.
    */
-  boolean mayReplace(int leader) {
-    return vainChanges < self.size - 1
+  boolean mayReplace(String leader) {
+    return vainChanges < members().size() - 1
         || time.since(changedAt) > TRY_AGAIN
         || (isSick(leader)
-            && time.since(chokedAt[leader]) > RECOVERY
-            && IntStream.range(0, self.size)
-                    .filter(member -> isHeard(member) && hasBeenWell(member))
-                    .count()
-                >= self.majority);
+            && time.since(chart(leader).chokedAt) > RECOVERY
+            && self.members().isMajority(member -> isHeard(member) && hasBeenWell(member)));
   }
 }

@@ -35,7 +35,7 @@ final class Follower implements Role {
   /** A minority may poll in vain for as long as it likes. */
   private static final long LONGEST_STANDSTILL = 100 * MS;
 
-  final int leader;
+  final String leader;
   private final Self self;
   private final FailureDetector health;
   private final Log log;
@@ -65,7 +65,7 @@ final class Follower implements Role {
   private long heldAt;
   private long grantedAt;
 
-  Follower(Self self, FailureDetector health, int leader) {
+  Follower(Self self, FailureDetector health, String leader) {
     this.self = self;
     this.health = health;
     this.leader = leader;
@@ -120,6 +120,11 @@ final class Follower implements Role {
     long busy = Math.min(beat.flightBytes() * BUSY_NANOS_A_BYTE, Time.SECOND);
     busyUntil = Math.max(busyUntil, time.now() + busy);
     announced = Math.max(announced, beat.sent());
+    if (self.hasJoined()
+        && matched >= leaderCommit
+        && log.id(self.commit()).term() == self.term()) {
+      self.onLevel();
+    }
     if (matched >= awaited || self.isCrowded()) {
       awaited = beat.sent();
       awaitedBytes = beat.flightBytes();

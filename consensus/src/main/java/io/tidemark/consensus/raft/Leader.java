@@ -4,11 +4,12 @@ import static io.tidemark.consensus.raft.Time.MS;
 import static io.tidemark.consensus.raft.Time.SECOND;
 
 import io.tidemark.consensus.raft.Message.TakeOver;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Leads one term. Its own disk is one among the others: any majority of them commits. */
@@ -22,7 +23,7 @@ final class Leader implements Role {
   private final Self self;
   private final FailureDetector health;
   private final Log log;
-  private final List<Progress> followers = new ArrayList<>();
+  private final Map<String, Progress> followers = new TreeMap<>();
 
   /** The index of this term's first entry, which is empty. */
   private final long first;
@@ -30,7 +31,7 @@ final class Leader implements Role {
   private final long epoch;
 
   private @Nullable Progress heir;
-  private IntPredicate heirs = _ -> false;
+  private Predicate<String> heirs = _ -> false;
   private boolean heirTold;
   private long handOverAt = Time.LONG_AGO;
 
@@ -38,17 +39,46 @@ final class Leader implements Role {
     this.self = self;
     this.health = health;
     this.log = self.log;
-    for (int peer : self.peers) {
-      followers.add(new Progress(self, peer));
-    }
+    enlist();
     epoch = self.random.nextLong(1, Long.MAX_VALUE);
     log.append(new LogEntry(self.term(), epoch, new byte[0]));
     first = log.lastIndex();
-    followers.forEach(Progress::heartbeat);
+    followers.values().forEach(Progress::heartbeat);
   }
 
-  Progress follower(int peer) {
-    return followers.get(peer < self.rank ? peer : peer - 1);
+  /** Keeps a follower for each other member. */
+  private void enlist() {
+    followers.keySet().retainAll(self.members().names());
+    for (String name : self.members().names()) {
+      if (!name.equals(self.name)) {
+        followers.computeIfAbsent(name, _ -> new Progress(self, name));
+      }
+    }
+  }
+
+  Optional<Progress> follower(String peer) {
+    return Optional.ofNullable(followers.get(peer));
+  }
+
+  /** See {@link Raft#change}. */
+  boolean change(Members next) {
+    Members now = self.members();
+    boolean mayBegin =
+        next.version() == now.version() + 1
+            && !now.joint()
+            && self.hasCommittedMembers()
+            && followers.values().stream()
+                .filter(follower -> next.counts(follower.peer) && !now.counts(follower.peer))
+                .allMatch(this::isLevel);
+    if (mayBegin) {
+      append(next);
+    }
+    return mayBegin;
+  }
+
+  private void append(Members next) {
+    log.append(new LogEntry(self.term(), epoch, new byte[0]).with(next));
+    enlist();
   }
 
   boolean isReady(long applied) {
@@ -65,20 +95,26 @@ final class Leader implements Role {
       return null;
     }
     if (bytes.length > self.sizes.messageBytes()) {
-      followers.forEach(follower -> follower.announce(bytes.length));
+      followers.values().forEach(follower -> follower.announce(bytes.length));
     }
     log.append(new LogEntry(self.term(), epoch, bytes));
     return log.last();
   }
 
   void onNewRound() {
-    followers.forEach(Progress::onNewRound);
+    followers.values().forEach(Progress::onNewRound);
   }
 
   @Override
   public void flush() {
     advanceCommit();
-    followers.forEach(Progress::flush);
+    if (self.members().joint()
+        && self.commit() >= first
+        && self.hasCommittedMembers()
+        && heir == null) {
+      append(self.members().settled());
+    }
+    followers.values().forEach(Progress::flush);
     if (heir != null && !heirTold && heir.hasSentAll()) {
       heirTold = true;
       self.send(heir.peer, new TakeOver(self.term(), log.last()));
@@ -86,13 +122,7 @@ final class Leader implements Role {
   }
 
   private void advanceCommit() {
-    long[] synced = new long[self.size];
-    synced[self.rank] = self.storage.synced();
-    for (Progress follower : followers) {
-      synced[follower.peer] = follower.synced();
-    }
-    Arrays.sort(synced);
-    long held = synced[self.size - self.majority];
+    long held = self.members().reachedByMajority(this::synced);
     if (held <= self.commit()) {
       return;
     }
@@ -107,9 +137,17 @@ final class Leader implements Role {
     self.commit(held);
   }
 
+  private long synced(String member) {
+    Progress follower = followers.get(member);
+    return follower == null ? self.storage.synced() : follower.synced();
+  }
+
   void heartbeat() {
-    followers.forEach(Progress::heartbeat);
-    boolean sick = health.isSick(self.rank);
+    followers.values().forEach(Progress::heartbeat);
+    if (self.commit() >= first) {
+      self.onLevel();
+    }
+    boolean sick = health.isSick(self.name);
     if (sick) {
       health.onPoorlyLed();
     }
@@ -120,9 +158,14 @@ final class Leader implements Role {
       heir = null;
     } else if (heir != null && sinceHandOver > HEIR_STANDS_WITHIN) {
       tryAnotherHeir(heir);
+    } else if (heir == null
+        && !self.members().counts(self.name)
+        && self.hasCommittedMembers()
+        && handOver(_ -> true)) {
+      self.note(Event.HANDED_OVER_AS_NO_VOTER);
     } else if (sick
         && sinceHandOver > BETWEEN_HAND_OVERS
-        && health.mayReplace(self.rank)
+        && health.mayReplace(self.name)
         && handOver(health::hasBeenWell)) {
       self.note(Event.HANDED_OVER_WHEN_SICK);
     }
@@ -130,9 +173,10 @@ final class Leader implements Role {
 
   /** The order may be waiting for a lost packet to be sent again, and writes with it. */
   private void tryAnotherHeir(Progress told) {
-    int place = followers.indexOf(told);
-    for (int i = 1; i < followers.size(); i++) {
-      Progress next = followers.get((place + i) % followers.size());
+    List<Progress> all = List.copyOf(followers.values());
+    int place = all.indexOf(told);
+    for (int i = 1; i < all.size(); i++) {
+      Progress next = all.get((place + i) % all.size());
       if (isFit(next) && next.matched() == log.lastIndex()) {
         heir = next;
         heirTold = false;
@@ -141,29 +185,34 @@ final class Leader implements Role {
     }
   }
 
-  private boolean isFit(Progress follower) {
+  private boolean isLevel(Progress follower) {
     return follower.silence() < HEIR_HEARD_WITHIN
         && follower.isClose()
-        && follower.synced() >= first
+        && follower.synced() >= first;
+  }
+
+  private boolean isFit(Progress follower) {
+    return isLevel(follower)
+        && self.members().voters().contains(follower.peer)
         && heirs.test(follower.peer)
         && !health.isSick(follower.peer);
   }
 
   boolean hasQuorum() {
-    int heard = 1;
-    for (Progress follower : followers) {
-      long wait = Math.max(MIN_QUORUM_WAIT, 2 * health.patience(follower.peer));
-      heard += follower.silence() < wait ? 1 : 0;
-    }
-    return heard >= self.majority;
+    return self.members()
+        .isMajority(member -> {
+          Progress follower = followers.get(member);
+          return follower == null
+              || follower.silence() < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member));
+        });
   }
 
   /** Stops taking entries for a moment, if there is an heir that is not far behind. */
-  boolean handOver(IntPredicate heirs) {
+  boolean handOver(Predicate<String> heirs) {
     if (heir == null) {
       this.heirs = heirs;
       heir =
-          followers.stream()
+          followers.values().stream()
               .filter(this::isFit)
               .max(Comparator.comparingLong(Progress::synced).thenComparingLong(Progress::matched))
               .orElse(null);

@@ -2,6 +2,8 @@ package io.tidemark.consensus.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** The entries in memory: all since the snapshot before the newest. */
 final class Log {
@@ -14,11 +16,17 @@ final class Log {
 
   private Ancestry ancestry = Ancestry.NONE;
 
-  Log(Stored stored) {
+  /** By the index from which they hold. */
+  private final TreeMap<Long, Members> members = new TreeMap<>();
+
+  private final Members founders;
+
+  Log(Stored stored, Members founders) {
+    this.founders = founders;
     base = stored.base();
     int covered = (int) (stored.snapshot().last().index() - base.index());
     stored.entries().subList(0, covered).forEach(this::append);
-    ancestry = stored.snapshot().header().ancestry();
+    recall(stored.snapshot().header());
     stored.entries().stream().skip(covered).forEach(this::append);
   }
 
@@ -55,7 +63,19 @@ final class Log {
   }
 
   Snapshot.Header headerAt(long index) {
-    return new Snapshot.Header(id(index), ancestry.through(index));
+    Members then = Objects.requireNonNull(members.floorEntry(index)).getValue();
+    return new Snapshot.Header(
+        id(index), ancestry.through(index), then.version() == 0 ? null : then);
+  }
+
+  /** The last that the log has, committed or not. */
+  Members members() {
+    return members.lastEntry().getValue();
+  }
+
+  /** They have held since this index, or an earlier one that a snapshot covers. */
+  long membersSince() {
+    return members.lastKey();
   }
 
   LogEntry entry(long index) {
@@ -96,11 +116,15 @@ final class Log {
     long weight = weight(lastIndex()) + entry.bytes().length + Sizes.ENTRY_OVERHEAD_BYTES;
     slots.add(new Slot(entry, weight));
     ancestry = ancestry.with(last());
+    if (entry.members() != null) {
+      members.put(lastIndex(), entry.members());
+    }
   }
 
   void dropAfter(long index) {
     slots.subList((int) (index - base.index()), slots.size()).clear();
     ancestry = ancestry.through(index);
+    members.tailMap(index, false).clear();
   }
 
   void dropThrough(long index) {
@@ -108,12 +132,19 @@ final class Log {
     baseWeight = weight(index);
     base = id(index);
     slots.subList(0, count).clear();
+    members.headMap(Objects.requireNonNullElse(members.floorKey(index), index)).clear();
   }
 
   void restartAfter(Snapshot.Header snapshot) {
     slots.clear();
     base = snapshot.last();
+    recall(snapshot);
+  }
+
+  private void recall(Snapshot.Header snapshot) {
     ancestry = snapshot.ancestry();
+    members.clear();
+    members.put(snapshot.last().index(), Objects.requireNonNullElse(snapshot.members(), founders));
   }
 
   private long weight(long index) {

@@ -2,6 +2,7 @@ package io.tidemark.consensus.raft;
 
 import io.tidemark.core.Rope;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ public sealed interface Message {
    *
    * @param founding says that the id is fresh, so a first entry may be made under it
    * @param fit how this log stands to the asker's
+   * @param members those of its log
+   * @param membersVersion see {@link Self#membersVersion}
    */
   record Answer(
       long nonce,
@@ -34,12 +37,17 @@ public sealed interface Message {
       boolean started,
       long term,
       Outline log,
-      Outline.Fit fit)
+      Outline.Fit fit,
+      Members members,
+      long membersVersion)
       implements Message {
     EntryId last() {
       return log.last();
     }
   }
+
+  /** Who the members are, and whether that is known to be committed: see {@link Introductions}. */
+  record Introduction(UUID logId, Members members, boolean committed) implements Message {}
 
   /**
    * Goes from each member to each, to measure links.
@@ -48,10 +56,16 @@ public sealed interface Message {
    * @param unbroken for how long the sender has run without a stall
    * @param echo the receiver's last stamp, plus the time since it came; 0 if none has
    * @param trouble with the sender's disk, or empty
-   * @param grades of the links into the sender, by rank: see {@link PeerWatch#grade}
+   * @param grades of the links into the sender, by name: see {@link PeerWatch#grade}
    */
   record Pulse(
-      long life, long stamp, long unbroken, long echo, String trouble, byte[] grades, EntryId last)
+      long life,
+      long stamp,
+      long unbroken,
+      long echo,
+      String trouble,
+      Map<String, Integer> grades,
+      EntryId last)
       implements Message {}
 
   /** Asks whether a vote could be had in {@code nextTerm}. It changes nobody's term. */

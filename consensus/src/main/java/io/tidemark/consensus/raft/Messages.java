@@ -22,7 +22,7 @@ final class Messages {
                       .uint(3, m.unbroken())
                       .uint(4, m.echo())
                       .string(5, m.trouble())
-                      .bytes(6, m.grades())
+                      .map(6, m.grades(), (grade, entry) -> entry.uint(2, grade))
                       .message(7, m.last()::write));
       case Message.Heartbeat m ->
           out.message(
@@ -93,7 +93,9 @@ final class Messages {
                       .bool(4, m.started())
                       .uint(5, m.term())
                       .message(6, m.log()::write)
-                      .constant(7, m.fit()));
+                      .constant(7, m.fit())
+                      .message(8, m.members()::write)
+                      .uint(9, m.membersVersion()));
       case Message.Fetch m ->
           out.message(18, to -> to.uint(1, m.term()).message(2, m.after()::write));
       case Message.Offer m ->
@@ -105,6 +107,10 @@ final class Messages {
                       .message(3, m.last()::write)
                       .message(4, m.previous()::write)
                       .messages(5, m.entries(), LogEntry::write));
+      case Message.Introduction m ->
+          out.message(
+              20,
+              to -> to.uuid(1, m.logId()).message(2, m.members()::write).bool(3, m.committed()));
     };
   }
 
@@ -117,7 +123,7 @@ final class Messages {
               in.uint(3),
               in.uint(4),
               in.string(5),
-              in.bytes(6),
+              in.map(6, entry -> entry.upTo(2, PeerWatch.CHOKED)),
               in.message(7, EntryId::read));
       case 4 ->
           new Message.Heartbeat(
@@ -157,7 +163,9 @@ final class Messages {
               in.bool(4),
               in.uint(5),
               in.message(6, Outline::read),
-              in.constant(7, Outline.Fit.values()));
+              in.constant(7, Outline.Fit.values()),
+              in.message(8, Members::read),
+              in.uint(9));
       case 18 -> new Message.Fetch(in.uint(1), in.message(2, EntryId::read));
       case 19 ->
           new Message.Offer(
@@ -166,6 +174,7 @@ final class Messages {
               in.message(3, EntryId::read),
               in.message(4, EntryId::read),
               in.messages(5, LogEntry::read));
+      case 20 -> new Message.Introduction(in.uuid(1), in.message(2, Members::read), in.bool(3));
       default -> null;
     };
   }

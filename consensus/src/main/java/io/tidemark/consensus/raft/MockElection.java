@@ -3,6 +3,7 @@ package io.tidemark.consensus.raft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -15,7 +16,7 @@ public final class MockElection {
   private static final List<String> NAMES = List.of("a", "b", "c");
   private static final int TICKS = 400;
 
-  private record Letter(int from, int to, byte[] frame) {}
+  private record Letter(String from, String to, byte[] frame) {}
 
   private final List<Raft> members = new ArrayList<>();
   private final Queue<Letter> post = new ArrayDeque<>();
@@ -25,7 +26,7 @@ public final class MockElection {
     var random = new SplittableRandom(0);
     for (String name : NAMES) {
       var settings = new Settings(name, NAMES, Set.of(), Settings.SNAPSHOT_BYTES);
-      members.add(new Raft(settings, Stored.EMPTY, 0, random, outputOf(settings.rank())));
+      members.add(new Raft(settings, Stored.EMPTY, 0, random, outputOf(name)));
     }
   }
 
@@ -45,8 +46,9 @@ public final class MockElection {
       settle(member, clock);
     }
     for (Letter letter; (letter = post.poll()) != null; ) {
-      members.get(letter.to).receive(clock, letter.from, Envelope.decode(letter.frame));
-      settle(members.get(letter.to), clock);
+      Raft member = members.get(NAMES.indexOf(letter.to));
+      member.receive(clock, letter.from, Objects.requireNonNull(Envelope.decode(letter.frame)));
+      settle(member, clock);
     }
   }
 
@@ -61,10 +63,10 @@ public final class MockElection {
     }
   }
 
-  private Output outputOf(int from) {
+  private Output outputOf(String from) {
     return new Output() {
       @Override
-      public void send(int to, Envelope envelope) {
+      public void send(String to, Envelope envelope) {
         post.add(new Letter(from, to, envelope.encode()));
       }
 

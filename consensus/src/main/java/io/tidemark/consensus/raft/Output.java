@@ -2,11 +2,11 @@ package io.tidemark.consensus.raft;
 
 /** What Raft pushes out. No call may enter Raft again. */
 public interface Output {
-  /** Sends to the member of this rank. It may be lost, late, out of order or delivered twice. */
-  void send(int to, Envelope envelope);
+  /** Sends to a member. It may be lost, late, out of order or delivered twice. */
+  void send(String to, Envelope envelope);
 
   /** Why messages cannot reach that member, in words. */
-  default String obstacle(int peer) {
+  default String obstacle(String peer) {
     return "no answer yet";
   }
 

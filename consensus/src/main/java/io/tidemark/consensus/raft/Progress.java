@@ -18,7 +18,7 @@ import java.util.List;
 final class Progress {
   private static final long PROBE_AFTER = 50 * MS;
 
-  final int peer;
+  final String peer;
   private final Self self;
   private final Log log;
 
@@ -36,7 +36,7 @@ final class Progress {
   private long heardAt;
   private long movedAt;
 
-  Progress(Self self, int peer) {
+  Progress(Self self, String peer) {
     this.self = self;
     this.peer = peer;
     this.log = self.log;

@@ -7,6 +7,7 @@ import io.tidemark.consensus.raft.Message.AskVote;
 import io.tidemark.consensus.raft.Message.Fetch;
 import io.tidemark.consensus.raft.Message.FromLeader;
 import io.tidemark.consensus.raft.Message.InTerm;
+import io.tidemark.consensus.raft.Message.Introduction;
 import io.tidemark.consensus.raft.Message.Offer;
 import io.tidemark.consensus.raft.Message.PreVote;
 import io.tidemark.consensus.raft.Message.PreVoteGranted;
@@ -18,6 +19,7 @@ import io.tidemark.consensus.raft.Message.Vote;
 import io.tidemark.core.Rope;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -47,6 +49,7 @@ public final class Raft {
   private final FailureDetector health;
   private final Election election;
   private final Salvage salvage;
+  private final Introductions introductions;
   private @Nullable Role role;
   private long applied = -1;
 
@@ -56,12 +59,14 @@ public final class Raft {
     health = new FailureDetector(self);
     election = new Election(self, start, health);
     salvage = new Salvage(self);
+    introductions = new Introductions(self, health);
   }
 
   public void tick(long clock) {
     self.time.tick(clock);
     start.tick();
     stepBackIfStartedOver();
+    introductions.tick();
     boolean pulsed = health.tick();
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
@@ -80,8 +85,8 @@ public final class Raft {
     } else if (start.isDone()) {
       if (election.poll()) {
         stand();
-      } else if (strandedPeer() != Self.NOBODY) {
-        salvage.tick(strandedPeer());
+      } else if (isStuck()) {
+        health.strandedPeer().ifPresent(salvage::tick);
       }
     }
   }
@@ -92,11 +97,6 @@ public final class Raft {
       role = null;
       election.withdraw();
     }
-  }
-
-  /** The peer that alone has what this member needs to stand, and cannot stand itself. */
-  private int strandedPeer() {
-    return isStuck() ? health.strandedPeer() : Self.NOBODY;
   }
 
   /** It has no leader, and may not stand. */
@@ -117,13 +117,15 @@ public final class Raft {
     election.stand();
   }
 
-  /** Takes a message from the member of this rank. */
-  public void receive(long clock, int from, Envelope envelope) {
+  /** Takes a message from a member, or from one that may be. */
+  public void receive(long clock, String from, Envelope envelope) {
     self.time.advance(clock);
     Message message = envelope.message();
     if (envelope.cluster() == self.cluster()) {
       sawIncarnation(from, envelope.incarnation());
-    } else if (!(message instanceof Ask || message instanceof Answer)) {
+    } else if (!(message instanceof Ask
+        || message instanceof Answer
+        || message instanceof Introduction)) {
       if (envelope.cluster() != 0 && self.logId() != null) {
         health.onStranger(from);
       }
@@ -132,7 +134,7 @@ public final class Raft {
     switch (message) {
       case Ask ask -> {
         if (start.isNews(from, ask)) {
-          sawIncarnation(self.rank, self.random.nextLong());
+          sawIncarnation(self.name, self.random.nextLong());
         }
         start.answer(from, ask);
       }
@@ -140,6 +142,7 @@ public final class Raft {
         start.onAnswer(from, answer);
         stepBackIfStartedOver();
       }
+      case Introduction said -> introductions.onIntroduction(from, said, role instanceof Leader);
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);
@@ -147,7 +150,7 @@ public final class Raft {
     }
   }
 
-  private void sawIncarnation(int member, long incarnation) {
+  private void sawIncarnation(String member, long incarnation) {
     if (self.sawIncarnation(member, incarnation)) {
       election.onNewRound();
       if (role instanceof Leader leader) {
@@ -156,7 +159,7 @@ public final class Raft {
     }
   }
 
-  private void onPreVote(int from, PreVote ask) {
+  private void onPreVote(String from, PreVote ask) {
     if (!start.isDone()) {
       return;
     }
@@ -169,7 +172,7 @@ public final class Raft {
     }
   }
 
-  private void onGranted(int from, PreVoteGranted granted) {
+  private void onGranted(String from, PreVoteGranted granted) {
     if (!isLed() && election.onGranted(from, granted, leaderLives())) {
       if (leaderLives()) {
         self.note(Event.STOOD_AGAINST_A_LATE_LEADER);
@@ -178,7 +181,7 @@ public final class Raft {
     }
   }
 
-  private void onTermed(int from, InTerm message) {
+  private void onTermed(String from, InTerm message) {
     if (!start.isDone()) {
       return;
     }
@@ -210,20 +213,21 @@ public final class Raft {
           role = null;
         }
       }
-      case Ack ack when role instanceof Leader leader -> leader.follower(from).onAck(ack);
+      case Ack ack when role instanceof Leader leader ->
+          leader.follower(from).ifPresent(follower -> follower.onAck(ack));
       case Reject reject when role instanceof Leader leader ->
-          leader.follower(from).onReject(reject);
+          leader.follower(from).ifPresent(follower -> follower.onReject(reject));
       case Ack _, Reject _, Stale _ -> {}
     }
   }
 
-  private void follow(int from, FromLeader message) {
+  private void follow(String from, FromLeader message) {
     if (role == null) {
       assume(new Follower(self, health, from));
     }
-    if (!(role instanceof Follower follower) || follower.leader != from) {
+    if (!(role instanceof Follower follower) || !follower.leader.equals(from)) {
       throw new IllegalStateException(
-          "%s is a second leader of term %d".formatted(self.name(from), self.term()));
+          "%s is a second leader of term %d".formatted(from, self.term()));
     }
     orDisown(() -> follower.onMessage(message));
     if (message instanceof TakeOver order
@@ -271,10 +275,41 @@ public final class Raft {
     return role instanceof Leader leader && leader.isReady(applied) ? leader.propose(entry) : null;
   }
 
+  /**
+   * Begins one change to the members of the {@link #status}. It ends by itself, under any leader.
+   * Returns false, with nothing done, unless this member is leading, no other change has begun
+   * since, and a new voter has nearly all of the log.
+   */
+  public boolean change(Members next) {
+    return role instanceof Leader leader && leader.isReady(applied) && leader.change(next);
+  }
+
+  /** Lets that cluster add this member, which was told of no founders. */
+  public void mayJoin(UUID logId) {
+    introductions.mayJoin(logId);
+  }
+
+  /** The newest that it has heard of. */
+  public Members members() {
+    return self.contacts.newest();
+  }
+
+  /** Whether those are committed, and no change is under way. */
+  public boolean isSettled() {
+    return self.hasCommittedMembers()
+        && !self.members().joint()
+        && members().equals(self.members());
+  }
+
+  /** Where to reach all that it may send to, by name. */
+  public Map<String, String> addresses() {
+    return self.contacts.addresses();
+  }
+
   /** Begins to pass the lead to one of these peers, if any is fit. */
   public void handOver(Predicate<String> heirs) {
     if (role instanceof Leader leader) {
-      leader.handOver(peer -> heirs.test(self.name(peer)));
+      leader.handOver(heirs);
     }
   }
 
@@ -332,7 +367,9 @@ public final class Raft {
    */
   public @Nullable EntryId snapshotDue() {
     long last = self.storage.snapshot().last().index();
-    long dueBytes = self.sizes.snapshotBytes() + self.sizes.snapshotBytes() * self.rank / 16;
+    long rank =
+        self.contacts.peers().stream().filter(peer -> peer.compareTo(self.name) < 0).count();
+    long dueBytes = self.sizes.snapshotBytes() + self.sizes.snapshotBytes() * rank / 16;
     return applied > last && self.log.bytes(last, applied) >= dueBytes
         ? self.log.id(applied)
         : null;
@@ -364,17 +401,17 @@ public final class Raft {
   public @Nullable String leader() {
     return switch (role) {
       case null -> null;
-      case Leader _ -> self.name(self.rank);
-      case Follower follower -> follower.isGone() ? null : self.name(follower.leader);
+      case Leader _ -> self.name;
+      case Follower follower -> follower.isGone() ? null : follower.leader;
     };
   }
 
   public Status status() {
     var sick = new TreeMap<String, String>();
-    for (int member = 0; member < self.size; member++) {
+    for (String member : self.contacts.newest().names()) {
       String trouble = health.trouble(member);
       if (trouble != null) {
-        sick.put(self.name(member), trouble);
+        sick.put(member, trouble);
       }
     }
     return new Status(
@@ -384,15 +421,20 @@ public final class Raft {
         leader(),
         isLeading(),
         waitingFor(),
-        Collections.unmodifiableMap(sick));
+        Collections.unmodifiableMap(sick),
+        members(),
+        isSettled());
   }
 
   private @Nullable String waitingFor() {
     if (!start.isDone()) {
       return start.awaited(health);
     }
-    int stranded = strandedPeer();
-    return stranded == Self.NOBODY ? null : self.name(stranded) + ", whose log is the longest";
+    return health
+        .strandedPeer()
+        .filter(_ -> isStuck())
+        .map(peer -> peer + ", whose log is the longest")
+        .orElse(null);
   }
 
   /** For the simulator's invariants. */

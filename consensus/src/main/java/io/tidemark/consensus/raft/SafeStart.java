@@ -4,12 +4,17 @@ import static io.tidemark.consensus.raft.Time.MS;
 
 import io.tidemark.consensus.raft.Message.Answer;
 import io.tidemark.consensus.raft.Message.Ask;
+import io.tidemark.core.Majority;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A restored disk looks like any other, so at every start a member first asks enough peers that
  * one of them was in each majority that it was in. It takes their highest term and gives up its
  * vote there. Their best last entry is its <em>floor</em>: it votes for no log below that, its own
- * included.
+ * included. The voters that it must hear from are those of that best log, as its own may name old
+ * ones.
  *
  * <p>A log's first entry is made only under an id that is <em>founding</em>: it was drawn among the
  * very processes that run now, and none is known to have an entry. An empty member that holds any
@@ -34,9 +40,12 @@ final class SafeStart {
   /** How long the last of four peers is awaited, and the pause before the floor is checked. */
   private static final long GRACE = 500 * MS;
 
+  /** How long an only voter listens, in case others have joined since its disk was written. */
+  private static final long LONE_WAIT = 250 * MS;
+
   private final Self self;
-  private final @Nullable Answer[] answers;
-  private final long[] lives;
+  private final Map<String, Answer> answers = new TreeMap<>();
+  private final Map<String, Long> lives = new HashMap<>();
   private boolean started;
   private boolean startedOver;
   private boolean founding;
@@ -48,10 +57,9 @@ final class SafeStart {
 
   SafeStart(Self self) {
     this.self = self;
-    this.answers = new Answer[self.size];
-    this.lives = new long[self.size];
+
     this.nonce = self.random.nextLong();
-    if (isEmpty()) {
+    if (self.isEmpty()) {
       // Or a cluster that lost every log would begin a new history under the old id.
       join(null);
     }
@@ -95,14 +103,10 @@ final class SafeStart {
     return disowned == null && (!started || !self.hasJoined() || !allows(self.log.last()));
   }
 
-  private boolean isEmpty() {
-    return self.log.lastIndex() < 0;
-  }
-
   void tick() {
     if (isAsking() && self.time.now() >= askAt) {
       askAt = self.time.now() + ASK_EVERY;
-      for (int peer : self.peers) {
+      for (String peer : self.peers()) {
         self.send(peer, new Ask(self.life, nonce, self.outline()));
       }
       review();
@@ -110,14 +114,15 @@ final class SafeStart {
   }
 
   /** Says whether this is the first question from that process. */
-  boolean isNews(int from, Ask ask) {
-    boolean news = lives[from] != ask.life();
-    if (news && lives[from] != 0 && isEmpty()) {
+  boolean isNews(String from, Ask ask) {
+    Long before = lives.put(from, ask.life());
+    boolean news = before == null || before != ask.life();
+    if (news && before != null && self.isEmpty()) {
       // Its former process may have saved entries that this member never heard of.
       founding = false;
       askAfresh();
     }
-    lives[from] = ask.life();
+
     return news;
   }
 
@@ -125,7 +130,7 @@ final class SafeStart {
    * The answer goes to this member's own address for that name, so a namesake from another cluster
    * never gets it.
    */
-  void answer(int to, Ask ask) {
+  void answer(String to, Ask ask) {
     self.send(to, ownAnswer(ask.nonce(), ask.log()));
   }
 
@@ -133,16 +138,18 @@ final class SafeStart {
     return new Answer(
         to,
         self.logId(),
-        founding && isEmpty(),
+        founding && self.isEmpty(),
         started,
         self.term(),
         self.outline(),
-        asker.fitOf(self.log));
+        asker.fitOf(self.log),
+        self.members(),
+        self.membersVersion());
   }
 
-  void onAnswer(int from, Answer answer) {
+  void onAnswer(String from, Answer answer) {
     if (answer.nonce() == nonce && isAsking()) {
-      answers[from] = answer;
+      answers.put(from, answer);
       review();
     }
   }
@@ -161,12 +168,12 @@ final class SafeStart {
    * A member that has run with a leader since its start is not outvoted: the others' disks may all
    * be wrong.
    */
-  private boolean isMajority(IntPredicate against) {
-    return !self.hasJoined() && Arrays.stream(self.peers).filter(against).count() >= self.majority;
+  private boolean isMajority(Predicate<String> against) {
+    return !self.hasJoined() && self.members().isMajority(against);
   }
 
-  private boolean isForked(int peer) {
-    Answer answer = answers[peer];
+  private boolean isForked(String peer) {
+    Answer answer = answers.get(peer);
     return answer != null
         && isOfThisLog(answer)
         && answer.fit().forksFrom(answer.log().fitOf(self.log));
@@ -175,42 +182,52 @@ final class SafeStart {
   /**
    * Entries with no epoch match any of the same term, so they are trusted only while all have such.
    */
-  private boolean isPastEarlierRelease(int peer) {
-    Answer answer = answers[peer];
+  private boolean isPastEarlierRelease(String peer) {
+    Answer answer = answers.get(peer);
     return answer != null
         && isOfThisLog(answer)
-        && !isEmpty()
+        && !self.isEmpty()
         && self.log.last().epoch() == 0
         && answer.log().anchor().epoch() != 0;
   }
 
   private void reviewFloor() {
-    if (started && isEmpty() && !founding && isLogGone()) {
+    if (self.members().isOnlyVoter(self.name) && self.time.now() < LONE_WAIT) {
+      return;
+    }
+    if (started && self.isEmpty() && !founding && isLogGone()) {
       started = false;
       startedOver = true;
       floor = EntryId.NONE;
     }
-    if (!started && isEmpty()) {
+    if (!started && self.isEmpty()) {
       chooseLogId();
     }
-    if (self.logId() == null || !hasEnoughAnswers()) {
+    Members newest = ofBestLog();
+    self.contacts.ask(newest);
+    if (self.logId() == null
+        || newest.version() < committedVersion()
+        || !hasEnoughAnswers(newest)) {
       return;
     }
     long term = Math.max(self.term(), self.log.last().term());
     EntryId best = EntryId.NONE;
-    for (int peer : self.peers) {
-      Answer answer = answerOf(peer);
-      if (answer != null) {
-        term = Math.max(term, answer.term());
-        best = best.max(answer.last());
-      } else if (!started) {
-        self.note(Event.STARTED_WITHOUT_A_PEER);
-      }
+    for (Answer answer : soundAnswers()) {
+      term = Math.max(term, answer.term());
+      best = best.max(answer.last());
     }
     if (!started) {
+      if (self.peers().stream().anyMatch(peer -> answerOf(peer) == null)) {
+        self.note(Event.STARTED_WITHOUT_A_PEER);
+      }
       started = true;
       floor = best;
-      self.promise(term, Ballot.NOBODY);
+      self.storage.ballot(
+          new Ballot(
+              self.logId(),
+              term,
+              Ballot.NOBODY,
+              Math.max(committedVersion(), newest.version() - 1)));
       if (isAsking()) {
         self.note(Event.STARTED_BELOW_FLOOR);
       }
@@ -225,36 +242,82 @@ final class SafeStart {
   }
 
   private void askAfresh() {
-    Arrays.fill(answers, null);
+    answers.clear();
     nonce = self.random.nextLong();
   }
 
   /** Whether every peer has answered, and none has an entry of this member's log. */
   private boolean isLogGone() {
-    return Arrays.stream(self.peers)
+    return self.peers().stream()
         .allMatch(peer -> {
-          Answer answer = answers[peer];
+          Answer answer = answers.get(peer);
           return answer == null
               ? isWaived(peer)
               : answerOf(peer) == null || answer.last().index() < 0;
         });
   }
 
-  /** A peer that is known to have lost its disk vouches for nothing, unless all have answered. */
-  private boolean hasEnoughAnswers() {
-    int heard = 0;
-    int witnesses = 0;
-    for (int peer : self.peers) {
-      Answer answer = answerOf(peer);
-      heard += answer != null || isWaived(peer) ? 1 : 0;
-      witnesses += isWaived(peer) || (answer != null && answer.last().index() >= 0) ? 1 : 0;
-    }
-    return heard == self.peers.length
-        || (witnesses > self.size - self.majority && self.time.since(askingSince) >= GRACE);
+  private List<Answer> soundAnswers() {
+    return answers.keySet().stream().map(this::answerOf).filter(Objects::nonNull).toList();
   }
 
-  private @Nullable Answer answerOf(int peer) {
-    Answer answer = answers[peer];
+  /** See {@link Ballot#membersVersion}. A change begins only once the one before is committed. */
+  private long committedVersion() {
+    return soundAnswers().stream()
+        .mapToLong(Answer::membersVersion)
+        .reduce(self.membersVersion(), Math::max);
+  }
+
+  /** One that was added knows no voters until its log reaches a change. */
+  private Members ofBestLog() {
+    Members members = self.members();
+    EntryId best = members.voters().isEmpty() ? EntryId.NONE : self.log.last();
+    for (Answer answer : soundAnswers()) {
+      if (best.isBelow(answer.last()) && !answer.members().voters().isEmpty()) {
+        best = answer.last();
+        members = answer.members();
+      }
+    }
+    return members;
+  }
+
+  private boolean hasEnoughAnswers(Members newest) {
+    return newest.sets().stream().allMatch(this::hasEnoughAnswers)
+        && (!newest.voters().equals(Set.of(self.name))
+            || (self.time.now() >= LONE_WAIT
+                && doubtsOfBeingAlone(newest).stream().allMatch(this::hasEnoughAnswers)));
+  }
+
+  /** Nobody need answer an only voter, so it heeds any sign that there are or were others. */
+  private List<Set<String>> doubtsOfBeingAlone(Members newest) {
+    var sets = new ArrayList<Set<String>>();
+    if (self.contacts.newest().version() > newest.version()) {
+      sets.addAll(self.contacts.newest().sets());
+    }
+
+    if (!self.members().isOnlyVoter(self.name) && !newest.earlierVoters().isEmpty()) {
+      // It may have forgotten an election that it held with the last one to leave.
+      sets.add(newest.earlierVoters());
+    }
+    return sets;
+  }
+
+  /** A peer that is known to have lost its disk vouches for nothing, unless all have answered. */
+  private boolean hasEnoughAnswers(Set<String> voters) {
+    boolean all = !voters.isEmpty();
+    int witnesses = 0;
+    for (String voter : voters) {
+      Answer answer = answerOf(voter);
+      all &= answer != null || isWaived(voter) || voter.equals(self.name);
+      witnesses += isWaived(voter) || (answer != null && answer.last().index() >= 0) ? 1 : 0;
+    }
+    return all
+        || (witnesses >= Math.max(1, Majority.toMeetEvery(voters.size()))
+            && self.time.since(askingSince) >= GRACE);
+  }
+
+  private @Nullable Answer answerOf(String peer) {
+    Answer answer = answers.get(peer);
     return answer != null && isOfThisLog(answer) && !isForked(peer) ? answer : null;
   }
 
@@ -262,8 +325,8 @@ final class SafeStart {
     return answer.logId() != null && answer.logId().equals(self.logId());
   }
 
-  private boolean isWaived(int peer) {
-    return self.settings.startWithout().contains(self.name(peer));
+  private boolean isWaived(String peer) {
+    return self.settings.startWithout().contains(peer);
   }
 
   /**
@@ -276,13 +339,15 @@ final class SafeStart {
     if (founding) {
       offers.add(ownAnswer(nonce, Outline.EMPTY));
     }
-    boolean mayDraw = true;
-    for (int peer : self.peers) {
-      Answer answer = answers[peer];
+    boolean mayDraw = self.members().counts(self.name) && self.contacts.newest().version() == 0;
+    for (String peer : self.peers()) {
+      Answer answer = answers.get(peer);
       if (answer != null && (answer.founding() || answer.last().index() >= 0)) {
         offers.add(answer);
       }
-      mayDraw &= isWaived(peer) || (answer != null && answer.logId() == null && peer > self.rank);
+      mayDraw &=
+          isWaived(peer)
+              || (answer != null && answer.logId() == null && peer.compareTo(self.name) > 0);
     }
     Answer best =
         offers.stream()
@@ -304,22 +369,26 @@ final class SafeStart {
   }
 
   private void join(@Nullable UUID logId) {
-    self.storage.ballot(new Ballot(logId, self.term(), self.storage.ballot().vote()));
+    Ballot ballot = self.storage.ballot();
+    self.storage.ballot(new Ballot(logId, ballot.term(), ballot.vote()));
   }
 
   /** The peers that keep this member from starting. */
   String awaited(FailureDetector health) {
+    if (self.peers().isEmpty()) {
+      return self.members().counts(self.name) ? "a word from any peer" : Status.TO_BE_ADDED;
+    }
     var parts = new ArrayList<String>();
-    for (int peer : self.peers) {
+    for (String peer : self.peers()) {
       if (answerOf(peer) == null && !isWaived(peer)) {
-        parts.add(self.name(peer) + " (" + whyAwaited(peer, health) + ")");
+        parts.add(peer + " (" + whyAwaited(peer, health) + ")");
       }
     }
     return parts.isEmpty() ? "its peers" : String.join(" and ", parts);
   }
 
-  private String whyAwaited(int peer, FailureDetector health) {
-    Answer answer = answers[peer];
+  private String whyAwaited(String peer, FailureDetector health) {
+    Answer answer = answers.get(peer);
     if (isForked(peer)) {
       return "its log is of another history: empty the folder of whichever origin was given a copy of the abandoned one";
     }

@@ -28,20 +28,20 @@ final class Salvage {
     this.log = self.log;
   }
 
-  void tick(int source) {
+  void tick(String source) {
     if (self.time.since(askedAt) > ASK_AGAIN) {
       ask(source, log.last());
     }
   }
 
-  private void ask(int source, EntryId after) {
+  private void ask(String source, EntryId after) {
     askedAt = self.time.now();
     cursor = after;
     self.send(source, new Fetch(self.term(), after));
   }
 
   /** A snapshot is never copied this way: the changes that it covers would be on one disk alone. */
-  void onFetch(int from, Fetch fetch) {
+  void onFetch(String from, Fetch fetch) {
     long index = log.lastNotAfter(fetch.after());
     if (index >= log.base().index()) {
       List<LogEntry> entries = log.after(index, self.sizes.messageBytes());
@@ -61,7 +61,7 @@ final class Salvage {
   }
 
   /** Says whether the log may have changed. */
-  boolean onOffer(int from, Offer offer) {
+  boolean onOffer(String from, Offer offer) {
     if (!offer.asked().equals(cursor)
         || contradictsCommits(offer)
         || !log.last().isBelow(offer.last())) {

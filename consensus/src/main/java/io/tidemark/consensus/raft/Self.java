@@ -1,21 +1,20 @@
 package io.tidemark.consensus.raft;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What all of a member's roles share. */
 final class Self {
-  static final int NOBODY = -1;
 
   final Settings settings;
   final Sizes sizes;
-  final int rank;
-  final int size;
-  final int majority;
-  final int[] peers;
+  final String name;
+  final Contacts contacts;
   final Time time;
   final RandomGenerator random;
   final Storage storage;
@@ -25,32 +24,64 @@ final class Self {
   final long life;
 
   private final Output out;
-  private final long[] incarnations;
+  private final Map<String, Long> incarnations = new HashMap<>();
   private long round;
   private long commit;
   private boolean joined;
+  private long heardVersion;
 
   Self(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     this.settings = settings;
     this.sizes = settings.sizes();
-    this.rank = settings.rank();
-    this.size = settings.members().size();
-    this.majority = size / 2 + 1;
-    this.peers = IntStream.range(0, size).filter(member -> member != settings.rank()).toArray();
+    this.name = settings.self();
     this.time = new Time(clock);
     this.random = random;
-    this.storage = new Storage(stored, sizes, time, out);
+    this.storage = new Storage(stored, settings, time, out);
     this.log = storage.log;
+    this.contacts = new Contacts(name, log);
     this.life = random.nextLong();
     this.out = out;
-    this.incarnations = new long[size];
-    this.incarnations[rank] = random.nextLong();
+    incarnations.put(name, random.nextLong());
     this.round = random.nextLong() >>> 2;
     this.commit = stored.snapshot().last().index();
   }
 
-  String name(int member) {
-    return settings.members().get(member);
+  /** Those who count. */
+  Members members() {
+    return log.members();
+  }
+
+  List<String> peers() {
+    return contacts.peers();
+  }
+
+  /**
+   * The log is level with a leader's. Any later members that were heard of are of a lost branch.
+   */
+  void onLevel() {
+    contacts.onLevel();
+    heardVersion = 0;
+    Ballot ballot = storage.ballot();
+    if (ballot.membersVersion() > members().version()) {
+      storage.ballot(new Ballot(ballot.logId(), ballot.term(), ballot.vote()));
+    }
+  }
+
+  /** Of the latest members that it knows to be committed. No earlier ones may be acted on. */
+  long membersVersion() {
+    return Math.max(heardVersion, storage.ballot().membersVersion());
+  }
+
+  void heardCommitted(Members members) {
+    heardVersion = Math.max(heardVersion, members.version());
+  }
+
+  boolean hasCommittedMembers() {
+    return joined && commit >= log.membersSince();
+  }
+
+  boolean isEmpty() {
+    return log.lastIndex() < 0;
   }
 
   @Nullable UUID logId() {
@@ -67,7 +98,7 @@ final class Self {
   }
 
   void promise(long term, @Nullable String vote) {
-    storage.ballot(new Ballot(logId(), term, vote));
+    storage.ballot(new Ballot(logId(), term, vote, storage.ballot().membersVersion()));
   }
 
   long commit() {
@@ -134,20 +165,19 @@ final class Self {
   }
 
   /** Says whether that began a round. */
-  boolean sawIncarnation(int member, long incarnation) {
-    if (incarnations[member] == incarnation) {
+  boolean sawIncarnation(String member, long incarnation) {
+    if (Objects.equals(incarnations.put(member, incarnation), incarnation)) {
       return false;
     }
-    incarnations[member] = incarnation;
     round++;
     return true;
   }
 
-  void send(int to, Message message) {
-    out.send(to, new Envelope(cluster(), incarnations[rank], message));
+  void send(String to, Message message) {
+    out.send(to, new Envelope(cluster(), incarnations.getOrDefault(name, 0L), message));
   }
 
-  String obstacle(int peer) {
+  String obstacle(String peer) {
     return out.obstacle(peer);
   }
 

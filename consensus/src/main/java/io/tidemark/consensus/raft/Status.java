@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param leading whether it leads, has applied all of earlier terms, and is not handing over
  * @param waitingFor what keeps it from starting or standing, in words that follow "waiting for"
  * @param sick members in trouble, itself included, each with words that follow its name and a colon
+ * @param members the newest that it has heard of, which need not be committed
+ * @param settled whether those are committed, and no change is under way
  */
 public record Status(
     @Nullable UUID logId,
@@ -21,10 +23,23 @@ public record Status(
     @Nullable String leader,
     boolean leading,
     @Nullable String waitingFor,
-    Map<String, String> sick) {
+    Map<String, String> sick,
+    Members members,
+    boolean settled) {
   /** The words for a member whose disk hangs. */
   public static final String HUNG_DISK = "its disk does not answer";
 
-  public static final Status OPENING =
-      new Status(null, false, 0, null, false, "its journal to be read", Map.of());
+  /** The words for one from which nothing is heard. */
+  public static final String SILENT = "it does not answer";
+
+  /** What a member waits for that knows of no cluster. */
+  public static final String TO_BE_ADDED = "its cluster to call: run `tidemark origins add`";
+
+  public static Status opening(Settings settings) {
+    return unopened(settings, "its journal to be read", Map.of());
+  }
+
+  public static Status unopened(Settings settings, String waitingFor, Map<String, String> sick) {
+    return new Status(null, false, 0, null, false, waitingFor, sick, settings.founders(), false);
+  }
 }

@@ -67,11 +67,11 @@ final class Storage {
   /** The time spent in and between slow writes, less what prompt ones have made good. */
   private long slowFor;
 
-  Storage(Stored stored, Sizes sizes, Time time, Output out) {
-    this.log = new Log(stored);
+  Storage(Stored stored, Settings settings, Time time, Output out) {
+    this.log = new Log(stored, settings.founders());
     this.committed = stored.commit();
     this.time = time;
-    this.sizes = sizes;
+    this.sizes = settings.sizes();
     this.out = out;
     this.ballot = stored.ballot();
     this.snapshot = stored.snapshot();

@@ -31,6 +31,12 @@ public record Stored(
     this(ballot, snapshot, base, entries, snapshot.last().index());
   }
 
+  /** Whether the members are in the log, so that the founders no longer count. */
+  public boolean hasMembers() {
+    return snapshot.header().members() != null
+        || entries.stream().anyMatch(entry -> entry.members() != null);
+  }
+
   public EntryId last() {
     return entries.isEmpty() ? base : entries.getLast().idAt(base.index() + entries.size());
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Members named a, b, c and so on, with the invariants checked after every event. */
 class Cluster {
@@ -18,9 +19,10 @@ class Cluster {
 
   final Simulation sim;
   final List<String> names;
+  final List<String> founders;
   final List<Site> sites = new ArrayList<>();
   final Wires wires;
-  final Invariants invariants = new Invariants(sites);
+  final Invariants invariants;
   final Map<String, Long> counts = new HashMap<>();
 
   /** The number of each proposal, by its entry. */
@@ -31,12 +33,20 @@ class Cluster {
   boolean batchesInputs;
   BiConsumer<Site, Event> onEvent = (_, _) -> {};
   Consumer<Site> onCrash = _ -> {};
+  Consumer<Site> onRetired = _ -> {};
 
   Cluster(long seed, int size) {
+    this(seed, size, size);
+  }
+
+  /** The machines after the founders wait to be added. */
+  Cluster(long seed, int size, int machines) {
     sim = new Simulation(seed);
     wires = new Wires(sim);
-    names = List.of("a", "b", "c", "d", "e").subList(0, size);
-    for (int rank = 0; rank < size; rank++) {
+    names = List.of("a", "b", "c", "d", "e", "f", "g").subList(0, machines);
+    founders = names.subList(0, size);
+    invariants = new Invariants(sites, founders);
+    for (int rank = 0; rank < machines; rank++) {
       sites.add(new Site(this, rank));
     }
   }
@@ -71,7 +81,7 @@ class Cluster {
    * This cluster then goes on as if it had abandoned that one and gone back to old copies.
    */
   List<Map<String, byte[]>> abandon(int restarts, int writes) {
-    var other = new Cluster(sim.random().nextLong(), sites.size());
+    var other = new Cluster(sim.random().nextLong(), founders.size(), sites.size());
     other.sizes = sizes;
     for (Site site : sites) {
       site.losePower();
@@ -94,12 +104,28 @@ class Cluster {
     return other.sites.stream().map(Site::backUp).toList();
   }
 
+  /** The members as last committed. */
+  List<Site> members() {
+    return sites.stream().filter(site -> invariants.members().names().contains(site.name)).toList();
+  }
+
+  /** Has that member begin a change, and says whether it did. */
+  boolean change(Site site, UnaryOperator<Members> change) {
+    var began = new boolean[1];
+    site.input(() -> began[0] = site.raft.change(change.apply(site.raft.self().members())));
+    return began[0];
+  }
+
   boolean isCommitted(EntryId id) {
     return id.index() <= invariants.commit() && invariants.committed(id.index()).equals(id);
   }
 
   void await(String what, BooleanSupplier condition) {
-    if (!sim.tryUntil(condition, PATIENCE)) {
+    await(what, PATIENCE, condition);
+  }
+
+  void await(String what, Duration patience, BooleanSupplier condition) {
+    if (!sim.tryUntil(condition, patience)) {
       throw new AssertionError("no progress: %s, %s%n%s".formatted(what, sim, sites));
     }
   }
@@ -117,11 +143,13 @@ class Cluster {
         latest = propose(leader);
       }
       sim.runFor(Duration.ofMillis(40));
+      where = where.stream().filter(members()::contains).toList();
       long index = invariants.commit();
       for (Site site : where) {
         index = Math.min(index, site.applied.index());
         index = Math.min(index, invariants.newestOn(site.synced).index());
       }
+      leader = leader();
       long work = where.stream().mapToLong(site -> site.raft.self().storage.synced()).sum();
       if (work > reached && leader != null && leader.raft.term() == term) {
         // A long backlog can take minutes with the smallest window. Elections alone are no

@@ -3,9 +3,12 @@ package io.tidemark.consensus.raft;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** What must hold after every event. An event changes one member, so that one is checked. */
 final class Invariants {
@@ -30,8 +33,55 @@ final class Invariants {
   private UUID logId;
   private long electedTerm;
 
-  Invariants(List<Site> sites) {
+  private Members members;
+  private Members electors;
+  private final Map<String, Long> aloneAt = new HashMap<>();
+  private final Set<String> everRemoved = new HashSet<>();
+
+  Invariants(List<Site> sites, List<String> founders) {
     this.sites = sites;
+    members = new Settings(founders.getFirst(), founders, Set.of(), 1).founders();
+    electors = members;
+    noteIfAlone(members);
+  }
+
+  private void noteIfAlone(Members set) {
+    if (set != null && set.voters().size() == 1 && !set.joint()) {
+      aloneAt.merge(set.voters().iterator().next(), set.version(), Math::max);
+    }
+  }
+
+  /** As last committed. */
+  Members members() {
+    return members;
+  }
+
+  /** Now, or in any time of which some disk has yet to learn the end. */
+  boolean mayBeOnlyVoter(Site site) {
+    long oldest =
+        sites.stream()
+            .filter(any -> any == site || any.synced.holds(committed(Math.min(0, commit()))))
+            .mapToLong(any -> any.synced.membersVersion())
+            .reduce(members.version(), Math::min);
+    return aloneAt.getOrDefault(site.name, -1L) >= oldest;
+  }
+
+  /** Null before the first commit. */
+  UUID logId() {
+    return logId;
+  }
+
+  private boolean isMajority(Members of, Predicate<Site> test) {
+    int ofNew = 0;
+    int ofEarlier = 0;
+    for (Site site : sites) {
+      if (test.test(site)) {
+        ofNew += of.voters().contains(site.name) ? 1 : 0;
+        ofEarlier += of.earlierVoters().contains(site.name) ? 1 : 0;
+      }
+    }
+    return 2 * ofNew > of.voters().size()
+        && (!of.joint() || 2 * ofEarlier > of.earlierVoters().size());
   }
 
   private static void require(boolean holds, String invariant, Site site) {
@@ -65,7 +115,10 @@ final class Invariants {
     if (site.leads()) {
       Long earlier = leaders.putIfAbsent(self.term(), self.life);
       require(earlier == null || earlier == self.life, "one leader a term", site);
-      electedTerm = Math.max(electedTerm, self.term());
+      if (self.term() > electedTerm) {
+        electedTerm = self.term();
+        electors = self.members();
+      }
       long index = commit();
       while (index >= 0 && committed.get((int) index).inTerm > self.term()) {
         index--;
@@ -79,19 +132,18 @@ final class Invariants {
   /** Otherwise the rest could elect a second leader, or one that lacks the newest commit. */
   private void aMajorityRemembers(Site site) {
     EntryId newest = committed(commit());
-    int unbound = 0;
-    int unaware = 0;
-    for (Site any : sites) {
-      if (any.isUp() && any.raft.isStarted()) {
-        Self self = any.raft.self();
-        unbound +=
-            self.term() < electedTerm || (self.term() == electedTerm && isFree(self)) ? 1 : 0;
-        unaware += self.log.last().isBelow(newest) && any.raft.floor().isBelow(newest) ? 1 : 0;
-      }
-    }
+    Predicate<Site> started = any -> any.isUp() && any.raft.isStarted();
+    Predicate<Site> unbound =
+        any ->
+            any.raft.term() < electedTerm
+                || (any.raft.term() == electedTerm && isFree(any.raft.self()));
+    Predicate<Site> unaware =
+        any -> any.raft.self().log.last().isBelow(newest) && any.raft.floor().isBelow(newest);
     require(
-        electedTerm == 0 || 2 * unbound < sites.size(), "no majority forgets an election", site);
-    require(2 * unaware < sites.size(), "no majority forgets a commit", site);
+        electedTerm == 0 || !isMajority(electors, started.and(unbound)),
+        "no majority forgets an election",
+        site);
+    require(!isMajority(members, started.and(unaware)), "no majority forgets a commit", site);
   }
 
   private static boolean isFree(Self self) {
@@ -116,11 +168,20 @@ final class Invariants {
     long from = log.has(site.seenLast) ? site.seenLast.index() : log.base().index();
     for (long index = from + 1; index <= log.lastIndex(); index++) {
       var entry = new Made(log.id(index - 1), log.entry(index).bytes());
+      noteIfAlone(log.entry(index).members());
       Made first = made.putIfAbsent(log.id(index), entry);
       require(
           first == null
               || (first.previous.equals(entry.previous) && Arrays.equals(first.bytes, entry.bytes)),
           "logs that share an entry share all before it",
+          site);
+    }
+    if (!site.seenLast.equals(log.last())
+        && log.membersSince() > site.raft.self().storage.snapshot().last().index()) {
+      long since = log.membersSince();
+      require(
+          since <= log.lastIndex() && log.members().equals(log.entry(since).members()),
+          "the members are those of the log",
           site);
     }
     site.seenLast = log.last();
@@ -138,8 +199,14 @@ final class Invariants {
     for (long index = commit() + 1; index <= self.commit(); index++) {
       EntryId id = log.id(index);
       byte[] bytes = log.entry(index).bytes();
-      long disks = sites.stream().filter(other -> other.hasSynced(id)).count();
-      require(disks >= self.majority, "a committed entry is on a majority's synced disks", site);
+      Members named = log.entry(index).members();
+      members = named == null ? members : named;
+      everRemoved.addAll(members.removed().keySet());
+      require(
+          isMajority(self.members(), other -> other.hasSynced(id))
+              && (named == null || isMajority(named, other -> other.hasSynced(id))),
+          "a committed entry is on a majority's synced disks",
+          site);
       committed.add(new Settled(id, bytes, self.term(), next(state(index - 1), bytes)));
     }
     sites.stream()
@@ -212,6 +279,10 @@ final class Invariants {
         after.term() > before.term() || (after.term() == before.term() && voteKept),
         "no term or vote goes back on disk",
         site);
+  }
+
+  void onRemoved(Site site) {
+    require(everRemoved.contains(site.name), "only a removed member stops", site);
   }
 
   void onDisowned(Site site) {

@@ -74,7 +74,7 @@ class PlantedFaultsNightsTest {
                 "if (role == null && checked != null) { checked.flush(); } $0"),
         new Plant("an earlier term's entry is committed by count")
             .edit("raft/Leader", "if (held < first) {", "if (false) {"),
-        new Plant("no floor").edit("raft/SafeStart", "floor = best; self.promise", "self.promise"),
+        new Plant("no floor").edit("raft/SafeStart", "floor = best; self.storage", "self.storage"),
         new Plant("a vote is cast before it is synced")
             .edit(
                 "raft/Election",
@@ -83,8 +83,8 @@ class PlantedFaultsNightsTest {
         new Plant("a leader counts its own entries before they are synced")
             .edit(
                 "raft/Leader",
-                "synced[self.rank] = self.storage.synced();",
-                "synced[self.rank] = log.lastIndex();"),
+                "follower == null ? self.storage.synced()",
+                "follower == null ? log.lastIndex()"),
         new Plant("a sync counts for entries that replaced those that it wrote")
             .edit("raft/Storage", "writingThrough = Math.min(writingThrough, index);", ""),
         new Plant("a follower commits entries that it has not matched")
@@ -100,19 +100,33 @@ class PlantedFaultsNightsTest {
         new Plant("a member keeps its vote after a start")
             .edit(
                 "raft/SafeStart",
-                "self.promise(term, Ballot.NOBODY);",
-                "self.promise(term, term == self.term() ? self.storage.ballot().vote() : null);"),
+                "Ballot.NOBODY",
+                "term == self.term() ? self.storage.ballot().vote() : null"),
         new Plant("an answer from another history counts")
             .edit(
                 "raft/SafeStart", "isOfThisLog(answer) && !isForked(peer)", "isOfThisLog(answer)"),
         new Plant("one peer of another history outvotes a member")
-            .edit("raft/SafeStart", ".count() >= self.majority;", ".count() >= 1;"),
+            .edit(
+                "raft/SafeStart",
+                "self.members().isMajority(against)",
+                "self.peers().stream().anyMatch(against)"),
         new Plant("a leader's epoch follows from its term")
             .edit("raft/Leader", "self.random.nextLong(1, Long.MAX_VALUE)", "self.term()"),
+        new Plant("a change of voters needs only the new majority")
+            .edit("raft/Members", "&& (!joint || isMajority(earlierVoters, agrees))", ""),
+        new Plant("a change begins before the last is committed")
+            .edit("raft/Leader", "&& !now.joint() && self.hasCommittedMembers()", ""),
+        new Plant("a start hears only the voters on its own disk")
+            .edit(
+                "raft/SafeStart",
+                "members = answer.members();",
+                "members = members.voters().isEmpty() ? answer.members() : members;"),
+        new Plant("members outlast the entry that named them")
+            .edit("raft/Log", "members.tailMap(index, false).clear();", ""),
         new Plant("promises from different rounds are counted together")
-            .edit("raft/Leader", "followers.forEach(Progress::onNewRound);", "")
+            .edit("raft/Leader", "followers.values().forEach(Progress::onNewRound);", "")
             .edit("raft/Self", "round++;", "")
-            .edit("raft/Election", "votes &= 1 << self.rank;", ""));
+            .edit("raft/Election", "votes.retainAll(Set.of(self.name));", ""));
   }
 
   @ParameterizedTest

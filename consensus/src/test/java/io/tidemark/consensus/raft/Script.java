@@ -21,7 +21,16 @@ final class Script extends Cluster {
   }
 
   Script(int size, int snapshotBytes) {
-    super(1, size);
+    this(size, size, snapshotBytes);
+  }
+
+  /** Of five machines, those that are no founders have yet to be started. */
+  static Script withSpares(int size) {
+    return new Script(size, 5, 1 << 20);
+  }
+
+  private Script(int founders, int size, int snapshotBytes) {
+    super(1, founders, size);
     sizes = new Sizes(1100, 8 << 10, 512, snapshotBytes, 4 << 20);
     a = sites.get(0);
     b = sites.get(1);
@@ -30,7 +39,7 @@ final class Script extends Cluster {
     e = size > 3 ? sites.get(4) : null;
     wires.drop((from, _, message) ->
         message instanceof Message.PreVote && favourite != null && from != favourite);
-    sites.forEach(Site::start);
+    members().forEach(Site::start);
     elect(a);
     saveEverywhere();
     sites.forEach(site -> site.events.clear());

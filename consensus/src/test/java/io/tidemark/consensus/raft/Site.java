@@ -40,6 +40,9 @@ final class Site implements Output {
   /** Its disk is of an abandoned history. The invariants spare it only until it has started. */
   boolean abandoned;
 
+  /** Whether it is started with no founders. */
+  boolean joins;
+
   private final Cluster cluster;
   private final RandomGenerator random;
   private final Deque<Runnable> held = new ArrayDeque<>();
@@ -59,6 +62,7 @@ final class Site implements Output {
     this.rank = rank;
     this.name = cluster.names.get(rank);
     this.host = cluster.sim.host(name);
+    this.joins = !cluster.founders.contains(name);
     this.disk = new FaultyDisk(host.disk());
     this.random = cluster.sim.random();
   }
@@ -76,7 +80,7 @@ final class Site implements Output {
   }
 
   Settings settings() {
-    return new Settings(name, cluster.names, without, cluster.sizes);
+    return new Settings(name, joins ? List.of() : cluster.founders, without, cluster.sizes);
   }
 
   void startWithout(String... peers) {
@@ -180,6 +184,7 @@ final class Site implements Output {
   void forget() {
     losePower();
     forgot.add(synced);
+
     swapped = true;
   }
 
@@ -201,12 +206,15 @@ final class Site implements Output {
   private void tick() {
     input(() -> {
       after(10_000 + random.nextLong(500), this::tick);
+      if (cluster.invariants.logId() != null) {
+        raft.mayJoin(cluster.invariants.logId());
+      }
       raft.tick(clock());
     });
   }
 
   void receive(Site from, Envelope envelope) {
-    input(() -> raft.receive(clock(), from.rank, envelope));
+    input(() -> raft.receive(clock(), from.name, envelope));
   }
 
   /** Runs one input. As on a real loop, several may come before the member settles. */
@@ -214,7 +222,12 @@ final class Site implements Output {
     if (paused) {
       held.add(input);
     } else if (isUp()) {
-      input.run();
+      try {
+        input.run();
+      } catch (RemovedException _) {
+        retire();
+        return;
+      }
       if (raft.disowned() != null) {
         setJournalAside();
         return;
@@ -231,6 +244,23 @@ final class Site implements Output {
       }
       apply();
     }
+  }
+
+  /** Nothing that it promised counts any more, so its machine is emptied for later use. */
+  private void retire() {
+    cluster.invariants.onRemoved(this);
+    if (cluster.invariants.members().names().contains(name)) {
+      cluster.count("a member heard late of an earlier removal");
+      kill();
+      start();
+      return;
+    }
+    cluster.count("a removed member stopped");
+    swapDisk(Map.of());
+    forgot.clear();
+    synced = new Synced(Stored.EMPTY);
+    joins = true;
+    cluster.onRetired.accept(this);
   }
 
   /** As the driver does. If the disk fails, the member stays down until it is started again. */
@@ -331,8 +361,8 @@ final class Site implements Output {
   }
 
   @Override
-  public void send(int to, Envelope envelope) {
-    Site peer = cluster.sites.get(to);
+  public void send(String to, Envelope envelope) {
+    Site peer = cluster.sites.get(cluster.names.indexOf(to));
     cluster.invariants.onSend(this, peer, envelope.message());
     cluster.wires.send(this, peer, envelope);
   }
@@ -340,6 +370,7 @@ final class Site implements Output {
   @Override
   public void note(Event event) {
     events.add(event);
+
     cluster.count(event.name());
     cluster.onEvent.accept(this, event);
   }

@@ -11,8 +11,8 @@ import java.util.stream.LongStream;
 
 /** Member a of three, just started, with a test playing b, c and its disk. */
 final class Solo implements Output {
-  static final int B = 1;
-  static final int C = 2;
+  static final String B = "b";
+  static final String C = "c";
   private static final UUID LOG_ID = new UUID(0, 7);
 
   final Raft raft;
@@ -32,8 +32,15 @@ final class Solo implements Output {
     raft = new Raft(settings, stored, 0, new SplittableRandom(1), this);
     raft.tick(0);
     long nonce = said(Message.Ask.class).getFirst().nonce();
-    hear(B, new Message.Answer(nonce, LOG_ID, true, true, term, ofB, Outline.Fit.HOLDS));
-    hear(C, new Message.Answer(nonce, LOG_ID, true, true, term, ofC, Outline.Fit.HOLDS)).sync();
+    hear(
+        B,
+        new Message.Answer(
+            nonce, LOG_ID, true, true, term, ofB, Outline.Fit.HOLDS, settings.founders(), 0));
+    hear(
+            C,
+            new Message.Answer(
+                nonce, LOG_ID, true, true, term, ofC, Outline.Fit.HOLDS, settings.founders(), 0))
+        .sync();
   }
 
   static List<LogEntry> entries(long... terms) {
@@ -57,7 +64,7 @@ final class Solo implements Output {
     return new Message.Piece(term, last, header, size, offset, bytes);
   }
 
-  Solo hear(int from, Message message) {
+  Solo hear(String from, Message message) {
     raft.receive(0, from, new Envelope(7, 0, message));
     raft.flush();
     return this;
@@ -95,7 +102,7 @@ final class Solo implements Output {
   }
 
   @Override
-  public void send(int to, Envelope envelope) {
+  public void send(String to, Envelope envelope) {
     sent.add(envelope.message());
   }
 

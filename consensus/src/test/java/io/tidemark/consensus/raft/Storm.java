@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,11 +68,24 @@ public final class Storm implements LongFunction<Map<String, Long>> {
     return run.counts;
   }
 
+  private static boolean changesMembers(long seed) {
+    return seed % 3 == 1;
+  }
+
+  private static int founders(long seed) {
+    return seed % (changesMembers(seed) ? 5 : 50) == 0 ? 1 : seed % 5 < 3 ? 3 : 5;
+  }
+
   private static final class Run extends Cluster {
     private final RandomGenerator random = sim.random();
     private final List<Fault> faults = new ArrayList<>();
     private final Map<Site, Map<String, byte[]>> backups = new HashMap<>();
+
+    /** Those whose backup is from before a removal. */
+    private final Set<Site> outlived = new HashSet<>();
+
     private final int longestMillis = pick(100, 400, 400, 1500, 4000);
+    private final boolean changing;
     private boolean raging = true;
 
     /** The disks of a history that all have abandoned, and the first proposal since. */
@@ -83,7 +97,8 @@ public final class Storm implements LongFunction<Map<String, Long>> {
     private boolean undecided;
 
     Run(long seed) {
-      super(seed, seed % 50 == 0 ? 1 : seed % 5 < 3 ? 3 : 5);
+      super(seed, founders(seed), changesMembers(seed) ? 6 : founders(seed));
+      changing = changesMembers(seed);
       int snapshotBytes = pick(4, 16, 64, 1024) << 10;
       sizes =
           new Sizes(
@@ -140,6 +155,12 @@ public final class Storm implements LongFunction<Map<String, Long>> {
     void rage() {
       sites.forEach(site -> within(100, site::start));
       onCrash = site -> later(site::start);
+      // An old disk must not meet all its peers of that time, removed and running empty.
+      onRetired =
+          _ -> {
+            backups.keySet().removeAll(outlived);
+            outlived.addAll(backups.keySet());
+          };
       int eagerness = pick(0, 10, 50);
       onEvent =
           (site, event) -> {
@@ -153,15 +174,48 @@ public final class Storm implements LongFunction<Map<String, Long>> {
           1500,
           () -> {
             Site site = anyone();
-            if (!site.abandoned) {
+            if (!site.abandoned && !(changing && mayBeAlone(site))) {
               backups.put(site, site.backUp());
+              outlived.remove(site);
             }
           });
+      if (changing) {
+        often(
+            pick(100, 400, 1200),
+            () -> sites.stream().filter(Site::leads).forEach(this::changeMembers));
+      }
       sim.runFor(Duration.ofMillis(pick(0, 500, 500)));
       often(
           pick(150, 500, 1500),
           () -> strike(leader() != null && random.nextBoolean() ? leader() : anyone()));
       sim.runFor(Duration.ofSeconds(pick(3, 6)));
+    }
+
+    private void changeMembers(Site leader) {
+      Site site = anyone();
+      site.start();
+      boolean promotes = random.nextInt(5) > 0;
+      boolean began =
+          change(
+              leader,
+              now -> {
+                var learner =
+                    now.names().stream().filter(name -> !now.voters().contains(name)).findFirst();
+                if (learner.isPresent() && promotes) {
+                  return now.promoting(learner.get());
+                }
+                return now.names().contains(site.name) && !now.voters().equals(Set.of(site.name))
+                    ? now.without(site.name)
+                    : now.with(site.name, site.name);
+              });
+      if (began) {
+        count("a change among %d voters".formatted(invariants.members().voters().size()));
+      }
+    }
+
+    /** An only voter's disk must not forget, and a copy of it must not return. */
+    private boolean mayBeAlone(Site site) {
+      return !site.isUp() || invariants.mayBeOnlyVoter(site);
     }
 
     private void burst(Site site) {
@@ -235,6 +289,9 @@ public final class Storm implements LongFunction<Map<String, Long>> {
 
     /** Until a write has been confirmed since all went back, either history may win. */
     private void bringBackAnAbandonedDisk(Site site) {
+      if (changing) {
+        return;
+      }
       if (abandoned.isEmpty()
           && invariants.commit() >= 0
           && sites.stream().allMatch(any -> any.forgot.isEmpty())) {
@@ -307,8 +364,14 @@ public final class Storm implements LongFunction<Map<String, Long>> {
 
     /** One disk at a time may forget: the next only once that member has caught up. */
     private void spoil(Site site, Runnable fault) {
-      if (sites.size() > 1 && sites.stream().allMatch(any -> any == site || any.forgot.isEmpty())) {
+      if (!invariants.mayBeOnlyVoter(site)
+          && sites.stream().allMatch(any -> any == site || any.forgot.isEmpty())) {
         count("a disk forgot");
+        site.joins |=
+            invariants.members().version() > 0
+                && (founders.size() == 1
+                    || !invariants.members().names().containsAll(founders)
+                    || random.nextBoolean());
         fault.run();
         within(pick(20, longestMillis), site::start);
       }
@@ -331,7 +394,18 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         sim.runFor(Duration.ofSeconds(2));
         sites.stream().filter(site -> site.abandoned).forEach(this::emptyAsTold);
       }
-      awaitProgress(sites);
+      for (Members before = null; !invariants.members().equals(before); ) {
+        before = invariants.members();
+        // A change can lie behind a backlog of minutes.
+        await(
+            "a leader whose members are settled",
+            Duration.ofMinutes(5),
+            () -> {
+              sites.forEach(Site::start);
+              return leader() != null && leader().raft.isSettled() && members().contains(leader());
+            });
+        awaitProgress(members());
+      }
     }
 
     private void emptyAsTold(Site site) {
@@ -342,8 +416,9 @@ public final class Storm implements LongFunction<Map<String, Long>> {
 
     /** With five, one of the two that are lost comes back while the other stays dead. */
     void loseAMinority() {
-      var alive = new ArrayList<>(sites);
-      Site[] lost = new Site[sites.size() / 2];
+      var alive = new ArrayList<>(members());
+      alive.removeIf(site -> !invariants.members().voters().contains(site.name));
+      Site[] lost = new Site[(alive.size() - 1) / 2];
       Arrays.setAll(lost, _ -> alive.remove(random.nextInt(alive.size())));
       Arrays.stream(lost).forEach(Site::losePower);
       awaitProgress(alive);

@@ -59,7 +59,12 @@ class StormTest {
             "a crash inside a write",
             "no room for a spare",
             "a disk forgot",
-            "a disk of an abandoned history");
+            "a disk of an abandoned history",
+            "a removed member stopped",
+            "a change among 1 voters",
+            "a change among 2 voters",
+            "a change among 4 voters",
+            "a change among 6 voters");
   }
 
   @Test

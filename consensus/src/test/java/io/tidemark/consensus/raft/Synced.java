@@ -7,6 +7,7 @@ import java.util.List;
 final class Synced {
   Ballot ballot = Ballot.NONE;
   long snapshot = -1;
+  private long membersVersion;
 
   /** By index; null where there is no entry. */
   private final List<EntryId> ids = new ArrayList<>();
@@ -14,6 +15,7 @@ final class Synced {
   Synced(Stored stored) {
     ballot = stored.ballot();
     snapshot = stored.snapshot().last().index();
+    note(stored.snapshot().header().members());
     replace(stored.base(), stored.entries());
   }
 
@@ -21,8 +23,22 @@ final class Synced {
     switch (write) {
       case Write.OfBallot next -> ballot = next.ballot();
       case Write.OfEntries next -> replace(next.previous(), next.entries());
-      case Write.OfSnapshot next -> snapshot = next.snapshot().last().index();
+      case Write.OfSnapshot next -> {
+        snapshot = next.snapshot().last().index();
+        note(next.snapshot().header().members());
+      }
     }
+  }
+
+  private void note(Members members) {
+    if (members != null && !members.joint()) {
+      membersVersion = members.version();
+    }
+  }
+
+  /** Of the last settled members that were written. */
+  long membersVersion() {
+    return membersVersion;
   }
 
   private void replace(EntryId previous, List<LogEntry> entries) {
@@ -30,6 +46,7 @@ final class Synced {
       ids.add(null);
     }
     ids.subList((int) previous.index() + 1, ids.size()).clear();
+    entries.forEach(entry -> note(entry.members()));
     entries.forEach(entry -> ids.add(entry.idAt(ids.size())));
   }
 

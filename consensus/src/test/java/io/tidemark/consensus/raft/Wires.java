@@ -42,7 +42,7 @@ final class Wires {
   private final Simulation sim;
   private final RandomGenerator random;
   private final List<Cut> cuts = new ArrayList<>();
-  private final long[] lastArrivals = new long[2 * 5 * 5];
+  private final long[] lastArrivals = new long[2 * Members.MAX * Members.MAX];
 
   Wires(Simulation sim) {
     this.sim = sim;
@@ -87,7 +87,8 @@ final class Wires {
     if (happens(strays)) {
       stray(arrive);
     } else if (!happens(loss)) {
-      int link = 2 * (5 * from.rank + to.rank) + (message instanceof Message.InLine ? 1 : 0);
+      int link =
+          2 * (Members.MAX * from.rank + to.rank) + (message instanceof Message.InLine ? 1 : 0);
       long delay = 500 * (delayMicros + random.nextLong(delayMicros));
       lastArrivals[link] = Math.max(lastArrivals[link], sim.nanos() + delay);
       sim.schedule(Duration.ofNanos(lastArrivals[link] - sim.nanos()), arrive);

@@ -2,6 +2,7 @@ package io.tidemark.origin.consensus;
 
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.write.Copy;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -60,7 +61,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ReplicatedState control;
   private final OriginFeed feed;
   private final CatchUp catchUp;
-  private final int majority;
+  private final Supplier<Members> voters;
   private final long clockId;
   private final MemberClocks clocks;
   private final ApplyLane lane;
@@ -84,15 +85,16 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private boolean broken;
 
   Applier(
-      int memberCount,
+      Supplier<Members> voters,
       ReplicatedState control,
       OriginFeed feed,
       CatchUp catchUp,
       long clockId,
       MemberClocks clocks,
       ApplyLane lane) {
-    this.ledger = new Ledger(memberCount, control, this);
-    this.majority = memberCount / 2 + 1;
+    this.ledger =
+        new Ledger(agreeing -> voters.get().isMajority(agreeing::contains), control, this);
+    this.voters = voters;
     this.control = control;
     this.feed = feed;
     this.catchUp = catchUp;
@@ -386,7 +388,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   @Override
   public @Nullable String shortOfDisk() {
-    if (members.keySet().stream().filter(this::hasRoom).count() >= majority) {
+    if (voters.get().isMajority(this::hasRoom)) {
       return null;
     }
     List<String> low =

@@ -4,6 +4,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.stream.OriginFeed;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,7 @@ final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   private final OriginFeed feed;
-  private final List<Node> peers;
+  private final Supplier<List<Node>> peers;
   private long gaps;
   private long gapsFilled;
   private boolean filling;
@@ -26,7 +27,7 @@ final class CatchUp {
   private String setback = "";
   private @Nullable String problem;
 
-  CatchUp(OriginFeed feed, List<Node> peers) {
+  CatchUp(OriginFeed feed, Supplier<List<Node>> peers) {
     this.feed = feed;
     this.peers = peers;
   }
@@ -67,7 +68,7 @@ final class CatchUp {
     if (!filling) {
       filling = true;
       long gapsBefore = gaps;
-      feed.fill(logAfter, head, chain, peers)
+      feed.fill(logAfter, head, chain, peers.get())
           .whenComplete((_, failure) -> onFill(gapsBefore, failure));
     }
   }

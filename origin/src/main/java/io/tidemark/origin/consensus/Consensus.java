@@ -1,6 +1,8 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.api.seed.CapturedState;
+import io.tidemark.api.write.OriginUrls;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
@@ -40,6 +42,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +74,11 @@ public final class Consensus {
   private final HealthGate healthGate;
   private final Router router;
   private final Proofs proofs;
+  private final Membership membership;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> isReady = _ -> false;
+  private volatile List<Node> others = List.of();
+  private volatile OriginUrls urls = OriginUrls.NONE;
   private volatile boolean closed;
   private List<?> announced = List.of();
   private @Nullable String knownLeader;
@@ -101,18 +107,12 @@ public final class Consensus {
     this.feed = feed;
     this.control = control;
     clockId = env.random().nextLong();
-    Map<String, String> others = options.others();
-    catchUp =
-        new CatchUp(
-            feed,
-            others.entrySet().stream()
-                .map(peer -> new Node(peer.getKey(), Role.ORIGIN, "", peer.getValue(), ""))
-                .toList());
+    catchUp = new CatchUp(feed, () -> others);
     var clocks = new MemberClocks(env.clock(), clockId);
     var lane = new ApplyLane(env.loop(), loops.heavy);
-    applier = new Applier(others.size() + 1, control, feed, catchUp, clockId, clocks, lane);
-    links = new PeerLinks(env, others);
-    wallClocks = new PeerClocks(env.clock(), links, others.keySet());
+    applier = new Applier(this::members, control, feed, catchUp, clockId, clocks, lane);
+    links = new PeerLinks(env, this::addressOf);
+    wallClocks = new PeerClocks(env.clock(), links, this::otherVoters);
     replication =
         new Replication(
             env,
@@ -122,7 +122,7 @@ public final class Consensus {
             applier,
             feed.through(),
             highWater,
-            new LeaderClock(env.clock(), others.size() + 1, wallClocks::readings),
+            new LeaderClock(env.clock(), () -> members().voters().size(), wallClocks::readings),
             this::review);
     room = new DiskRoom(env, journal, options.reserveBytes());
     queues =
@@ -136,11 +136,64 @@ public final class Consensus {
     succession =
         new Succession(
             options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
-    healthGate = new HealthGate(options.self().name(), others.size() + 1);
+    healthGate = new HealthGate(options.self().name(), () -> members().names().size());
+    membership =
+        new Membership(
+            env.loop(),
+            options.self().name(),
+            replication.raft(),
+            links,
+            name -> isReady.test(name));
     router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
     proofs =
         new Proofs(
             applier, clocks, env.clock(), clockId, proof -> router.submit(proof, TICK_DEADLINE));
+  }
+
+  /** The newest that this member has heard of. */
+  public Members members() {
+    return replication.status().members();
+  }
+
+  public Membership membership() {
+    return membership;
+  }
+
+  /** Where clients find the voters, once those have changed. */
+  public OriginUrls urls() {
+    return urls;
+  }
+
+  private List<String> otherVoters() {
+    return members().voters().stream().filter(name -> !name.equals(options.self().name())).toList();
+  }
+
+  private @Nullable String addressOf(String peer) {
+    return replication.raft().addressOf(peer);
+  }
+
+  private void reviewMembers() {
+    Members members = members();
+    List<Node> now =
+        members.names().stream()
+            .flatMap(name ->
+                Stream.ofNullable(addressOf(name))
+                    .map(address -> new Node(name, Role.ORIGIN, "", address, "")))
+            .toList();
+    if (members.version() > 0) {
+      if (!now.equals(others)) {
+        feed.peers(now);
+      }
+      List<String> known =
+          members.voters().stream()
+              .map(applier::member)
+              .filter(Objects::nonNull)
+              .map(Node::http)
+              .toList();
+      urls =
+          known.size() == members.voters().size() ? new OriginUrls(members.version(), known) : urls;
+    }
+    others = now;
   }
 
   /** Takes a proposal as the leader. */
@@ -188,6 +241,10 @@ public final class Consensus {
     return switch (request) {
       case PeerRequest.AskTime _ ->
           CompletableFuture.completedFuture(out -> out.uint(1, env.clock().wallMillis()));
+      case PeerRequest.Change change -> {
+        boolean begun = membership.begin(change.next());
+        yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
+      }
       case PeerRequest.Forward forward ->
           forwarded(forward.proposal()).thenApply(outcome -> outcome::write);
     };
@@ -240,8 +297,9 @@ public final class Consensus {
           head());
       knownLeader = leader;
     }
+    reviewMembers();
     router.review();
-    List<?> now = List.of(Optional.ofNullable(leader()), isLeader(), term());
+    List<?> now = List.of(Optional.ofNullable(leader()), isLeader(), term(), urls);
     if (!now.equals(announced)) {
       announced = now;
       leaderListeners.forEach(Runnable::run);
@@ -249,8 +307,8 @@ public final class Consensus {
   }
 
   /**
-   * Calls the listener, which must not block, whenever {@link #leader}, {@link #isLeader} or {@link
-   * #term} has changed.
+   * Calls the listener, which must not block, whenever {@link #leader}, {@link #isLeader}, {@link
+   * #term} or {@link #urls} has changed.
    */
   public void onLeaderChange(Runnable listener) {
     leaderListeners.add(listener);
@@ -346,9 +404,7 @@ public final class Consensus {
   /** A stretch of the retained log that no origin has, or null. */
   public @Nullable LostLog lostLog() {
     LostLog lost = feed.lost();
-    return lost != null
-            && lost.peers() == options.others().size()
-            && lost.through() > control.logAfter()
+    return lost != null && lost.peers() == others.size() && lost.through() > control.logAfter()
         ? lost
         : null;
   }

@@ -1,8 +1,8 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.core.Node;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -10,7 +10,9 @@ import java.util.TreeMap;
 /**
  * How one member is set up.
  *
- * @param peers each member's address by name, this one's included; empty for a one-member cluster
+ * @param peers each member's address by name, this one's included; empty for a one-member cluster.
+ *     They count only until the members change
+ * @param joins whether it waits to be added to a cluster, and forms none
  * @param startWithout peers that the operator has declared lost, so that the start does not wait
  * @param reserveBytes writes are refused unless a majority of members has this much free
  * @param snapshotBytes how many bytes of entries are applied between Raft snapshots
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 public record ConsensusOptions(
     Node self,
     Map<String, String> peers,
+    boolean joins,
     Set<String> startWithout,
     int maxWriters,
     long reserveBytes,
@@ -37,9 +40,13 @@ public record ConsensusOptions(
           "--peers must name three or five origins, and this one (%s) among them"
               .formatted(self.name()));
     }
-    if (!peers.keySet().containsAll(startWithout)
-        || startWithout.contains(self.name())
-        || startWithout.size() > peers.size() / 2) {
+    if (joins && !peers.isEmpty()) {
+      throw new IllegalArgumentException("give either --peers or --join");
+    }
+    if (startWithout.contains(self.name())
+        || (!joins
+            && (!peers.keySet().containsAll(startWithout)
+                || startWithout.size() > peers.size() / 2))) {
       throw new IllegalArgumentException(
           "--start-without must name other origins: at most one of three, or two of five");
     }
@@ -52,18 +59,12 @@ public record ConsensusOptions(
             ? Math.min(reserveBytes, volumeBytes / 4)
             : reserveBytes;
     long snapshot = Math.min(snapshotBytes, Math.max(1 << 20, volumeBytes / 16));
-    return new ConsensusOptions(self, peers, startWithout, maxWriters, reserve, snapshot);
-  }
-
-  /** The addresses of the other members, by name. */
-  Map<String, String> others() {
-    var others = new TreeMap<>(peers);
-    others.remove(self.name());
-    return others;
+    return new ConsensusOptions(self, peers, joins, startWithout, maxWriters, reserve, snapshot);
   }
 
   public Settings raft() {
-    List<String> members = peers.isEmpty() ? List.of(self.name()) : List.copyOf(peers.keySet());
-    return new Settings(self.name(), members, startWithout, snapshotBytes);
+    Map<String, String> founders =
+        peers.isEmpty() && !joins ? Map.of(self.name(), self.address()) : peers;
+    return new Settings(self.name(), Members.founders(founders), startWithout, snapshotBytes);
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.origin.consensus;
 import io.tidemark.consensus.raft.Status;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +16,10 @@ final class HealthGate {
   private static final long REST_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final String self;
-  private final int members;
+  private final IntSupplier members;
   private long restUntilNanos = Long.MIN_VALUE;
 
-  HealthGate(String self, int members) {
+  HealthGate(String self, IntSupplier members) {
     this.self = self;
     this.members = members;
   }
@@ -27,7 +28,7 @@ final class HealthGate {
   @Nullable String review(Map<String, String> sick, long lastTickNanos, long nowNanos) {
     String sickness = sick.get(self);
     // If all are sick, callers have nowhere better to go.
-    if (sickness == null || (members > 1 && sick.size() == members)) {
+    if (sickness == null || (sick.size() > 1 && sick.size() == members.getAsInt())) {
       restUntilNanos = Long.MIN_VALUE;
     } else if (lastTickNanos < nowNanos - LATE_NANOS || sickness.equals(Status.HUNG_DISK)) {
       restUntilNanos = nowNanos + REST_NANOS;

@@ -26,7 +26,6 @@ final class Replication implements Machine, EntryBatcher.Log {
   private final Applier applier;
   private long savedThrough;
   private final HighWater highWater;
-  private final boolean alone;
 
   /** Whoever starts without a peer has agreed to lose what only that peer held. */
   private final boolean acceptsLoss;
@@ -35,7 +34,7 @@ final class Replication implements Machine, EntryBatcher.Log {
   private final RaftDriver raft;
   private final EntryBatcher proposer;
   private final String self;
-  private volatile Status status = Status.OPENING;
+  private volatile Status status;
 
   /** The last term that this member led with all earlier entries through the lane. */
   private volatile long levelTerm = -1;
@@ -55,12 +54,13 @@ final class Replication implements Machine, EntryBatcher.Log {
     this.applier = applier;
     this.savedThrough = savedThrough;
     this.highWater = highWater;
-    alone = options.others().isEmpty();
+
     acceptsLoss = !options.startWithout().isEmpty();
     this.onChange = onChange;
     self = options.self().name();
     proposer = new EntryBatcher(env, this, clock, options.maxWriters());
-    raft = new RaftDriver(env, journal, options.raft(), options.others(), this);
+    raft = new RaftDriver(env, journal, options.raft(), this);
+    status = raft.status();
   }
 
   RaftDriver raft() {
@@ -88,7 +88,7 @@ final class Replication implements Machine, EntryBatcher.Log {
 
   /** With no peer to remember an entry, its callers wait until the mark does. */
   private void answer(Runnable callers) {
-    if (alone) {
+    if (status.members().isOnlyVoter(self)) {
       highWater.raise(applier.reached(), callers);
     } else {
       callers.run();

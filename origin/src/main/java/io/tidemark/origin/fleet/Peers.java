@@ -1,5 +1,6 @@
 package io.tidemark.origin.fleet;
 
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
@@ -8,15 +9,16 @@ import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,7 @@ public final class Peers {
 
   private final Env env;
   private final String self;
-  private final int majority;
+  private final Supplier<Members> members;
   private final FleetWatch watch;
   private final Local local;
   private final ControlLinks links;
@@ -61,12 +63,12 @@ public final class Peers {
 
   private final List<Question> questions = new ArrayList<>();
   private @Nullable Heard told;
+  private Map<String, String> addresses = Map.of();
 
-  /** {@code members} counts this origin too. */
-  public Peers(Env env, String self, int members, FleetWatch watch, Local local) {
+  public Peers(Env env, String self, Supplier<Members> members, FleetWatch watch, Local local) {
     this.env = env;
     this.self = self;
-    this.majority = members / 2 + 1;
+    this.members = members;
     this.watch = watch;
     this.local = local;
     this.links = new ControlLinks(env, self, local::origins, this::receive);
@@ -99,6 +101,10 @@ public final class Peers {
     return recent(heard.get(origin));
   }
 
+  private Optional<OriginStanding> heardOf(String origin) {
+    return Optional.ofNullable(recent(heardOf.get(origin)));
+  }
+
   private Stream<OriginStanding> standings() {
     return heardOf.values().stream().map(this::recent).filter(Objects::nonNull);
   }
@@ -111,8 +117,12 @@ public final class Peers {
 
   /** Whether a majority of the origins says that it has all these manifests' chunks on disk. */
   public boolean durable(Collection<ChunkId> manifests) {
-    return standings().filter(standing -> standing.stored().containsAll(manifests)).count()
-        >= majority;
+    return members
+        .get()
+        .isMajority(origin ->
+            heardOf(origin)
+                .filter(standing -> standing.stored().containsAll(manifests))
+                .isPresent());
   }
 
   /** Whether some origin says that it has all this manifest's chunks on disk. */
@@ -131,12 +141,11 @@ public final class Peers {
   }
 
   private long ofMajority(Function<OriginStanding, Long> bytes) {
-    return standings()
-        .map(bytes)
-        .sorted(Comparator.reverseOrder())
-        .skip(majority - 1L)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+    long reached =
+        members
+            .get()
+            .reachedByMajority(origin -> heardOf(origin).map(bytes).orElse(Long.MIN_VALUE));
+    return reached == Long.MIN_VALUE ? Long.MAX_VALUE : reached;
   }
 
   /** Whether, within about this time, the quorum turns out to share this origin's digest. */
@@ -166,7 +175,7 @@ public final class Peers {
     question.agreeing().add(origin);
     boolean enough =
         switch (question.quorum()) {
-          case MAJORITY -> question.agreeing().size() >= majority;
+          case MAJORITY -> members.get().isMajority(question.agreeing()::contains);
           case LEADER -> {
             OriginStanding standing = recent(heardOf.get(origin));
             yield standing != null && standing.leader();
@@ -182,7 +191,20 @@ public final class Peers {
     question.done().complete(confirmed);
   }
 
+  /** What a member said at its former address was said by another process. */
+  private void forgetMoved() {
+    Map<String, String> now = members.get().addresses();
+    addresses.forEach((name, address) -> {
+      if (!address.equals(now.get(name))) {
+        heard.remove(name);
+        heardOf.remove(name);
+      }
+    });
+    addresses = now;
+  }
+
   private void pulse() {
+    forgetMoved();
     long now = env.clock().nanos();
     boolean repeat = told == null || now - told.atNanos() >= REPEAT_NANOS;
     var own = new Heard(local.standing(), now);

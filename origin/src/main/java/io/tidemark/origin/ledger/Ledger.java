@@ -16,6 +16,7 @@ import io.tidemark.core.Erasing;
 import io.tidemark.core.Features;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Majority;
 import io.tidemark.core.Point;
 import io.tidemark.core.PositionalCursors;
 import io.tidemark.core.Rope;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */
@@ -82,9 +84,14 @@ public final class Ledger {
   private List<Erasing> erasings = List.of();
 
   public Ledger(int members, ReplicatedState control, Output output) {
+    this(agreeing -> agreeing.size() >= Majority.of(members), control, output);
+  }
+
+  /** {@code isMajority} says whether these members are enough to agree on a digest. */
+  public Ledger(Predicate<Set<String>> isMajority, ReplicatedState control, Output output) {
     this.control = control;
     this.output = output;
-    this.votes = new Votes(members);
+    this.votes = new Votes(isMajority);
   }
 
   /** Applies an entry that has no epoch, as those of earlier releases have none. */

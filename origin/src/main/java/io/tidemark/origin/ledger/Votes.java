@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Finds the digests on which a majority of members agree. Every tick votes anew, so none of this
@@ -16,12 +19,12 @@ final class Votes {
 
   private record Announced(long position, long atMillis) {}
 
-  private final int majority;
+  private final Predicate<Set<String>> isMajority;
   private final Map<String, List<StateDigest>> latest = new HashMap<>();
   private final Map<Long, Announced> byVersion = new HashMap<>();
 
-  Votes(int members) {
-    majority = members / 2 + 1;
+  Votes(Predicate<Set<String>> isMajority) {
+    this.isMajority = isMajority;
   }
 
   /** Replaces the member's votes, and returns the digests to announce. */
@@ -34,11 +37,18 @@ final class Votes {
           last == null
               || digest.position() > last.position
               || (digest.position() == last.position && nowMillis - last.atMillis >= REPEAT_MILLIS);
-      if (due && latest.values().stream().filter(v -> v.contains(digest)).count() >= majority) {
+      if (due && isMajority.test(votersFor(digest))) {
         byVersion.put(digest.version(), new Announced(digest.position(), nowMillis));
         agreed.add(digest);
       }
     }
     return agreed;
+  }
+
+  private Set<String> votersFor(StateDigest digest) {
+    return latest.entrySet().stream()
+        .filter(vote -> vote.getValue().contains(digest))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 }

@@ -82,7 +82,7 @@ public final class Member implements Peers.Local {
     keeper.keep(control);
     tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.
-    if (!complete && hasAllThereIs(control) && tables.loaded()) {
+    if (!complete && isAllThereIs(keeper.stored()) && tables.loaded()) {
       complete = true;
       LOG.info("catching up -> ready at position {}", consensus.head());
     }
@@ -103,9 +103,9 @@ public final class Member implements Peers.Local {
     return true;
   }
 
-  private boolean hasAllThereIs(Control control) {
-    Set<ChunkId> stored = keeper.stored();
-    return control.committedManifests().stream()
+  /** Whether these are all the retained tables that any origin has. */
+  boolean isAllThereIs(Set<ChunkId> stored) {
+    return state.control().committedManifests().stream()
         .allMatch(id -> stored.contains(id) || lost.contains(id));
   }
 

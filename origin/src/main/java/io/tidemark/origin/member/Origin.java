@@ -4,6 +4,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Lack;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
@@ -36,7 +37,6 @@ import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.history.LostLog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +87,7 @@ public final class Origin {
   private final Member member;
   private final FleetWatch watch;
   private final Peers peers;
+  private final MemberChanges memberChanges;
   private final CommandSender proposer;
   private final FeatureGate features;
   private final OriginVersions versions;
@@ -128,10 +129,11 @@ public final class Origin {
             Roster.MAX_NODES,
             () -> state.control().roster().nodes(),
             () -> state.control().rollingVersion());
-    peers = new Peers(loops.control, self.name(), settings.consensus.peers().size(), watch, member);
+    peers = new Peers(loops.control, self.name(), consensus::members, watch, member);
+    memberChanges = new MemberChanges(self, consensus.membership(), peers, state, member);
     proposer = new CommandSender(consensus::propose, loops.threads);
     features =
-        new FeatureGate(state, watch::survey, settings.consensus.raft()::members, peers::standing);
+        new FeatureGate(state, watch::survey, () -> consensus.members().names(), peers::standing);
     versions =
         new OriginVersions(state, proposer, tables, bulk, peers, member.lost(), loops.control);
     var room =
@@ -163,6 +165,14 @@ public final class Origin {
             feed::positionAt,
             peers::anyHasWhole);
     chores.repeat(OFTEN, "join the roster", this::enrol);
+    chores.repeat(
+        OFTEN,
+        "unlist removed origins",
+        asLeader(() ->
+            memberChanges
+                .unlisting()
+                .<CompletableFuture<?>>map(proposer::propose)
+                .orElse(NOTHING)));
     chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
     chores.repeat(SELDOM, "enable a feature", asLeader(this::enableFeature));
@@ -189,7 +199,7 @@ public final class Origin {
 
   private Map<String, Long> spareBytes() {
     var spare = new TreeMap<String, Long>();
-    for (String origin : settings.consensus.peers().keySet()) {
+    for (String origin : consensus.members().voters()) {
       ifReady(origin).ifPresent(standing -> spare.put(origin, standing.spareBytes()));
     }
     return spare;
@@ -225,14 +235,20 @@ public final class Origin {
   }
 
   private CompletableFuture<?> noteLosses() {
-    Collection<String> members = settings.consensus.raft().members();
+    Members members = consensus.members();
     List<Map<ChunkId, Lack>> answers =
-        members.stream()
+        members.names().stream()
             .map(peers::standing)
             .filter(Objects::nonNull)
             .map(OriginStanding::lacks)
             .toList();
-    member.lost().hear(answers, members.size(), loops.control.clock().nanos());
+    member
+        .lost()
+        .hear(
+            answers,
+            members.names().size(),
+            members.isMajority(origin -> peers.standing(origin) != null),
+            loops.control.clock().nanos());
     Optional<Command> drop = member.lost().dropDelta(state.control());
     return leads() && drop.isPresent() ? proposer.propose(drop.get()) : NOTHING;
   }
@@ -242,7 +258,9 @@ public final class Origin {
   }
 
   private CompletableFuture<?> enrol() {
-    return consensus.caughtUp() && !self.equals(state.control().roster().nodes().get(self.name()))
+    return consensus.caughtUp()
+            && consensus.members().names().contains(self.name())
+            && !self.equals(state.control().roster().nodes().get(self.name()))
         ? proposer.propose(new Command.Enrol(List.of(self), List.of(), List.of()))
         : NOTHING;
   }
@@ -293,6 +311,10 @@ public final class Origin {
 
   public Member member() {
     return member;
+  }
+
+  public MemberChanges memberChanges() {
+    return memberChanges;
   }
 
   public FleetWatch watch() {

@@ -35,9 +35,10 @@ public final class LostTables {
    * Takes what each member that answers says that it lacks. Only a majority counts, since any
    * majority has one that stored a committed table.
    */
-  public synchronized void hear(List<Map<ChunkId, Lack>> answers, int members, long nowNanos) {
+  public synchronized void hear(
+      List<Map<ChunkId, Lack>> answers, int members, boolean areMajority, long nowNanos) {
     allAnswer = answers.size() == members;
-    Set<ChunkId> missing = answers.size() > members / 2 ? lackedByAll(answers) : Set.of();
+    Set<ChunkId> missing = areMajority ? lackedByAll(answers) : Set.of();
     sinceNanos.keySet().retainAll(missing);
     missing.forEach(id -> sinceNanos.putIfAbsent(id, nowNanos));
     lost =

@@ -3,8 +3,10 @@ package io.tidemark.origin.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tidemark.core.Majority;
 import io.tidemark.core.io.Clock;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,16 +18,16 @@ import java.util.function.Supplier;
 public final class LeaderClock {
 
   private final Clock clock;
-  private final int witnesses;
+  private final IntSupplier voters;
   private final Supplier<long[]> peerClocks;
   private long timeNanos = Long.MIN_VALUE;
 
   /** The moment at which the time was {@code timeNanos}. */
   private long atNanos;
 
-  public LeaderClock(Clock clock, int members, Supplier<long[]> peerClocks) {
+  public LeaderClock(Clock clock, IntSupplier voters, Supplier<long[]> peerClocks) {
     this.clock = clock;
-    this.witnesses = Math.max(2, members / 2 + 1);
+    this.voters = voters;
     this.peerClocks = peerClocks;
   }
 
@@ -37,6 +39,7 @@ public final class LeaderClock {
     long[] walls = Arrays.copyOf(peers, peers.length + 1);
     walls[peers.length] = own;
     Arrays.sort(walls);
+    int witnesses = Math.max(2, Majority.of(voters.getAsInt()));
     boolean witnessed = walls.length >= witnesses;
     if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
       // Another member has led since.

@@ -30,7 +30,8 @@ public final class WarmUp implements EntryBatcher.Log, WriterQueues.Applied {
 
   public WarmUp(Env env, TableChecks tables) {
     this.env = env;
-    proposer = new EntryBatcher(env, this, new LeaderClock(env.clock(), 1, () -> new long[0]), 1);
+    proposer =
+        new EntryBatcher(env, this, new LeaderClock(env.clock(), () -> 1, () -> new long[0]), 1);
     queues =
         new WriterQueues(env.clock(), env.loop(), env.workers(), tables, this, proposer::submit);
   }

@@ -22,13 +22,14 @@ class ForwardingTest {
   private final Simulation sim = new Simulation(7);
   private final SimHost leader = sim.host("leader");
   private final SimHost follower = sim.host("follower").linkRate(1_000_000);
-  private final PeerLinks links = new PeerLinks(follower.env(), Map.of("leader", leader.address()));
+  private final PeerLinks links =
+      new PeerLinks(follower.env(), Map.of("leader", leader.address())::get);
   private final Router router =
       new Router(follower.env(), "follower", links, () -> "leader", _ -> new CompletableFuture<>());
 
   @BeforeEach
   void start() {
-    var answering = new PeerLinks(leader.env(), Map.of());
+    var answering = new PeerLinks(leader.env(), _ -> null);
     leader.env().loop().execute(() -> answering.listen(_ -> completedFuture(ANSWER::write)));
     Runnable tick =
         () -> {

@@ -11,7 +11,7 @@ class HealthGateTest {
   private static final long SECOND = 1_000_000_000;
   private static final Map<String, String> CHOKED = Map.of("a", "choked");
 
-  private final HealthGate member = new HealthGate("a", 3);
+  private final HealthGate member = new HealthGate("a", () -> 3);
 
   @Test
   void onePromptTickDoesNotBringASickMemberBack() {

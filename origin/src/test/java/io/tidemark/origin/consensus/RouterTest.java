@@ -11,7 +11,6 @@ import io.tidemark.simkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +21,7 @@ class RouterTest {
   private String leader;
   private Outcome answer;
   private final Router router =
-      new Router(env, "self", new PeerLinks(env, Map.of()), () -> leader, this::propose);
+      new Router(env, "self", new PeerLinks(env, _ -> null), () -> leader, this::propose);
 
   private CompletableFuture<Outcome> propose(Proposal proposal) {
     proposed.add(((Proposal.Retire) proposal).source());

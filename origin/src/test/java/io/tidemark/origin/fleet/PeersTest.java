@@ -3,6 +3,7 @@ package io.tidemark.origin.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Lack;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
@@ -54,7 +55,9 @@ class PeersTest {
       nodes.add(new Node(name, Role.ORIGIN, "z1", host.address(), ""));
       Env env = host.env();
       watch = new FleetWatch(env.clock(), 10, Map::of, () -> 0);
-      peers = new Peers(env, name, 3, watch, this);
+      peers =
+          new Peers(
+              env, name, () -> Members.founders(Map.of("a", "", "b", "", "c", "")), watch, this);
       peers.start();
     }
 

@@ -28,9 +28,9 @@ class LostTablesTest {
   }
 
   private boolean lostAfter(int seconds, List<Map<ChunkId, Lack>> answers, int silent) {
-    tables.hear(answers, answers.size() + silent, now);
+    tables.hear(answers, answers.size() + silent, answers.size() > silent, now);
     now += Duration.ofSeconds(seconds).toNanos();
-    tables.hear(answers, answers.size() + silent, now);
+    tables.hear(answers, answers.size() + silent, answers.size() > silent, now);
     return tables.contains(TABLE);
   }
 

@@ -30,7 +30,7 @@ class EntryBatcherTest implements EntryBatcher.Log {
   private final Simulation sim = new Simulation(1);
   private final Env env = sim.host("leader").env();
   private final EntryBatcher proposer =
-      new EntryBatcher(env, this, new LeaderClock(env.clock(), 1, () -> new long[0]), 1);
+      new EntryBatcher(env, this, new LeaderClock(env.clock(), () -> 1, () -> new long[0]), 1);
   private final List<Entry> entries = new ArrayList<>();
   private boolean leads = true;
   private boolean commits = true;

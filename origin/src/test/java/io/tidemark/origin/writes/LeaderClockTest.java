@@ -45,7 +45,7 @@ class LeaderClockTest implements Clock {
       assertThat(tenSecondsUnder(skew, leader())).isEqualTo(10_000);
       assertThat(tenSecondsUnder(0, leader(skew, 0))).isEqualTo(10_000);
       assertThat(tenSecondsUnder(0, leader(skew))).isEqualTo(10_000);
-      assertThat(tenSecondsUnder(skew, new LeaderClock(this, 1, () -> new long[0])))
+      assertThat(tenSecondsUnder(skew, new LeaderClock(this, () -> 1, () -> new long[0])))
           .isEqualTo(10_000);
     }
   }
@@ -68,7 +68,9 @@ class LeaderClockTest implements Clock {
   /** The leader of three, whose peers' clocks are off by these amounts. */
   private LeaderClock leader(long... peerSkews) {
     return new LeaderClock(
-        this, 3, () -> LongStream.of(peerSkews).map(skew -> elapsed.toMillis() + skew).toArray());
+        this,
+        () -> 3,
+        () -> LongStream.of(peerSkews).map(skew -> elapsed.toMillis() + skew).toArray());
   }
 
   private long tenSecondsUnder(long skewMillis, LeaderClock leader) {

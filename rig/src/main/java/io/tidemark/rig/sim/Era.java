@@ -26,6 +26,11 @@ final class Era {
   /** Whether an operator has told the subscribers of former histories to take this one. */
   boolean adopted;
 
+  /**
+   * Whether the origins have taken that. An adoption that was open in a copy does not stand for it.
+   */
+  boolean adoptionTaken;
+
   /** The histories that an operator has agreed to give up, here or before this one was copied. */
   final Set<Era> replaces = new HashSet<>();
 

@@ -32,6 +32,11 @@ final class Fleet {
   private final Traffic traffic;
   private final StreamSettings streamSettings;
   private final List<OriginHost> origins = new ArrayList<>();
+
+  /** Those that were removed too, which may still run. */
+  private final List<OriginHost> everOrigins = new ArrayList<>();
+
+  private final Map<String, String> founders;
   private final List<SimRelay> relays = new ArrayList<>();
   private final List<SimSubscriber> subscribers = new ArrayList<>();
   private final List<Era> eras = new ArrayList<>();
@@ -53,6 +58,11 @@ final class Fleet {
     for (int i = 1; i <= originCount; i++) {
       origins.add(new OriginHost(this, i, "z" + i % zones));
     }
+    everOrigins.addAll(origins);
+    founders =
+        origins.stream()
+            .collect(
+                Collectors.toMap(origin -> origin.host.name(), origin -> origin.host.address()));
     for (int i = 1; i <= relayCount; i++) {
       relays.add(new SimRelay(this, i, "z" + i % zones));
     }
@@ -75,7 +85,7 @@ final class Fleet {
   }
 
   private void watchOrigins() {
-    for (OriginHost origin : origins) {
+    for (OriginHost origin : everOrigins) {
       OriginHost.Incarnation life = origin.life();
       if (life != null) {
         era().watch(origin, life.origin());
@@ -108,14 +118,19 @@ final class Fleet {
   private void operate() {
     if (control().history().all().isEmpty()) {
       publish(false, _ -> traffic.rebuild(Map.of(), 1));
-    } else if (era().adopted && control().adoptStep() == 0) {
-      command(
+    } else if (era().adopted && (!era().adoptionTaken || control().adoptStep() == 0)) {
+      Era era = era();
+      var adoption =
           new Command.OpenAdoption(
               eras.stream()
                   .map(Era::catalog)
                   .filter(Objects::nonNull)
                   .map(Catalog::logId)
-                  .toList()));
+                  .toList());
+      servingOrigin()
+          .ifPresent(host ->
+              host.ask(origin ->
+                  origin.proposer().propose(adoption).thenRun(() -> era.adoptionTaken = true)));
     }
   }
 
@@ -206,7 +221,9 @@ final class Fleet {
   /** Copies every origin's disk as it runs. */
   DiskCopies copyOrigins() {
     return new DiskCopies(
-        origins.stream().map(origin -> origin.host.disk().copy()).toList(), new Era(era()));
+        origins.stream()
+            .collect(Collectors.toMap(origin -> origin, origin -> origin.host.disk().copy())),
+        new Era(era()));
   }
 
   /** Starts all the origins from these copies. */
@@ -216,7 +233,7 @@ final class Fleet {
 
   /** For an origin that is down. */
   void giveCopy(OriginHost origin, DiskCopies copies) {
-    origin.host.disk().restore(copies.disks().get(origins.indexOf(origin)));
+    origin.host.disk().restore(copies.disks().getOrDefault(origin, Map.of()));
   }
 
   /** Whether a write has been confirmed since the origins were last replaced. */
@@ -319,9 +336,19 @@ final class Fleet {
     return origins;
   }
 
-  Map<String, String> originAddresses() {
-    return origins.stream()
-        .collect(Collectors.toMap(origin -> origin.host.name(), origin -> origin.host.address()));
+  /** The addresses of the first origins, by name. */
+  Map<String, String> founders() {
+    return founders;
+  }
+
+  /** Starts an origin that waits to be added. */
+  OriginHost addOrigin() {
+    var origin = new OriginHost(this, everOrigins.size() + 1, anyOrigin().node.zone());
+    origins.add(origin);
+    everOrigins.add(origin);
+    origin.joins = true;
+    origin.start();
+    return origin;
   }
 
   /** The histories of a log, oldest first. */

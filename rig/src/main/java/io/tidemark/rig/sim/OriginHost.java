@@ -5,8 +5,10 @@ import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Ballot;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
+import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -35,6 +37,12 @@ final class OriginHost extends Member {
 
   /** One process. Its {@code env} is for what would come over HTTP. */
   record Incarnation(Origin origin, Env env) {}
+
+  /** Whether its next process is told to join, in place of the founders' names. */
+  boolean joins;
+
+  /** Whether the operator has asked for its removal. */
+  boolean leaving;
 
   private @Nullable Incarnation life;
   private @Nullable OutlivingLoop tablesLoop;
@@ -69,7 +77,18 @@ final class OriginHost extends Member {
     }
     var born = new Incarnation(origin, env);
     life = born;
-    origin.failed().whenComplete((_, cause) -> failure = cause);
+    origin
+        .failed()
+        .whenComplete((_, cause) -> {
+          if (leaving && Failures.cause(cause) instanceof RemovedException) {
+            env.loop().execute(host::kill);
+          } else {
+            failure = cause;
+          }
+        });
+    if (joins) {
+      origin.consensus().membership().mayJoin(fleet.truth().logId());
+    }
     origin.start(
         new Rollbacks(
             origin.state(), (number, terms, _) -> fleet.pipeline().rollBack(born, number, terms)));
@@ -92,7 +111,8 @@ final class OriginHost extends Member {
   private ConsensusOptions options() {
     return new ConsensusOptions(
         node,
-        fleet.origins().size() > 1 ? fleet.originAddresses() : Map.of(),
+        joins || fleet.founders().size() == 1 ? Map.of() : fleet.founders(),
+        joins,
         Set.of(),
         ConsensusOptions.DEFAULT_MAX_WRITERS,
         RESERVE_BYTES,

@@ -23,10 +23,13 @@ final class Run {
     /** The origins' disks are also copied, and brought back singly or all at once. */
     OLD_COPIES,
     /** Builds are also queued, paused, halted and rolled back. */
-    ROLLOUTS
+    ROLLOUTS,
+    /** Origins are also added and removed, and one may return with an old copy of its disk. */
+    MEMBERS
   }
 
   private final Mix mix;
+  private final MemberOperator operator;
   private final Simulation sim;
   private final RandomGenerator random;
   private final Fleet fleet;
@@ -54,6 +57,7 @@ final class Run {
             random.nextInt(8) == 0 ? 5 : oldCopies && random.nextInt(6) == 0 ? 1 : 3,
             relays,
             random.nextInt(2, 7));
+    operator = new MemberOperator(fleet, story);
     if (!relayFaultsOnly && random.nextBoolean()) {
       fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
     }
@@ -100,12 +104,19 @@ final class Run {
       kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) > 0);
       kinds.addAll(Faults.OF_ROLLOUTS);
     }
-    List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
+    if (mix == Mix.MEMBERS) {
+      kinds.remove(Faults.Kind.RECREATE_LOG);
+      kinds.addAll(List.of(Faults.Kind.COPY_ORIGINS, Faults.Kind.OLD_COPY, Faults.Kind.REFRESH));
+    }
     long meanGapMillis = random.nextLong(200, 2000);
     long end = sim.nanos() + FAULT_TIME.toNanos();
 
     while (sim.nanos() < end) {
       sim.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
+      if (mix == Mix.MEMBERS) {
+        operator.beginAny();
+      }
+      List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
       faults.inject(
           kinds.get(random.nextInt(kinds.size())), victims.get(random.nextInt(victims.size())));
     }
@@ -140,7 +151,9 @@ final class Run {
   }
 
   private boolean allLive() {
-    if (!fleet.isSettled() || !fleet.origins().stream().allMatch(OriginHost::serves)) {
+    if (!operator.isIdle()
+        || !fleet.isSettled()
+        || !fleet.origins().stream().allMatch(OriginHost::serves)) {
       return false;
     }
     Catalog catalog = fleet.catalog();

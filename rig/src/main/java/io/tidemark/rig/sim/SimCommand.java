@@ -1,6 +1,7 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.core.Failures;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
@@ -29,6 +30,9 @@ public final class SimCommand implements Callable<Integer> {
       description = "Instead, also queue, pause, halt and roll back builds.")
   private boolean rollouts;
 
+  @Option(names = "--members", description = "Instead, also add and remove origins.")
+  private boolean members;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -36,15 +40,26 @@ public final class SimCommand implements Callable<Integer> {
     return failed == 0 ? 0 : 1;
   }
 
+  private Run.Mix mix() {
+    if (members) {
+      return Run.Mix.MEMBERS;
+    }
+    return rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : Run.Mix.USUAL;
+  }
+
   private boolean fails(long seed) {
-    Run.Mix mix = rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : Run.Mix.USUAL;
+    Run.Mix mix = mix();
     try {
       new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {}).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
       System.out.printf(
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%n",
-          Failures.describe(e), seed, rollouts ? " --rollouts" : oldCopies ? " --old-copies" : "");
+          Failures.describe(e),
+          seed,
+          mix == Run.Mix.USUAL
+              ? ""
+              : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));
       if (seeds == 1) {
         e.printStackTrace(System.out);
       }

@@ -24,6 +24,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWithChangesOfMembers() {
+    LongStream.rangeClosed(1, 4)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.MEMBERS, _ -> {}).execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }

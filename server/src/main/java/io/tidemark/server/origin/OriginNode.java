@@ -1,6 +1,8 @@
 package io.tidemark.server.origin;
 
 import io.tidemark.api.status.FleetStatus;
+import io.tidemark.consensus.journal.OtherMembersException;
+import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
@@ -35,6 +37,7 @@ import io.tidemark.server.routes.ErasureRoutes;
 import io.tidemark.server.routes.ExportRoutes;
 import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
+import io.tidemark.server.routes.OriginRoutes;
 import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
 import io.tidemark.server.routes.StatusRoutes;
@@ -122,6 +125,7 @@ public final class OriginNode implements RunningNode {
     return new ConsensusOptions(
             self,
             options.peers(),
+            !node.origins().isEmpty(),
             options.startWithout(),
             options.maxWriters(),
             options.diskReserveBytes(),
@@ -189,19 +193,32 @@ public final class OriginNode implements RunningNode {
         new Lookups(versions, origin.tables(), consensus, loops.control().clock())::read);
     new StatusRoutes(observer, timeline, proposer).register(http);
     Dashboard.register(http);
+    new OriginRoutes(origin.memberChanges(), proposer).register(http);
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
     status.register(host.http().metrics());
     new FleetMetrics(observer).register(host.http().metrics());
 
-    origin.failed().whenComplete((_, failure) -> NodeHost.exit(Failures.cause(failure)));
+    origin.failed().whenComplete((_, failure) -> stop(Failures.cause(failure)));
     origin.start(rollbacks);
     startChores(timeline);
+    if (!node.origins().isEmpty()) {
+      origin.chores().every(OFTEN, "ask which cluster to join", new Joining(node, consensus));
+    }
     origin.chores().every(OFTEN, "read what a restore withholds", withholder::load);
     new ErasureChores(
             publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
         .start(origin.chores(), options.logRetention());
     host.http().start(origin.member()::whyNotReady, status::fields);
     opened.push(host.http());
+  }
+
+  /** The operator's own doing needs no stack trace. */
+  private static void stop(Throwable cause) {
+    switch (cause) {
+      case RemovedException _ -> NodeHost.exit(0, Failures.describe(cause));
+      case OtherMembersException _ -> NodeHost.exit(1, Failures.describe(cause));
+      default -> NodeHost.exit(cause);
+    }
   }
 
   private void startChores(FreshnessHistory timeline) {

@@ -150,7 +150,8 @@ public final class WriteRoutes {
           Objects.requireNonNull(member.logId()),
           member.term(),
           member.isLeader(),
-          seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()));
+          seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()),
+          member.urls());
     }
 
     @Override

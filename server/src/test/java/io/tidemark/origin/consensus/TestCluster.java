@@ -121,7 +121,8 @@ public final class TestCluster implements AutoCloseable {
     if (nodes.size() > 1) {
       nodes.forEach((peer, node) -> peers.put(peer, node.address()));
     }
-    return new ConsensusOptions(nodes.get(name), peers, Set.of(without), 3, 1 << 20, snapshotBytes);
+    return new ConsensusOptions(
+        nodes.get(name), peers, false, Set.of(without), 3, 1 << 20, snapshotBytes);
   }
 
   Faults faults(String name) {

@@ -1,6 +1,7 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Majority;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
@@ -78,7 +79,7 @@ final class ParentSet {
         candidates.put(node, new Candidate(node, tier, candidates.size(), penalty));
       }
     }
-    majority = catalog.nodes(Role.ORIGIN).size() / 2 + 1;
+    majority = Majority.of(catalog.nodes(Role.ORIGIN).size());
   }
 
   /** Closes every connection, and has no candidates until it is given a tree again. */

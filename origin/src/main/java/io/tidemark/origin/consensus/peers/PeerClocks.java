@@ -2,12 +2,12 @@ package io.tidemark.origin.consensus.peers;
 
 import io.tidemark.core.io.Clock;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
-/** What the other members' wall clocks read, never more than they really do. */
+/** What the other voters' wall clocks read, never more than they really do. */
 public final class PeerClocks {
   private static final long ASK_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long GOOD_FOR_NANOS = 3 * ASK_EVERY_NANOS;
@@ -16,11 +16,11 @@ public final class PeerClocks {
 
   private final Clock clock;
   private final PeerLinks links;
-  private final Set<String> peers;
+  private final Supplier<List<String>> peers;
   private final Map<String, Reading> latest = new ConcurrentHashMap<>();
   private long dueNanos;
 
-  public PeerClocks(Clock clock, PeerLinks links, Set<String> peers) {
+  public PeerClocks(Clock clock, PeerLinks links, Supplier<List<String>> peers) {
     this.clock = clock;
     this.links = links;
     this.peers = peers;
@@ -30,7 +30,8 @@ public final class PeerClocks {
   public void askIfDue() {
     if (clock.nanos() >= dueNanos) {
       dueNanos = clock.nanos() + ASK_EVERY_NANOS;
-      for (String peer : peers) {
+      latest.keySet().retainAll(peers.get());
+      for (String peer : peers.get()) {
         links
             .call(peer, new PeerRequest.AskTime(), answer -> answer.uint(1))
             .thenAccept(millis -> latest.put(peer, new Reading(millis, clock.nanos())));
@@ -41,13 +42,9 @@ public final class PeerClocks {
   /** One for each peer that has answered lately. Safe on any thread. */
   public long[] readings() {
     long now = clock.nanos();
-    long[] walls = new long[peers.size()];
-    int count = 0;
-    for (Reading reading : latest.values()) {
-      if (now - reading.heardNanos < GOOD_FOR_NANOS) {
-        walls[count++] = reading.wallMillis + (now - reading.heardNanos) / 1_000_000;
-      }
-    }
-    return Arrays.copyOf(walls, count);
+    return latest.values().stream()
+        .filter(reading -> now - reading.heardNanos < GOOD_FOR_NANOS)
+        .mapToLong(reading -> reading.wallMillis + (now - reading.heardNanos) / 1_000_000)
+        .toArray();
   }
 }

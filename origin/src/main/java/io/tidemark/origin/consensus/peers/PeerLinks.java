@@ -49,13 +49,13 @@ public final class PeerLinks {
   }
 
   private final Env env;
-  private final Map<String, String> addresses;
+  private final Function<String, @Nullable String> addresses;
   private final Map<String, Outgoing> outgoing = new HashMap<>();
   private final Set<Link> incoming = new HashSet<>();
   private long calls;
   private boolean closed;
 
-  public PeerLinks(Env env, Map<String, String> addresses) {
+  public PeerLinks(Env env, Function<String, @Nullable String> addresses) {
     this.env = env;
     this.addresses = addresses;
   }
@@ -73,7 +73,7 @@ public final class PeerLinks {
   /** {@code onArriving} runs whenever the peer says that more of this request has come. */
   public <T> CompletableFuture<T> call(
       String peer, PeerRequest request, Function<FieldReader, T> reader, Runnable onArriving) {
-    String address = addresses.get(peer);
+    String address = addresses.apply(peer);
     if (closed || address == null) {
       return CompletableFuture.failedFuture(new IOException("no way to reach " + peer));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus.peers;
 
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
@@ -13,10 +14,14 @@ public sealed interface PeerRequest {
   /** Answered with the peer's wall clock. */
   record AskTime() implements PeerRequest {}
 
+  /** Answered with whether the leader has begun it. */
+  record Change(Members next) implements PeerRequest {}
+
   default void write(FieldWriter out) {
     switch (this) {
       case Forward request ->
           out.message(1, to -> to.message(1, request.proposal, Proposal::write));
+      case Change request -> out.message(3, to -> to.message(1, request.next, Members::write));
       case AskTime _ -> out.message(2, _ -> {});
     }
   }
@@ -26,6 +31,7 @@ public sealed interface PeerRequest {
     return switch (kind) {
       case 1 -> new Forward(in.message(1, Proposal::read));
       case 2 -> new AskTime();
+      case 3 -> new Change(in.message(1, Members::read));
       default -> null;
     };
   }

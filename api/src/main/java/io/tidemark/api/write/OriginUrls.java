@@ -1,0 +1,23 @@
+package io.tidemark.api.write;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import java.util.List;
+
+/**
+ * Where clients find the origins that vote.
+ *
+ * @param version counts the changes of members, so that an older list never replaces a newer one
+ */
+public record OriginUrls(long version, List<String> urls) {
+  /** The members have never changed. */
+  public static final OriginUrls NONE = new OriginUrls(0, List.of());
+
+  void write(FieldWriter out) {
+    out.uint(1, version).strings(2, urls);
+  }
+
+  static OriginUrls read(FieldReader in) {
+    return new OriginUrls(in.uint(1), in.strings(2));
+  }
+}

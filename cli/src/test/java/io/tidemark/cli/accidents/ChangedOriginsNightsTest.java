@@ -1,0 +1,115 @@
+package io.tidemark.cli.accidents;
+
+import static io.tidemark.cli.accidents.NodeProcess.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.Writer;
+import io.tidemark.core.Change;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of docs/origins.md. */
+@EnabledIfSystemProperty(named = "long", matches = "true")
+class ChangedOriginsNightsTest {
+  private static NodeProcess add(ProcessCluster cluster, String name) throws Exception {
+    NodeProcess origin = cluster.join(name);
+    assertThat(cluster.run("origins", "add", name + "=127.0.0.1:" + origin.port).out())
+        .containsPattern(name + " +(voter|leader) +127.0.0.1:" + origin.port);
+    return origin;
+  }
+
+  private static void awaitSilence(ProcessCluster cluster) {
+    soon()
+        .untilAsserted(() -> assertThat(cluster.run("origins").out()).contains("does not answer"));
+  }
+
+  private static void removeFirst(ProcessCluster cluster, String name) throws Exception {
+    assertThat(cluster.run("origins", "remove", name).out()).doesNotContain(name);
+    assertThat(cluster.origins.getFirst().awaitExit()).isZero();
+    assertThat(cluster.origins.removeFirst().log()).contains("has been removed from its cluster");
+  }
+
+  @Test
+  void aWriterAndASubscriberOutliveTheOnlyOriginThatTheyWereToldOf(@TempDir Path dir)
+      throws Exception {
+    var stop = new AtomicBoolean();
+    try (var cluster = new ProcessCluster(dir, 1).start();
+        var writer = Writer.connect(cluster.origins.getFirst().url())) {
+      cluster.publish(10, "first");
+      NodeProcess reader = cluster.subscriber("reader", "reader").start().awaitReady();
+      var writes =
+          new FutureTask<>(() -> {
+            int count = 0;
+            for (boolean last = false; !last; count++) {
+              last = stop.get();
+              writer.write(Change.increment("user-1", "n", 1)).join();
+            }
+            return count;
+          });
+      Thread.startVirtualThread(writes);
+
+      add(cluster, "origin-2");
+      add(cluster, "origin-3");
+      removeFirst(cluster, "origin-1");
+      removeFirst(cluster, "origin-2");
+      stop.set(true);
+
+      String row = "\"n\":\"%d\"".formatted(writes.get());
+      soon()
+          .untilAsserted(() ->
+              assertThat(reader.post("/v1/read", "{\"keys\": [\"user-1\"]}").body()).contains(row));
+      assertThat(reader.get("/v1/status").get("snapshot_loads").asInt()).isOne();
+      soon().untilAsserted(() -> assertThat(cluster.attempt("check").out()).startsWith("OK"));
+
+      reader.stop();
+      reader.start().awaitReady();
+      cluster.publish(10, "second");
+      soon().until(() -> reader.get("/v1/status").get("version").asLong() == 2);
+    }
+  }
+
+  @Test
+  void oneMovesAndOnceADeadOneIsRemovedAnotherCanRestart(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 3).start()) {
+      cluster.publish(10, "first");
+      cluster.origins.removeLast().stop();
+      awaitSilence(cluster);
+      add(cluster, "origin-3").close();
+
+      awaitSilence(cluster);
+      assertThat(cluster.attempt("origins", "remove", "origin-2").err()).contains("no majority");
+      cluster.run("origins", "remove", "origin-3");
+      cluster.origins.getFirst().close();
+      cluster.origins.getFirst().start().awaitReady();
+      soon().until(() -> cluster.write("w", 1, "user-1", "after") == 200);
+      assertThat(cluster.origins.getLast().start().awaitExit()).isZero();
+    }
+  }
+
+  @Test
+  void otherPeersAreRefusedInOneLineAndTheFolderIsKept(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 1).start()) {
+      soon().until(() -> cluster.write("w", 1, "user-1", "kept") == 200);
+      NodeProcess origin = cluster.origins.getFirst();
+      origin.stop();
+      var peers =
+          List.of(
+              "--peers",
+              "origin-1=127.0.0.1:%d,b=127.0.0.1:%d,c=localhost:%<d"
+                  .formatted(origin.port, origin.port + 1));
+      origin.args.addAll(peers);
+      assertThat(origin.start().awaitExit()).isOne();
+      assertThat(origin.log())
+          .contains("tidemark origins add")
+          .doesNotContain("\tat ", "empty folder");
+
+      origin.args.removeAll(peers);
+      assertThat(origin.start().awaitReady().get("/v1/status").get("head").asLong()).isOne();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.origin.member;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tidemark.consensus.raft.Members;
+import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.origin.consensus.Membership;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.Peers;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds and removes origins, a step at each call. A step's future gives what is still awaited, in
+ * words, or nothing once all is done. Safe on any thread.
+ */
+public record MemberChanges(
+    Node self, Membership membership, Peers peers, ControlState state, Member member) {
+  /** How the members stand. */
+  public MemberPlan plan() {
+    Status status = membership.status();
+    var troubles = new TreeMap<String, String>();
+    var running = new TreeSet<String>();
+    for (String name : status.members().names()) {
+      OriginStanding standing = peers.standing(name);
+      String sickness = status.sick().get(name);
+      Optional.ofNullable(sickness != null ? sickness : trouble(standing))
+          .ifPresent(why -> troubles.put(name, why));
+      if (standing != null && !Status.SILENT.equals(sickness)) {
+        running.add(name);
+      }
+    }
+    return new MemberPlan(status.members(), status.settled(), troubles, running);
+  }
+
+  private @Nullable String trouble(@Nullable OriginStanding standing) {
+    if (standing == null) {
+      return "it is catching up with the log";
+    }
+    if (!standing.ready()) {
+      return "it is not ready: " + standing.problem();
+    }
+    return member.isAllThereIs(standing.stored()) ? null : "it is fetching a table";
+  }
+
+  /** Throws {@link RefusedException} if it must not be done. */
+  public CompletableFuture<Optional<String>> add(String name, String address) {
+    Node namesake = state.control().roster().nodes().get(name);
+    if (namesake != null && namesake.role() != Role.ORIGIN) {
+      throw new RefusedException(
+          "origin_in_use", "%s is the name of a %s".formatted(name, namesake.role().word()));
+    }
+    MemberPlan plan = plan();
+    Members members = plan.members();
+    // A lone origin can move without a word, and the new one must be able to answer it.
+    boolean moved =
+        members.names().equals(Set.of(self.name()))
+            && !self.address().equals(members.addresses().get(self.name()));
+    MemberPlan.Step step =
+        moved
+            ? new MemberPlan.Propose(members.with(self.name(), self.address()))
+            : plan.toAdd(name, address);
+    return step instanceof MemberPlan.Wait && Status.SILENT.equals(plan.troubles().get(name))
+        ? membership
+            .obstacle(name)
+            .thenApply(why -> Optional.of("%s to answer at %s (%s)".formatted(name, address, why)))
+        : take(step);
+  }
+
+  /** Throws {@link RefusedException} if it must not be done. */
+  public CompletableFuture<Optional<String>> remove(String name) {
+    MemberPlan.Step step = plan().toRemove(name);
+    return take(
+        step instanceof MemberPlan.Done && unlisting().isPresent() ? MemberPlan.FOR_COMMIT : step);
+  }
+
+  private CompletableFuture<Optional<String>> take(MemberPlan.Step step) {
+    return switch (step) {
+      case MemberPlan.Done _ -> completedFuture(Optional.empty());
+      case MemberPlan.Wait wait -> completedFuture(Optional.of(wait.what()));
+      case MemberPlan.Propose(Members next) ->
+          membership.change(next).thenApply(_ -> Optional.of(MemberPlan.FOR_COMMIT.what()));
+    };
+  }
+
+  /** Takes the origins that are no members off the roster, if there are any. */
+  Optional<Command> unlisting() {
+    Status status = membership.status();
+    List<String> gone =
+        member.origins().stream()
+            .map(Node::name)
+            .filter(name -> status.settled() && !status.members().names().contains(name))
+            .toList();
+    return gone.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Command.Enrol(List.of(), gone, List.of()));
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.origin.member;
+
+import io.tidemark.consensus.raft.Members;
+import io.tidemark.origin.control.RefusedException;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides the next step of adding, moving or removing one origin. Each throws {@link
+ * RefusedException} if it must not be done.
+ *
+ * @param settled whether the members are committed, and no change is under way
+ * @param troubles why each member that is not healthy is not
+ * @param running the members that take part at their present addresses
+ */
+public record MemberPlan(
+    Members members, boolean settled, Map<String, String> troubles, Set<String> running) {
+  /** What to do next. */
+  public sealed interface Step {}
+
+  public record Done() implements Step {}
+
+  /** {@code what} follows "waiting for". */
+  public record Wait(String what) implements Step {}
+
+  public record Propose(Members next) implements Step {}
+
+  static final Wait FOR_COMMIT = new Wait("the origins to agree on a change");
+
+  /** A new origin is a learner until it is healthy. */
+  public Step toAdd(String name, String address) {
+    if (!settled) {
+      return FOR_COMMIT;
+    }
+    if (!members.voters().contains(name)) {
+      requireHealthyMajority(members.promoting(name), name);
+    }
+    if (!address.equals(members.addresses().get(name))) {
+      requireFree(name, address);
+      return new Propose(members.with(name, address));
+    }
+    if (troubles.containsKey(name)) {
+      return new Wait("%s (%s)".formatted(name, troubles.get(name)));
+    }
+    return members.voters().contains(name) ? new Done() : new Propose(members.promoting(name));
+  }
+
+  public Step toRemove(String name) {
+    if (!settled) {
+      return FOR_COMMIT;
+    }
+    if (members.removed().containsKey(name)) {
+      return new Done();
+    }
+    if (!members.names().contains(name)) {
+      throw new RefusedException(
+          "unknown_origin",
+          "%s is not one of the origins, which are %s"
+              .formatted(name, String.join(", ", members.names())));
+    }
+    if (members.isOnlyVoter(name)) {
+      throw new RefusedException("no_majority", name + " is the only voter: add another first");
+    }
+    Members next = members.without(name);
+    if (next.joint()) {
+      requireHealthyMajority(next, name);
+    }
+    return new Propose(next);
+  }
+
+  private void requireFree(String name, String address) {
+    members
+        .addresses()
+        .forEach((other, its) -> {
+          if (its.equals(address)) {
+            throw new RefusedException(
+                "origin_in_use", "%s is the address of %s".formatted(address, other));
+          }
+        });
+    if (running.contains(name)) {
+      throw new RefusedException(
+          "origin_in_use",
+          "%s still runs at %s. To move it, stop it there first"
+              .formatted(name, members.addresses().get(name)));
+    }
+    if (!members.names().contains(name) && members.names().size() >= Members.MAX) {
+      throw new RefusedException(
+          "too_many_origins",
+          "a cluster has at most %d origins: remove one first".formatted(Members.MAX));
+    }
+  }
+
+  /** The one that is added is waited for until it is healthy. */
+  private void requireHealthyMajority(Members next, String subject) {
+    if (!next.isMajority(voter -> voter.equals(subject) || !troubles.containsKey(voter))) {
+      throw new RefusedException(
+          "no_majority",
+          next.voters().stream()
+              .filter(voter -> !voter.equals(subject) && troubles.containsKey(voter))
+              .map(voter -> "%s (%s)".formatted(voter, troubles.get(voter)))
+              .collect(
+                  Collectors.joining(
+                      " and ",
+                      "the healthy origins would then be no majority: first mend or remove ",
+                      "")));
+    }
+  }
+}

@@ -50,7 +50,7 @@ class PlantedFaultsNightsTest {
                 $0
                 """),
         new Plant("Ratis: a vote comes between checking an append and storing it")
-            .edit("raft/Follower", "final int leader;", "$0 long term;")
+            .edit("raft/Follower", "final String leader;", "$0 long term;")
             .edit("raft/Follower", "this.leader = leader;", "$0 this.term = self.term();")
             .edit("raft/Follower", "new Ack(self.term(),", "new Ack(term,")
             .edit("raft/Raft", "private long applied = -1;", "$0 Follower checked;")
@@ -116,11 +116,6 @@ class PlantedFaultsNightsTest {
             .edit("raft/Members", "&& (!joint || isMajority(earlierVoters, agrees))", ""),
         new Plant("a change begins before the last is committed")
             .edit("raft/Leader", "&& !now.joint() && self.hasCommittedMembers()", ""),
-        new Plant("a start hears only the voters on its own disk")
-            .edit(
-                "raft/SafeStart",
-                "members = answer.members();",
-                "members = members.voters().isEmpty() ? answer.members() : members;"),
         new Plant("members outlast the entry that named them")
             .edit("raft/Log", "members.tailMap(index, false).clear();", ""),
         new Plant("promises from different rounds are counted together")

@@ -8,3 +8,6 @@
 | `ElectionScriptsTest.aFailedCandidate…` | The first entry saved everywhere is of a term above 2 | The second is | The first is proposed in term 1, and a later leader commits it. Whether the test saw that entry or the new leader's own depended on the random delays, which drawing an epoch shifted. Both entries must now reach all three |
 | `StormTest`, `PlantedFaultsNightsTest` | 23 kinds of fault | One more | Each seed now draws another run. No invariant was weakened. A member with a disk of an abandoned history is spared them only until it has started |
 | `PortsTest.onlyOriginsReachRaft` | Greets in format 2 | The same greeting in format 3 | Nothing else changed |
+| `StormTest.aMemberThatStartsOverAtOnce…` | One seed that once reached that state | A script of the same name in `SafeStartScriptsTest` | Any change to what is drawn makes that seed another run. The script reaches the state itself, and fails if the vote is not withdrawn |
+| `StormTest`, with members | Majorities of all machines | Majorities of the voters. A third of the seeds change members | With no change they are the same count. In those seeds an only voter's disk never forgets, and a copy is dropped after two removals, as the assumptions say |
+| `PlantedFaultsNightsTest` | Patterns with ranks | The same faults, with names | Each is still caught by an invariant |

@@ -1,5 +1,5 @@
 /**
- * Agreement on one log among one, three or five fixed members. {@link
+ * Agreement on one log among up to seven members. {@link
  * io.tidemark.consensus.RaftDriver} joins the state machine in {@code raft} to the files in {@code
  * journal} and to the network, on one loop. See docs/internals/consensus.md.
  */

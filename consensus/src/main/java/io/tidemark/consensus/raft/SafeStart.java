@@ -37,14 +37,14 @@ import org.jspecify.annotations.Nullable;
 final class SafeStart {
   private static final long ASK_EVERY = 50 * MS;
 
-  /** How long the last of four peers is awaited, and the pause before the floor is checked. */
+  /** How long a voter that is not needed is awaited, and the pause before the floor is checked. */
   private static final long GRACE = 500 * MS;
 
   /** How long an only voter listens, in case others have joined since its disk was written. */
   private static final long LONE_WAIT = 250 * MS;
 
   private final Self self;
-  private final Map<String, Answer> answers = new TreeMap<>();
+  private final Answers answers;
   private final Map<String, Long> lives = new HashMap<>();
   private boolean started;
   private boolean startedOver;
@@ -56,9 +56,7 @@ final class SafeStart {
   private long askAt;
 
   SafeStart(Self self) {
-    this.self = self;
-
-    this.nonce = self.random.nextLong();
+    this.self = self; this.answers = new Answers(self); this.nonce = self.random.nextLong();
     if (self.isEmpty()) {
       // Or a cluster that lost every log would begin a new history under the old id.
       join(null);
@@ -120,10 +118,7 @@ final class SafeStart {
     if (news && before != null && self.isEmpty()) {
       // Its former process may have saved entries that this member never heard of.
       founding = false;
-      askAfresh();
-    }
-
-    return news;
+      askAfresh(); } return news;
   }
 
   /**
@@ -155,9 +150,9 @@ final class SafeStart {
   }
 
   private void review() {
-    if (isMajority(this::isForked)) {
+    if (isMajority(answers::isForked)) {
       disown(Disowned.FORKED);
-    } else if (!started && isMajority(this::isPastEarlierRelease)) {
+    } else if (!started && isMajority(answers::isPastEarlierRelease)) {
       disown(Disowned.WITHOUT_EPOCHS);
     } else {
       reviewFloor();
@@ -172,30 +167,11 @@ final class SafeStart {
     return !self.hasJoined() && self.members().isMajority(against);
   }
 
-  private boolean isForked(String peer) {
-    Answer answer = answers.get(peer);
-    return answer != null
-        && isOfThisLog(answer)
-        && answer.fit().forksFrom(answer.log().fitOf(self.log));
-  }
-
-  /**
-   * Entries with no epoch match any of the same term, so they are trusted only while all have such.
-   */
-  private boolean isPastEarlierRelease(String peer) {
-    Answer answer = answers.get(peer);
-    return answer != null
-        && isOfThisLog(answer)
-        && !self.isEmpty()
-        && self.log.last().epoch() == 0
-        && answer.log().anchor().epoch() != 0;
-  }
-
   private void reviewFloor() {
     if (self.members().isOnlyVoter(self.name) && self.time.now() < LONE_WAIT) {
       return;
     }
-    if (started && self.isEmpty() && !founding && isLogGone()) {
+    if (started && self.isEmpty() && !founding && answers.showLogGone()) {
       started = false;
       startedOver = true;
       floor = EntryId.NONE;
@@ -203,32 +179,26 @@ final class SafeStart {
     if (!started && self.isEmpty()) {
       chooseLogId();
     }
-    Members newest = ofBestLog();
+    Members newest = answers.newestMembers();
     self.contacts.ask(newest);
     if (self.logId() == null
-        || newest.version() < committedVersion()
-        || !hasEnoughAnswers(newest)) {
+        || (newest.voters().equals(Set.of(self.name)) && self.time.now() < LONE_WAIT) || !answers.areEnough(newest, self.time.since(askingSince) < GRACE)) {
       return;
     }
     long term = Math.max(self.term(), self.log.last().term());
     EntryId best = EntryId.NONE;
-    for (Answer answer : soundAnswers()) {
+    for (Answer answer : answers.sound()) {
       term = Math.max(term, answer.term());
       best = best.max(answer.last());
     }
     if (!started) {
-      if (self.peers().stream().anyMatch(peer -> answerOf(peer) == null)) {
+      if (self.peers().stream().anyMatch(peer -> answers.sound(peer) == null)) {
         self.note(Event.STARTED_WITHOUT_A_PEER);
       }
       started = true;
       floor = best;
-      self.storage.ballot(
-          new Ballot(
-              self.logId(),
-              term,
-              Ballot.NOBODY,
-              Math.max(committedVersion(), newest.version() - 1)));
-      if (isAsking()) {
+      // A change begins only once the one before is committed.
+ long committed = Math.max(answers.committedVersion(), newest.version() - 1); self.storage.ballot(new Ballot(self.logId(), term, Ballot.NOBODY, committed)); if (!allows(self.log.last())) {
         self.note(Event.STARTED_BELOW_FLOOR);
       }
     } else if (best.isBelow(floor)) {
@@ -246,88 +216,7 @@ final class SafeStart {
     nonce = self.random.nextLong();
   }
 
-  /** Whether every peer has answered, and none has an entry of this member's log. */
-  private boolean isLogGone() {
-    return self.peers().stream()
-        .allMatch(peer -> {
-          Answer answer = answers.get(peer);
-          return answer == null
-              ? isWaived(peer)
-              : answerOf(peer) == null || answer.last().index() < 0;
-        });
-  }
-
-  private List<Answer> soundAnswers() {
-    return answers.keySet().stream().map(this::answerOf).filter(Objects::nonNull).toList();
-  }
-
-  /** See {@link Ballot#membersVersion}. A change begins only once the one before is committed. */
-  private long committedVersion() {
-    return soundAnswers().stream()
-        .mapToLong(Answer::membersVersion)
-        .reduce(self.membersVersion(), Math::max);
-  }
-
-  /** One that was added knows no voters until its log reaches a change. */
-  private Members ofBestLog() {
-    Members members = self.members();
-    EntryId best = members.voters().isEmpty() ? EntryId.NONE : self.log.last();
-    for (Answer answer : soundAnswers()) {
-      if (best.isBelow(answer.last()) && !answer.members().voters().isEmpty()) {
-        best = answer.last();
-        members = answer.members();
-      }
-    }
-    return members;
-  }
-
-  private boolean hasEnoughAnswers(Members newest) {
-    return newest.sets().stream().allMatch(this::hasEnoughAnswers)
-        && (!newest.voters().equals(Set.of(self.name))
-            || (self.time.now() >= LONE_WAIT
-                && doubtsOfBeingAlone(newest).stream().allMatch(this::hasEnoughAnswers)));
-  }
-
-  /** Nobody need answer an only voter, so it heeds any sign that there are or were others. */
-  private List<Set<String>> doubtsOfBeingAlone(Members newest) {
-    var sets = new ArrayList<Set<String>>();
-    if (self.contacts.newest().version() > newest.version()) {
-      sets.addAll(self.contacts.newest().sets());
-    }
-
-    if (!self.members().isOnlyVoter(self.name) && !newest.earlierVoters().isEmpty()) {
-      // It may have forgotten an election that it held with the last one to leave.
-      sets.add(newest.earlierVoters());
-    }
-    return sets;
-  }
-
-  /** A peer that is known to have lost its disk vouches for nothing, unless all have answered. */
-  private boolean hasEnoughAnswers(Set<String> voters) {
-    boolean all = !voters.isEmpty();
-    int witnesses = 0;
-    for (String voter : voters) {
-      Answer answer = answerOf(voter);
-      all &= answer != null || isWaived(voter) || voter.equals(self.name);
-      witnesses += isWaived(voter) || (answer != null && answer.last().index() >= 0) ? 1 : 0;
-    }
-    return all
-        || (witnesses >= Math.max(1, Majority.toMeetEvery(voters.size()))
-            && self.time.since(askingSince) >= GRACE);
-  }
-
-  private @Nullable Answer answerOf(String peer) {
-    Answer answer = answers.get(peer);
-    return answer != null && isOfThisLog(answer) && !isForked(peer) ? answer : null;
-  }
-
-  private boolean isOfThisLog(Answer answer) {
-    return answer.logId() != null && answer.logId().equals(self.logId());
-  }
-
-  private boolean isWaived(String peer) {
-    return self.settings.startWithout().contains(peer);
-  }
+  
 
   /**
    * Follows a peer that has entries, or else the founding id of one that has started, or else the
@@ -346,7 +235,7 @@ final class SafeStart {
         offers.add(answer);
       }
       mayDraw &=
-          isWaived(peer)
+          answers.isWaived(peer)
               || (answer != null && answer.logId() == null && peer.compareTo(self.name) > 0);
     }
     Answer best =
@@ -380,7 +269,7 @@ final class SafeStart {
     }
     var parts = new ArrayList<String>();
     for (String peer : self.peers()) {
-      if (answerOf(peer) == null && !isWaived(peer)) {
+      if (answers.sound(peer) == null && !answers.isWaived(peer)) {
         parts.add(peer + " (" + whyAwaited(peer, health) + ")");
       }
     }
@@ -389,7 +278,7 @@ final class SafeStart {
 
   private String whyAwaited(String peer, FailureDetector health) {
     Answer answer = answers.get(peer);
-    if (isForked(peer)) {
+    if (answers.isForked(peer)) {
       return "its log is of another history: empty the folder of whichever origin was given a copy of the abandoned one";
     }
     if (answer == null ? health.isStranger(peer) : answer.logId() != null) {

@@ -220,6 +220,23 @@ class SafeStartScriptsTest {
   }
 
   @Test
+  void aMemberThatStartsOverAndIsThroughAgainAtOnceCastsNoVoteThatItOwed() {
+    var empty = new Solo().hear(Solo.B, new Message.Ask(1, 0, Outline.EMPTY));
+    empty.hear(Solo.B, new Message.AskVote(2, 5, Solo.id(1, 0)));
+    assertThat(empty.raft.self().storage.ballot().vote()).isEqualTo(Solo.B);
+    empty.hear(Solo.B, new Message.Ask(2, 0, Outline.EMPTY));
+    for (int tick = 1; tick <= 100; tick++) {
+      empty.raft.tick(tick * Time.TICK);
+    }
+    long nonce = empty.said(Message.Ask.class).getLast().nonce();
+    var fresh = new Message.Answer(nonce, new UUID(0, 8), true, true, 0, Outline.EMPTY, Outline.Fit.HOLDS, Members.NONE, 0);
+    empty.hear(Solo.B, fresh).hear(Solo.C, fresh).sync();
+    assertThat(empty.raft.isStarted()).isTrue();
+    assertThat(empty.raft.logId()).isEqualTo(fresh.logId());
+    assertThat(empty.said(Message.Vote.class)).isEmpty();
+  }
+
+  @Test
   void aDiskOfAnotherClusterIsNamedAndTakesNoPart() {
     var other = new Cluster(2, 3);
     other.sites.forEach(Site::start);

@@ -27,13 +27,7 @@ class StormTest {
     return counts;
   }
 
-  /**
-   * In this run, a member starts over and is through again within one answer, while it owes a vote.
-   */
-  @Test
-  void aMemberThatStartsOverAtOnceCastsNoVoteThatItOwed() {
-    assertThat(run(3300626485143L, 1).get("committed entries")).isPositive();
-  }
+  
 
   @Test
   void theInvariantsHoldAndProgressFollowsHealing() {

@@ -77,8 +77,7 @@ public final class Consensus {
   private final Membership membership;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> isReady = _ -> false;
-  private volatile List<Node> others = List.of();
-  private volatile OriginUrls urls = OriginUrls.NONE;
+  
   private volatile boolean closed;
   private List<?> announced = List.of();
   private @Nullable String knownLeader;
@@ -107,12 +106,12 @@ public final class Consensus {
     this.feed = feed;
     this.control = control;
     clockId = env.random().nextLong();
-    catchUp = new CatchUp(feed, () -> others);
+    catchUp = new CatchUp(feed, () -> membership().others());
     var clocks = new MemberClocks(env.clock(), clockId);
     var lane = new ApplyLane(env.loop(), loops.heavy);
     applier = new Applier(this::members, control, feed, catchUp, clockId, clocks, lane);
-    links = new PeerLinks(env, this::addressOf);
-    wallClocks = new PeerClocks(env.clock(), links, this::otherVoters);
+    links = new PeerLinks(env, peer -> membership().addressOf(peer));
+    wallClocks = new PeerClocks(env.clock(), links, () -> membership().otherVoters());
     replication =
         new Replication(
             env,
@@ -143,8 +142,7 @@ public final class Consensus {
             options.self().name(),
             replication.raft(),
             links,
-            name -> isReady.test(name));
-    router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
+            name -> isReady.test(name), feed, applier::member); router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
     proofs =
         new Proofs(
             applier, clocks, env.clock(), clockId, proof -> router.submit(proof, TICK_DEADLINE));
@@ -159,42 +157,7 @@ public final class Consensus {
     return membership;
   }
 
-  /** Where clients find the voters, once those have changed. */
-  public OriginUrls urls() {
-    return urls;
-  }
-
-  private List<String> otherVoters() {
-    return members().voters().stream().filter(name -> !name.equals(options.self().name())).toList();
-  }
-
-  private @Nullable String addressOf(String peer) {
-    return replication.raft().addressOf(peer);
-  }
-
-  private void reviewMembers() {
-    Members members = members();
-    List<Node> now =
-        members.names().stream()
-            .flatMap(name ->
-                Stream.ofNullable(addressOf(name))
-                    .map(address -> new Node(name, Role.ORIGIN, "", address, "")))
-            .toList();
-    if (members.version() > 0) {
-      if (!now.equals(others)) {
-        feed.peers(now);
-      }
-      List<String> known =
-          members.voters().stream()
-              .map(applier::member)
-              .filter(Objects::nonNull)
-              .map(Node::http)
-              .toList();
-      urls =
-          known.size() == members.voters().size() ? new OriginUrls(members.version(), known) : urls;
-    }
-    others = now;
-  }
+  
 
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
@@ -297,9 +260,9 @@ public final class Consensus {
           head());
       knownLeader = leader;
     }
-    reviewMembers();
+    membership.review();
     router.review();
-    List<?> now = List.of(Optional.ofNullable(leader()), isLeader(), term(), urls);
+    List<?> now = List.of(Optional.ofNullable(leader()), isLeader(), term(), membership.urls());
     if (!now.equals(announced)) {
       announced = now;
       leaderListeners.forEach(Runnable::run);
@@ -308,7 +271,7 @@ public final class Consensus {
 
   /**
    * Calls the listener, which must not block, whenever {@link #leader}, {@link #isLeader}, {@link
-   * #term} or {@link #urls} has changed.
+   * #term} or {@link Membership#urls} has changed.
    */
   public void onLeaderChange(Runnable listener) {
     leaderListeners.add(listener);
@@ -404,7 +367,7 @@ public final class Consensus {
   /** A stretch of the retained log that no origin has, or null. */
   public @Nullable LostLog lostLog() {
     LostLog lost = feed.lost();
-    return lost != null && lost.peers() == others.size() && lost.through() > control.logAfter()
+    return lost != null && lost.peers() == membership.others().size() && lost.through() > control.logAfter()
         ? lost
         : null;
   }

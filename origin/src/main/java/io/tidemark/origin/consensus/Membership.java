@@ -1,5 +1,14 @@
 package io.tidemark.origin.consensus;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.List;
+import io.tidemark.api.write.OriginUrls;
+import io.tidemark.core.Role;
+import io.tidemark.core.Node;
+import io.tidemark.stream.OriginFeed;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
@@ -10,20 +19,57 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Takes changes of members to whoever leads. The public methods are safe on any thread. */
+/** Says where the members are, and takes changes of them to whoever leads. The public methods are safe on any thread. */
 public final class Membership {
   private final Loop loop;
   private final String self;
   private final RaftDriver raft;
   private final PeerLinks links;
   private final Predicate<String> isReady;
+  private final OriginFeed feed;
+  private final Function<String, @Nullable Node> described;
+  private volatile List<Node> others = List.of();
+  private volatile OriginUrls urls = OriginUrls.NONE;
 
-  Membership(Loop loop, String self, RaftDriver raft, PeerLinks links, Predicate<String> isReady) {
+  /** {@code described} gives a member as its latest tick described it. */
+  Membership(Loop loop, String self, RaftDriver raft, PeerLinks links, Predicate<String> isReady, OriginFeed feed, Function<String, @Nullable Node> described) {
     this.loop = loop;
     this.self = self;
     this.raft = raft;
     this.links = links;
-    this.isReady = isReady;
+    this.isReady = isReady; this.feed = feed; this.described = described; }
+
+  /** To be called when the members may have changed, and several times a second. */
+  void review() {
+    Members members = status().members();
+    List<Node> now = members.names().stream()
+        .flatMap(name -> Stream.ofNullable(addressOf(name)).map(address -> new Node(name, Role.ORIGIN, "", address, ""))).toList();
+    if (members.version() > 0) {
+      if (!now.equals(others)) {
+        feed.peers(now);
+      }
+      List<String> known = members.voters().stream().map(described).filter(Objects::nonNull).map(Node::http).toList();
+      urls = known.size() == members.voters().size() ? new OriginUrls(members.version(), known) : urls;
+    }
+    others = now;
+  }
+
+  @Nullable String addressOf(String peer) {
+    return raft.addressOf(peer);
+  }
+
+  /** Safe on any thread. */
+  List<Node> others() {
+    return others;
+  }
+
+  List<String> otherVoters() {
+    return status().members().voters().stream().filter(name -> !name.equals(self)).toList();
+  }
+
+  /** Where clients find the voters, once those have changed. */
+  public OriginUrls urls() {
+    return urls;
   }
 
   /** Raft's own view, which is there before this origin is ready. */

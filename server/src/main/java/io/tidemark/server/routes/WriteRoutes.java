@@ -151,7 +151,7 @@ public final class WriteRoutes {
           member.term(),
           member.isLeader(),
           seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()),
-          member.urls());
+          member.membership().urls());
     }
 
     @Override

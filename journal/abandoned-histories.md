@@ -33,6 +33,10 @@ The test "a log that ends later holds it" is sound only for an entry that was co
 Our first design had only that rule. It leaves a race, which the model shows: the stray disk starts before the first write is confirmed, when nothing contradicts it, and is elected after.
 So a vote also names what the voter knows to be committed. The candidate checks that, since only it has its own ancestry.
 
+Our second design let a leader decide: a follower whose commits it lacked exited, or emptied itself. An independent test broke that. It froze the leader of five, took the other four back, and thawed it.
+It still led, in a higher term, and all four exited. Both the model and the simulator had only stray *disks*, which must pass the safe start, and no stray *process*. Now such a leader is ignored, and only a majority makes a member give way.
+That story has scripts and a run on real processes, and is still in neither the model nor the seeds.
+
 Setting the journal aside reuses the path of a damaged one, in the same process. That needs a machine that has seen nothing yet, so an origin now restores its own snapshot only once it has a leader.
 It therefore starts loading its table an election later. We did not measure that.
 

@@ -155,6 +155,11 @@ public final class RaftDriver {
     return running == null ? null : running.propose(entry);
   }
 
+  /** See {@link Raft#holds}. */
+  public boolean holds(EntryId id) {
+    return running != null && running.holds(id);
+  }
+
   /** See {@link Raft#change}. The status says when it has ended. */
   public boolean change(Members next) {
     return running != null && running.change(next);

@@ -171,6 +171,10 @@ final class Running implements Output {
     return id;
   }
 
+  boolean holds(EntryId id) {
+    return raft.holds(id);
+  }
+
   boolean change(Members next) {
     boolean began = stopped == null && raft.change(next);
     if (began) {

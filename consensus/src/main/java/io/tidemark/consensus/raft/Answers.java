@@ -42,7 +42,9 @@ final class Answers {
 
   private @Nullable Answer ofThisLog(String peer) {
     Answer answer = byPeer.get(peer);
-    return answer != null && answer.logId() != null && answer.logId().equals(self.logId()) ? answer : null;
+    return answer != null && answer.logId() != null && answer.logId().equals(self.logId())
+        ? answer
+        : null;
   }
 
   boolean isForked(String peer) {
@@ -50,10 +52,15 @@ final class Answers {
     return answer != null && answer.fit().forksFrom(answer.log().fitOf(self.log));
   }
 
-  /** Entries with no epoch match any of the same term, so they are trusted only while all have such. */
+  /**
+   * Entries with no epoch match any of the same term, so they are trusted only while all have such.
+   */
   boolean isPastEarlierRelease(String peer) {
     Answer answer = ofThisLog(peer);
-    return answer != null && !self.isEmpty() && self.log.last().epoch() == 0 && answer.log().anchor().epoch() != 0;
+    return answer != null
+        && !self.isEmpty()
+        && self.log.last().epoch() == 0
+        && answer.log().anchor().epoch() != 0;
   }
 
   boolean isWaived(String peer) {
@@ -63,12 +70,16 @@ final class Answers {
   /** Whether every peer has answered, and none has an entry of this member's log. */
   boolean showLogGone() {
     return self.peers().stream().allMatch(peer -> byPeer.containsKey(peer) || isWaived(peer))
-        && self.peers().stream().map(this::sound).allMatch(answer -> answer == null || answer.last().index() < 0);
+        && self.peers().stream()
+            .map(this::sound)
+            .allMatch(answer -> answer == null || answer.last().index() < 0);
   }
 
   /** See {@link Self#membersVersion}. */
   long committedVersion() {
-    return sound().stream().mapToLong(Answer::membersVersion).reduce(self.membersVersion(), Math::max);
+    return sound().stream()
+        .mapToLong(Answer::membersVersion)
+        .reduce(self.membersVersion(), Math::max);
   }
 
   /** Those of the best log. One that was added knows no voters until its log reaches a change. */

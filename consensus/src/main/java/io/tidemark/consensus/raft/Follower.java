@@ -36,6 +36,7 @@ final class Follower implements Role {
   private static final long LONGEST_STANDSTILL = 100 * MS;
 
   final String leader;
+  final long epoch;
   private final Self self;
   private final FailureDetector health;
   private final Log log;
@@ -65,7 +66,8 @@ final class Follower implements Role {
   private long heldAt;
   private long grantedAt;
 
-  Follower(Self self, FailureDetector health, String leader) {
+  Follower(Self self, FailureDetector health, String leader, long epoch) {
+    this.epoch = epoch;
     this.self = self;
     this.health = health;
     this.leader = leader;

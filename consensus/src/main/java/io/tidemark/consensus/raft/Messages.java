@@ -5,7 +5,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Rope;
 import org.jspecify.annotations.Nullable;
 
-/** The messages' encoding. Kinds are numbered from 3, after the fields of the {@link Envelope}. */
+/** The messages' encoding. Kinds are numbered among the fields of the {@link Envelope}. */
 final class Messages {
   private static final long NO_INDEX = -1;
 

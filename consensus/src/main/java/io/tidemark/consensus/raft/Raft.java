@@ -20,6 +20,7 @@ import io.tidemark.core.Rope;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -53,6 +54,9 @@ public final class Raft {
   private @Nullable Role role;
   private long applied = -1;
 
+  /** Of the last leader that turned out to be of another history. */
+  private @Nullable Long shunnedEpoch;
+
   public Raft(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     self = new Self(settings, stored, clock, random, out);
     start = new SafeStart(self);
@@ -77,7 +81,7 @@ public final class Raft {
         leader.heartbeat();
       }
     } else if (role instanceof Follower follower) {
-      orDisown(follower::tick);
+      unlessForked(follower, follower::tick);
     }
     if (isLed()) {
       health.onLed();
@@ -146,7 +150,7 @@ public final class Raft {
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);
-      case InTerm inTerm -> onTermed(from, inTerm);
+      case InTerm inTerm -> onTermed(from, envelope.epoch(), inTerm);
     }
   }
 
@@ -181,7 +185,7 @@ public final class Raft {
     }
   }
 
-  private void onTermed(String from, InTerm message) {
+  private void onTermed(String from, long epoch, InTerm message) {
     if (!start.isDone()) {
       return;
     }
@@ -204,7 +208,7 @@ public final class Raft {
       }
     }
     switch (message) {
-      case FromLeader order -> follow(from, order);
+      case FromLeader order -> follow(from, epoch, order);
       case AskVote ask -> election.onAskVote(from, ask);
       case Vote vote -> election.onVote(from, vote);
       case Fetch fetch -> salvage.onFetch(from, fetch);
@@ -221,15 +225,20 @@ public final class Raft {
     }
   }
 
-  private void follow(String from, FromLeader message) {
-    if (role == null) {
-      assume(new Follower(self, health, from));
+  private void follow(String from, long epoch, FromLeader message) {
+    if (Objects.equals(shunnedEpoch, epoch)) {
+      start.suspectFork();
+      return;
     }
-    if (!(role instanceof Follower follower) || !follower.leader.equals(from)) {
-      throw new IllegalStateException(
-          "%s is a second leader of term %d".formatted(from, self.term()));
+    if (role == null || (role instanceof Follower old && old.epoch != epoch && old.isSilent())) {
+      assume(new Follower(self, health, from, epoch));
     }
-    orDisown(() -> follower.onMessage(message));
+    if (!(role instanceof Follower follower) || follower.epoch != epoch) {
+      // Only two histories can have two leaders in one term.
+      start.suspectFork();
+      return;
+    }
+    unlessForked(follower, () -> follower.onMessage(message));
     if (message instanceof TakeOver order
         && order.last().equals(self.log.last())
         && !follower.isOvertaken(order)
@@ -239,18 +248,20 @@ public final class Raft {
     }
   }
 
-  /**
-   * Once the machine has been given entries of one history, only a new process can take another.
-   */
-  private void orDisown(Runnable following) {
+  /** Being a leader proves nothing, as one may have run on while the others went back. */
+  private void unlessForked(Follower follower, Runnable following) {
     try {
       following.run();
-    } catch (ForkException e) {
-      if (self.hasJoined()) {
-        throw e;
-      }
-      start.onFork();
+    } catch (ForkException _) {
+      shunnedEpoch = follower.epoch;
+      role = null;
+      start.suspectFork();
     }
+  }
+
+  /** Whether this log has passed through that entry. */
+  public boolean holds(EntryId id) {
+    return self.log.holds(id);
   }
 
   /**

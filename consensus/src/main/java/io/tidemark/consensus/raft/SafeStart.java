@@ -4,15 +4,12 @@ import static io.tidemark.consensus.raft.Time.MS;
 
 import io.tidemark.consensus.raft.Message.Answer;
 import io.tidemark.consensus.raft.Message.Ask;
-import io.tidemark.core.Majority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +40,8 @@ final class SafeStart {
   /** How long an only voter listens, in case others have joined since its disk was written. */
   private static final long LONE_WAIT = 250 * MS;
 
+  private static final long SUSPICION_LASTS = 2 * GRACE;
+
   private final Self self;
   private final Answers answers;
   private final Map<String, Long> lives = new HashMap<>();
@@ -51,12 +50,15 @@ final class SafeStart {
   private boolean founding;
   private EntryId floor = EntryId.NONE;
   private @Nullable Disowned disowned;
+  private long suspectedAt = Time.LONG_AGO;
   private long nonce;
   private long askingSince;
   private long askAt;
 
   SafeStart(Self self) {
-    this.self = self; this.answers = new Answers(self); this.nonce = self.random.nextLong();
+    this.self = self;
+    this.answers = new Answers(self);
+    this.nonce = self.random.nextLong();
     if (self.isEmpty()) {
       // Or a cluster that lost every log would begin a new history under the old id.
       join(null);
@@ -75,12 +77,23 @@ final class SafeStart {
     return disowned;
   }
 
-  /** A leader has turned out to be of another history. */
-  void onFork() {
-    disown(Disowned.FORKED);
+  /** A leader is of another history. The peers are asked which of the two they are of. */
+  void suspectFork() {
+    suspectedAt = self.time.now();
   }
 
+  private boolean suspectsFork() {
+    return self.time.since(suspectedAt) < SUSPICION_LASTS;
+  }
+
+  /**
+   * Once the machine has been given entries of one history, only a new process can take another.
+   */
   private void disown(Disowned why) {
+    if (self.hasJoined()) {
+      throw new IllegalStateException(
+          "the other origins have gone on in a history that lacks what this one committed. Started again, it gives its log up and copies theirs");
+    }
     self.note(Event.DISOWNED_ITS_JOURNAL);
     disowned = why;
   }
@@ -98,7 +111,8 @@ final class SafeStart {
   }
 
   private boolean isAsking() {
-    return disowned == null && (!started || !self.hasJoined() || !allows(self.log.last()));
+    return disowned == null
+        && (!started || !self.hasJoined() || suspectsFork() || !allows(self.log.last()));
   }
 
   void tick() {
@@ -118,7 +132,9 @@ final class SafeStart {
     if (news && before != null && self.isEmpty()) {
       // Its former process may have saved entries that this member never heard of.
       founding = false;
-      askAfresh(); } return news;
+      askAfresh();
+    }
+    return news;
   }
 
   /**
@@ -160,11 +176,11 @@ final class SafeStart {
   }
 
   /**
-   * A member that has run with a leader since its start is not outvoted: the others' disks may all
-   * be wrong.
+   * A member that has run with a leader since its start is outvoted only once the others have a
+   * leader too. Until then their disks may all be wrong.
    */
   private boolean isMajority(Predicate<String> against) {
-    return !self.hasJoined() && self.members().isMajority(against);
+    return (!self.hasJoined() || suspectsFork()) && self.members().isMajority(against);
   }
 
   private void reviewFloor() {
@@ -182,7 +198,8 @@ final class SafeStart {
     Members newest = answers.newestMembers();
     self.contacts.ask(newest);
     if (self.logId() == null
-        || (newest.voters().equals(Set.of(self.name)) && self.time.now() < LONE_WAIT) || !answers.areEnough(newest, self.time.since(askingSince) < GRACE)) {
+        || (newest.voters().equals(Set.of(self.name)) && self.time.now() < LONE_WAIT)
+        || !answers.areEnough(newest, self.time.since(askingSince) < GRACE)) {
       return;
     }
     long term = Math.max(self.term(), self.log.last().term());
@@ -198,7 +215,9 @@ final class SafeStart {
       started = true;
       floor = best;
       // A change begins only once the one before is committed.
- long committed = Math.max(answers.committedVersion(), newest.version() - 1); self.storage.ballot(new Ballot(self.logId(), term, Ballot.NOBODY, committed)); if (!allows(self.log.last())) {
+      long committed = Math.max(answers.committedVersion(), newest.version() - 1);
+      self.storage.ballot(new Ballot(self.logId(), term, Ballot.NOBODY, committed));
+      if (!allows(self.log.last())) {
         self.note(Event.STARTED_BELOW_FLOOR);
       }
     } else if (best.isBelow(floor)) {
@@ -215,8 +234,6 @@ final class SafeStart {
     answers.clear();
     nonce = self.random.nextLong();
   }
-
-  
 
   /**
    * Follows a peer that has entries, or else the founding id of one that has started, or else the

@@ -174,7 +174,9 @@ final class Self {
   }
 
   void send(String to, Message message) {
-    out.send(to, new Envelope(cluster(), incarnations.getOrDefault(name, 0L), message));
+    out.send(
+        to,
+        new Envelope(cluster(), incarnations.getOrDefault(name, 0L), log.last().epoch(), message));
   }
 
   String obstacle(String peer) {

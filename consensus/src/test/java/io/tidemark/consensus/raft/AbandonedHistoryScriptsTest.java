@@ -1,6 +1,7 @@
 package io.tidemark.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,49 @@ class AbandonedHistoryScriptsTest {
     s.saveEverywhere();
     assertThat(s.c.events).contains(Event.DISOWNED_ITS_JOURNAL);
     assertThat(Script.log(s.c).holds(saved)).isTrue();
+  }
+
+  /** With no election after the copies, both histories have a leader in one term. */
+  @CartesianTest
+  void oneThatRanOnWhileTheOthersWentBackStopsAndHarmsNobody(
+      @Values(ints = {0, 1, 3}) int elections,
+      @Values(booleans = {false, true}) boolean itLed,
+      @Values(booleans = {false, true}) boolean othersRestart) {
+    var s = new Script(5, 16 << 10);
+    s.sites.forEach(site -> site.foreign = true);
+    var copies = s.sites.stream().map(Site::backUp).toList();
+    for (int i = 0; i < elections; i++) {
+      s.restart(s.sites.toArray(Site[]::new));
+      s.elect(s.a);
+    }
+    write(s, 30);
+    Site stray = itLed ? s.a : s.e;
+    stray.pause();
+    List<Site> others = s.sites.stream().filter(site -> site != stray).toList();
+    give(copies, others.toArray(Site[]::new));
+    s.favour(others.getFirst());
+    s.await("the others have a leader", () -> others.getFirst().raft.isLeading());
+    write(s, 5);
+    EntryId saved = others.getFirst().applied;
+    if (othersRestart) {
+      s.restart(others.toArray(Site[]::new));
+    }
+
+    stray.resume();
+    assertThatThrownBy(() -> s.pass(5000)).hasMessageContaining("have gone on in a history");
+    assertThat(others).allMatch(site -> Script.log(site).holds(saved));
+    s.restart(stray);
+    s.await("it catches up", () -> stray.isUp() && Script.log(stray).holds(saved));
+    s.pass(2000);
+    assertThat(others).noneMatch(site -> site.events.contains(Event.DISOWNED_ITS_JOURNAL));
+  }
+
+  private static void write(Script s, int count) {
+    for (int i = 0; i < count; i++) {
+      s.pass(20);
+      s.sites.forEach(s::propose);
+    }
+    s.pass(20);
   }
 
   @Test

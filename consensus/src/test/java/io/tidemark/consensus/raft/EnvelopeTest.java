@@ -17,7 +17,7 @@ class EnvelopeTest {
   private static List<byte[]> frames() {
     var s = new Script(3, 4 << 10);
     var frames = new ArrayList<byte[]>();
-    s.wires.drop((_, _, message) -> !frames.add(new Envelope(-5, 6, message).encode()));
+    s.wires.drop((_, _, message) -> !frames.add(new Envelope(-5, 6, 7, message).encode()));
     for (int i = 0; i < 12; i++) {
       s.save();
     }

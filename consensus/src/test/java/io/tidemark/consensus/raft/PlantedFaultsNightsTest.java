@@ -74,7 +74,8 @@ class PlantedFaultsNightsTest {
                 "if (role == null && checked != null) { checked.flush(); } $0"),
         new Plant("an earlier term's entry is committed by count")
             .edit("raft/Leader", "if (held < first) {", "if (false) {"),
-        new Plant("no floor").edit("raft/SafeStart", "started = true; floor = best;", "started = true;"),
+        new Plant("no floor")
+            .edit("raft/SafeStart", "started = true; floor = best;", "started = true;"),
         new Plant("a vote is cast before it is synced")
             .edit(
                 "raft/Election",
@@ -103,8 +104,7 @@ class PlantedFaultsNightsTest {
                 "Ballot.NOBODY",
                 "term == self.term() ? self.storage.ballot().vote() : null"),
         new Plant("an answer from another history counts")
-            .edit(
-                "raft/Answers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)"),
+            .edit("raft/Answers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)"),
         new Plant("one peer of another history outvotes a member")
             .edit(
                 "raft/SafeStart",

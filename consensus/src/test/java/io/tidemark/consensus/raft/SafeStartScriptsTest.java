@@ -229,7 +229,17 @@ class SafeStartScriptsTest {
       empty.raft.tick(tick * Time.TICK);
     }
     long nonce = empty.said(Message.Ask.class).getLast().nonce();
-    var fresh = new Message.Answer(nonce, new UUID(0, 8), true, true, 0, Outline.EMPTY, Outline.Fit.HOLDS, Members.NONE, 0);
+    var fresh =
+        new Message.Answer(
+            nonce,
+            new UUID(0, 8),
+            true,
+            true,
+            0,
+            Outline.EMPTY,
+            Outline.Fit.HOLDS,
+            Members.NONE,
+            0);
     empty.hear(Solo.B, fresh).hear(Solo.C, fresh).sync();
     assertThat(empty.raft.isStarted()).isTrue();
     assertThat(empty.raft.logId()).isEqualTo(fresh.logId());

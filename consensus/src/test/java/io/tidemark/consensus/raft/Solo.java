@@ -65,7 +65,7 @@ final class Solo implements Output {
   }
 
   Solo hear(String from, Message message) {
-    raft.receive(0, from, new Envelope(7, 0, message));
+    raft.receive(0, from, new Envelope(7, 0, 0, message));
     raft.flush();
     return this;
   }

@@ -27,8 +27,6 @@ class StormTest {
     return counts;
   }
 
-  
-
   @Test
   void theInvariantsHoldAndProgressFollowsHealing() {
     long seeds = Long.getLong("raft.seeds", Boolean.getBoolean("soak") ? 100_000 : 100);

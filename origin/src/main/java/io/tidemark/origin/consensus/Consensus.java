@@ -1,14 +1,13 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.api.write.OriginUrls;
+import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
-import io.tidemark.core.Role;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
@@ -42,7 +41,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +75,7 @@ public final class Consensus {
   private final Membership membership;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> isReady = _ -> false;
-  
+
   private volatile boolean closed;
   private List<?> announced = List.of();
   private @Nullable String knownLeader;
@@ -142,7 +140,12 @@ public final class Consensus {
             options.self().name(),
             replication.raft(),
             links,
-            name -> isReady.test(name), feed, applier::member); router = new Router(env, options.self().name(), links, this::leaderName, this::lead);
+            name -> isReady.test(name),
+            feed,
+            applier::member);
+    router =
+        new Router(
+            env, options.self().name(), links, this::leaderName, replication::applied, this::lead);
     proofs =
         new Proofs(
             applier, clocks, env.clock(), clockId, proof -> router.submit(proof, TICK_DEADLINE));
@@ -157,8 +160,6 @@ public final class Consensus {
     return membership;
   }
 
-  
-
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
     return proposal instanceof Proposal.Save save && isLeader()
@@ -167,7 +168,11 @@ public final class Consensus {
   }
 
   /** Followers know of a new leader a moment before it can take their proposals, so those wait. */
-  private CompletableFuture<Outcome> forwarded(Proposal proposal) {
+  private CompletableFuture<Outcome> forwarded(Proposal proposal, EntryId sendersLast) {
+    if (!replication.raft().holds(sendersLast)) {
+      // A sender of another history would take the answer as proof that its own state is current.
+      return CompletableFuture.completedFuture(Router.NO_LEADER);
+    }
     return options.self().name().equals(replication.status().leader()) && !router.isDirect()
         ? router.submit(proposal, COMMAND_DEADLINE)
         : lead(proposal);
@@ -209,7 +214,7 @@ public final class Consensus {
         yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
       }
       case PeerRequest.Forward forward ->
-          forwarded(forward.proposal()).thenApply(outcome -> outcome::write);
+          forwarded(forward.proposal(), forward.applied()).thenApply(outcome -> outcome::write);
     };
   }
 
@@ -367,7 +372,9 @@ public final class Consensus {
   /** A stretch of the retained log that no origin has, or null. */
   public @Nullable LostLog lostLog() {
     LostLog lost = feed.lost();
-    return lost != null && lost.peers() == membership.others().size() && lost.through() > control.logAfter()
+    return lost != null
+            && lost.peers() == membership.others().size()
+            && lost.through() > control.logAfter()
         ? lost
         : null;
   }

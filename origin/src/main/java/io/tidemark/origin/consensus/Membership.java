@@ -1,25 +1,28 @@
 package io.tidemark.origin.consensus;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.List;
 import io.tidemark.api.write.OriginUrls;
-import io.tidemark.core.Role;
-import io.tidemark.core.Node;
-import io.tidemark.stream.OriginFeed;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.PeerRequest;
+import io.tidemark.stream.OriginFeed;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Says where the members are, and takes changes of them to whoever leads. The public methods are safe on any thread. */
+/**
+ * Says where the members are, and takes changes of them to whoever leads. The public methods are
+ * safe on any thread.
+ */
 public final class Membership {
   private final Loop loop;
   private final String self;
@@ -32,24 +35,44 @@ public final class Membership {
   private volatile OriginUrls urls = OriginUrls.NONE;
 
   /** {@code described} gives a member as its latest tick described it. */
-  Membership(Loop loop, String self, RaftDriver raft, PeerLinks links, Predicate<String> isReady, OriginFeed feed, Function<String, @Nullable Node> described) {
+  Membership(
+      Loop loop,
+      String self,
+      RaftDriver raft,
+      PeerLinks links,
+      Predicate<String> isReady,
+      OriginFeed feed,
+      Function<String, @Nullable Node> described) {
     this.loop = loop;
     this.self = self;
     this.raft = raft;
     this.links = links;
-    this.isReady = isReady; this.feed = feed; this.described = described; }
+    this.isReady = isReady;
+    this.feed = feed;
+    this.described = described;
+  }
 
   /** To be called when the members may have changed, and several times a second. */
   void review() {
     Members members = status().members();
-    List<Node> now = members.names().stream()
-        .flatMap(name -> Stream.ofNullable(addressOf(name)).map(address -> new Node(name, Role.ORIGIN, "", address, ""))).toList();
+    List<Node> now =
+        members.names().stream()
+            .flatMap(name ->
+                Stream.ofNullable(addressOf(name))
+                    .map(address -> new Node(name, Role.ORIGIN, "", address, "")))
+            .toList();
     if (members.version() > 0) {
       if (!now.equals(others)) {
         feed.peers(now);
       }
-      List<String> known = members.voters().stream().map(described).filter(Objects::nonNull).map(Node::http).toList();
-      urls = known.size() == members.voters().size() ? new OriginUrls(members.version(), known) : urls;
+      List<String> known =
+          members.voters().stream()
+              .map(described)
+              .filter(Objects::nonNull)
+              .map(Node::http)
+              .toList();
+      urls =
+          known.size() == members.voters().size() ? new OriginUrls(members.version(), known) : urls;
     }
     others = now;
   }

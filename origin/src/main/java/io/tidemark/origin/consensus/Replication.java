@@ -34,6 +34,7 @@ final class Replication implements Machine, EntryBatcher.Log {
   private final RaftDriver raft;
   private final EntryBatcher proposer;
   private final String self;
+  private EntryId applied = EntryId.NONE;
   private volatile Status status;
 
   /** The last term that this member led with all earlier entries through the lane. */
@@ -63,6 +64,11 @@ final class Replication implements Machine, EntryBatcher.Log {
     status = raft.status();
   }
 
+  /** The last entry that Raft has given. */
+  EntryId applied() {
+    return applied;
+  }
+
   RaftDriver raft() {
     return raft;
   }
@@ -80,6 +86,7 @@ final class Replication implements Machine, EntryBatcher.Log {
   @Override
   public void apply(EntryId id, byte[] entry) {
     requireOwnLog();
+    applied = id;
     lane.run(
         ENTRY_BYTES + entry.length,
         () -> applier.apply(id.point(), entry),
@@ -111,6 +118,7 @@ final class Replication implements Machine, EntryBatcher.Log {
   @Override
   public void restore(EntryId last, Rope state) {
     requireOwnLog();
+    applied = last;
     lane.run(ApplyLane.HEAVY, () -> applier.restore(state.toBytes()), _ -> {});
   }
 

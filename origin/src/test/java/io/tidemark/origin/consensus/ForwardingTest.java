@@ -3,6 +3,7 @@ package io.tidemark.origin.consensus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Outcome;
@@ -25,7 +26,13 @@ class ForwardingTest {
   private final PeerLinks links =
       new PeerLinks(follower.env(), Map.of("leader", leader.address())::get);
   private final Router router =
-      new Router(follower.env(), "follower", links, () -> "leader", _ -> new CompletableFuture<>());
+      new Router(
+          follower.env(),
+          "follower",
+          links,
+          () -> "leader",
+          () -> EntryId.NONE,
+          _ -> new CompletableFuture<>());
 
   @BeforeEach
   void start() {

@@ -2,6 +2,7 @@ package io.tidemark.origin.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
@@ -21,7 +22,13 @@ class RouterTest {
   private String leader;
   private Outcome answer;
   private final Router router =
-      new Router(env, "self", new PeerLinks(env, _ -> null), () -> leader, this::propose);
+      new Router(
+          env,
+          "self",
+          new PeerLinks(env, _ -> null),
+          () -> leader,
+          () -> EntryId.NONE,
+          this::propose);
 
   private CompletableFuture<Outcome> propose(Proposal proposal) {
     proposed.add(((Proposal.Retire) proposal).source());

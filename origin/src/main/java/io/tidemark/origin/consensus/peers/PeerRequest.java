@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus.peers;
 
+import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -8,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one member asks of another. */
 public sealed interface PeerRequest {
-  /** Answered with the proposal's outcome. */
-  record Forward(Proposal proposal) implements PeerRequest {}
+  /** Answered with the proposal's outcome. {@code applied} is the sender's last entry. */
+  record Forward(Proposal proposal, EntryId applied) implements PeerRequest {}
 
   /** Answered with the peer's wall clock. */
   record AskTime() implements PeerRequest {}
@@ -20,7 +21,11 @@ public sealed interface PeerRequest {
   default void write(FieldWriter out) {
     switch (this) {
       case Forward request ->
-          out.message(1, to -> to.message(1, request.proposal, Proposal::write));
+          out.message(
+              1,
+              to ->
+                  to.message(1, request.proposal, Proposal::write)
+                      .message(2, request.applied::write));
       case Change request -> out.message(3, to -> to.message(1, request.next, Members::write));
       case AskTime _ -> out.message(2, _ -> {});
     }
@@ -29,7 +34,7 @@ public sealed interface PeerRequest {
   /** Null for a request that only a later release knows. */
   static @Nullable PeerRequest read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Forward(in.message(1, Proposal::read));
+      case 1 -> new Forward(in.message(1, Proposal::read), in.message(2, EntryId::read));
       case 2 -> new AskTime();
       case 3 -> new Change(in.message(1, Members::read));
       default -> null;

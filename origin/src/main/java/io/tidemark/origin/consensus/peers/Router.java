@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus.peers;
 
+import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -27,7 +28,9 @@ public final class Router {
   private static final Duration LAST_TRY = Duration.ofMillis(500);
 
   private static final long WAITING_BYTES = 64L << 20;
-  private static final Outcome.Refused NO_LEADER =
+
+  /** The refusal when nothing was proposed. */
+  public static final Outcome.Refused NO_LEADER =
       new Outcome.Refused(
           Reason.NO_LEADER, "this origin can reach no leader; send the same again, to any origin");
 
@@ -44,6 +47,7 @@ public final class Router {
   private final String self;
   private final PeerLinks links;
   private final Supplier<@Nullable String> leader;
+  private final Supplier<EntryId> applied;
   private final Function<Proposal, CompletableFuture<Outcome>> proposer;
   private final Set<Pending> pending = new LinkedHashSet<>();
   private final Queue<Pending> direct = new ConcurrentLinkedQueue<>();
@@ -57,11 +61,13 @@ public final class Router {
       String self,
       PeerLinks links,
       Supplier<@Nullable String> leader,
+      Supplier<EntryId> applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
     this.env = env;
     this.self = self;
     this.links = links;
     this.leader = leader;
+    this.applied = applied;
     this.proposer = proposer;
   }
 
@@ -169,7 +175,7 @@ public final class Router {
         ? CompletableFuture.completedFuture(BUSY)
         : links.call(
             target,
-            new PeerRequest.Forward(each.proposal),
+            new PeerRequest.Forward(each.proposal, applied.get()),
             Outcome::read,
             () -> each.startAt(env.clock().nanos()));
   }

@@ -37,3 +37,8 @@ They had last run from 0.1 and 0.2.0. No limit, load or seed has changed.
 | The connector is first placed with `--start-at earliest`, as in `kafka` | That of 0.3.0 asks where to start. Both moves stalled on that before any new code ran |
 | `way-back` sends erasures back before the writer reopens, drops `--drop-direct-writes`, and tries a build that must be refused | That is the manual's order, and it checks more |
 | Three allowances for 0.1 and 0.2.0 are gone | Each excused reads or builds that are now checked |
+
+## What stays of the guesses about 0.2.0
+
+`startsBy`, the unsure bookmarks and their rules in `Copies`, `Sources` and `Unnoted` can no longer be reached by a request. They stay, with their tests in `AdmissionTest`,
+because a standby of 0.3.0 that followed 0.2.0 has such entries in its journal. They change the cursors that a batch states, so without them it would replay into another chain.

@@ -4,7 +4,6 @@ import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,14 +18,9 @@ class ReleaseThreeNightsTest extends ReleaseThreeSite {
       requireWhole(cluster, "primary");
       NodeProcess relay = cluster.relay("relay").start().awaitReady();
       var bidders = new LinkedHashMap<String, NodeProcess>();
-      // The canary starts first. If the other reported before it, that one would be drafted too.
-      Comparator<String> canaryFirst =
-          Comparator.comparingLong(name -> -facts.requiredAt("/" + name + "/version").asLong());
-      for (String name : BIDDERS.stream().sorted(canaryFirst).toList()) {
+      for (String name : BIDDERS) {
         bidders.put(name, cluster.subscriber(name, name).start());
-        for (NodeProcess origin : cluster.origins) {
-          soon().until(() -> origin.get("/v1/rollout").path("serving").asInt() > 0);
-        }
+        awaitCanary(cluster);
         requireWhole(bidders.get(name).awaitReady(), name);
         assertThat(bidders.get(name).get("/v1/status").required("snapshot_loads").asInt()).isZero();
       }

@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
 
 /** What release 0.3.0 left on disk and said of it: see {@code released/make-86c4e4f4.py}. */
 abstract class ReleaseThreeSite extends ReleasedSite {
-  static final List<String> BIDDERS = List.of("bidder-1", "bidder-2");
+  /** The canary of the held build comes first. */
+  static final List<String> BIDDERS = List.of("bidder-2", "bidder-1");
 
   /** These tell the time, or change as the origins tidy up, which they do the sooner with age. */
   private static final Set<String> MOVING =
@@ -52,7 +53,13 @@ abstract class ReleaseThreeSite extends ReleasedSite {
     }
   }
 
-  /** One of the two is the canary of the held build. */
+  /** If the other bidder reported before it, that one would be drafted too. */
+  static void awaitCanary(ProcessCluster cluster) {
+    for (NodeProcess origin : cluster.origins) {
+      soon().until(() -> origin.get("/v1/rollout").path("serving").asInt(0) > 0);
+    }
+  }
+
   void requireWhole(NodeProcess bidder, String name) {
     soon()
         .untilAsserted(() -> {

@@ -19,13 +19,16 @@ record Job(TestModule module, List<String> classes, int part, int parts, long se
   private static final long PART_SECONDS = 60;
   private static final int SHORT_CLASSES_A_JOB = 6;
 
-  /** Jobs that cover every method once, longest first. A class with no time counts as short. */
+  /**
+   * Jobs that cover every method once, longest first. A class with no time counts as short, unless
+   * it is a long story.
+   */
   static List<Job> plan(List<TestModule> modules, Map<String, Long> times) {
     var jobs = new ArrayList<Job>();
     for (TestModule module : modules) {
       var shortOnes = new ArrayList<String>();
       for (String name : module.classes()) {
-        long seconds = times.getOrDefault(name, 0L);
+        long seconds = times.getOrDefault(name, name.endsWith("NightsTest") ? PART_SECONDS : 0);
         if (seconds < SHORT_SECONDS) {
           shortOnes.add(name);
           continue;

@@ -13,3 +13,9 @@ digests depend on that. Order in memory is guarded by the row's checksum, which 
 | `RotTest.twoTagsThatChangePlacesAreFoundThoughTheRowsHashIsTheSame` | That very damage, in a table, is refused by a read and found by the scrub |
 
 `StormTest` and `SicknessTest` take `-Dsoak=true` for the runs that `-Dlong=true` used to ask for. CI never gave them that flag, so it runs them as before.
+
+## Second reading
+
+Checked against a3cb47d5 by someone who did not write it: as strict. Rounds, damage and seeds are the same. The sort excuses only the order of tags, and a lost, doubled or changed
+tag or key still fails. The new `RotTest` story covers that order for a read and for the scrub. Both classes pass with the seed above. In 0.3.0, CI gave `-Dlong=true` only to tests of `cli`,
+so it loses nothing. `bin/test --long` no longer runs the two soaks.

@@ -29,3 +29,19 @@ Each still ends by comparing all that was saved with all that was written.
 | `touchingOldFilesChangesNothing` | Weaker in one way: old files that are touched while the follower is down across a rotation are a question, and must be moved away |
 | `itIsAQuestionIfItMayBeANewOne`, `anOldFileThatIsUnpacked…`, `norOnceItsOriginalIsRemoved`, `aCopyOfAFinishedFile…` | They expected a question. Now each must be right with none |
 | `aBacklogThatIsOlderThan…` | The answer is `--resume`, and no longer `touch` |
+
+## Second reading
+
+Checked against the diff of 69a081c0 by someone who did not write it. The tables are true, and the replacements are as strict, but for these.
+
+| Old test | What was lost | Restored as |
+|---|---|---|
+| `RunOverlapTest.runsThatWereKilledBefore…` | *Other* bytes after a run that saved nothing | `NamedLoadRaceTest.aRunThatWasKilledBefore…`. It held |
+| `RunOverlapTest.theFirstRunFinishes…`, both | `--again` still finishes in a second step, which can meet a resume | `aRunThatFinishesAfterItWasResumed…`. It held |
+| `RunOverlapTest.aPlainWriteBetween…` | What the rival was told was no longer asserted | `ofTwoRunsUnderOneNameOnlyOneCounts` asserts it. It held |
+| `WriteAndFollowTest`: a hard link or a copy is *followed*; a link's target is loaded | "They are refused with no name" was true only of loads. A follower needs no name, and doubled them. "The followed path is refused under any" was false if the follower had a name | `RenamedFollowerTest`, with [fixes](../faults-found/write.md). A copy at another path, followed under no name or a new one, is new work |
+
+`RunRestoreTest` and `EarlierRunsTest` guard nothing that is now unguarded. The seeded rotations no longer limit the questions at a start after copying
+or compressing, as the manual now allows them. `aCompressedFileWithTheRecordedTimeAndSize…` keeps the case that must not ask.
+
+The fixes changed one test. In `aFollowerTakesTheVariableOnly…`, two pods shared one real file and it counted twice. The second pod now has a file of its own, and the assertions are the same.

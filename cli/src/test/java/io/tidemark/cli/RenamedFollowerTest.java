@@ -2,6 +2,8 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.zip.GZIPOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +61,17 @@ class RenamedFollowerTest extends WriteStory {
     assertThat(follow(moved, 2, "")).contains("up to line 3", "--resume");
     follow(moved, 2, "", "--resume");
     assertThat(saved()).isEqualTo(6);
+  }
+
+  @Test
+  void soIsAnotherNameAfterUnreadLinesWereCompressed() throws IOException {
+    line += line.replace("\"n\"", "\"m\"");
+    follow(feed, 1, "");
+    line += "{\"op\": \"delete\", \"key\": \"unread\"}\n";
+    try (var out = new GZIPOutputStream(Files.newOutputStream(dir.resolve("feed.jsonl.1.gz")))) {
+      out.write(line.getBytes(StandardCharsets.UTF_8));
+    }
+    assertThat(follow(feed, 0, "a")).contains("up to line 2", "--resume");
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.transfer.Failure;
+import java.io.EOFException;
+import java.util.zip.ZipException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -80,12 +82,14 @@ record Followers(LogFolder folder, Bookmarks bookmarks) {
   private static boolean holds(LogFile file, FileOffset saved, boolean copiesToo)
       throws IOException {
     boolean same = file.id().mayBe(saved.file());
-    if (file.isPacked() || !(same || copiesToo)) {
-      return file.id().isSurely(saved.file());
+    if (file.isPacked() && file.id().isSurely(saved.file())) {
+      return true;
+    } else if (!file.isReadable() || !(same || copiesToo)) {
+      return false;
     }
     try (OpenFile content = OpenFile.open(file)) {
       return same ? content.holds(saved) : content.repeats(saved);
-    } catch (NoSuchFileException rotatedMeanwhile) {
+    } catch (NoSuchFileException | EOFException | ZipException beingRotated) {
       return same;
     }
   }

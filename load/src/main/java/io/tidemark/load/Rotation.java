@@ -18,7 +18,7 @@ final class Rotation {
    * @param files those to read, the oldest first
    * @param waiting new rotated files that are not among them yet
    * @param pending a question that a truncation may yet answer, while the reading goes on
-   * @param behind whether lines are known to wait in a file that is not listed
+   * @param behind whether lines may wait in a file that is not listed
    */
   record Plan(
       List<TrackedFile> files,
@@ -98,7 +98,8 @@ final class Rotation {
     if (!doubts.isEmpty() && choice != Choice.RESUME) {
       throw question();
     } else if (rotated || pending != null) {
-      return new Plan(files, horizonMillis, fresh, pending, false);
+      boolean behind = pending != null && live != null && !open.of(live).repeats(saved);
+      return new Plan(files, horizonMillis, fresh, pending, behind);
     } else if (!scan.isLive(files.getLast())) {
       boolean behind = !withLines().isEmpty() || (live != null && live.size() > 0);
       return new Plan(files, horizonMillis, fresh, null, behind);
@@ -119,14 +120,16 @@ final class Rotation {
    */
   private List<LogFile> harmlessCopies(long horizonMillis) throws IOException, Ambiguity {
     OpenFile self = open.of(Objects.requireNonNull(live));
-    if (self.repeats(saved)) {
+    boolean varied = self.repeats(saved);
+    if (varied && interval.recent) {
       return List.of();
     }
     var harmless = new ArrayList<LogFile>();
     var doubtful = new ArrayList<LogFile>();
     for (LogFile file : archived.since(saved, horizonMillis)) {
       boolean other =
-          (!hasChanged() && self.isEmpty()) || (file.isReadable() && isCopyOfNameless(file));
+          (!hasChanged() && self.isEmpty()) || (file.isReadable()
+          ? isCopyOfNameless(file) || (varied && self.startsWithAllOf(open.of(file))) : varied);
       (other ? harmless : doubtful).add(file);
     }
     if (hasChanged() && !doubtful.isEmpty()) {

@@ -3,6 +3,7 @@ package io.tidemark.load;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,29 @@ class UnseenRotationTest extends FeedStory {
     String name = packs ? "feed.jsonl.1.gz" : "feed.jsonl.1";
     Files.move(archived(1).resolveSibling(name), dir.resolve(name));
     answer(Choice.RESUME);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void soItIsIfEveryFileStartsWithTheSameFewLines() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    append(feed, "unread");
+    copyAndTruncate(archived(1), false);
+    append(feed, "a", "b", "c");
+    assertAsks(archived(1).toString());
+  }
+
+  @Test
+  @ExpectedToFail("the truncation is waited for only a few seconds")
+  void aSlowCopyThereOfLinesThatRecurIsNoQuestion() throws IOException {
+    append(feed, "same");
+    follow();
+    copy(archived(1));
+    append(feed, "same");
+    followFor(10);
+    truncate();
     assertAllSavedOnce();
   }
 
@@ -193,6 +217,7 @@ class UnseenRotationTest extends FeedStory {
     copyAndTruncate(rotated(1), false);
     append(feed, "same", "same", "same");
     followFor(3);
+    assertThat(Objects.requireNonNull(tail).isLevel()).isFalse();
     shift(9);
     copyAndTruncate(rotated(1), false);
     assertAsks("tidemark write " + rotated(2));

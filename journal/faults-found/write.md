@@ -44,10 +44,12 @@ And our first fixes missed files that all start with the same few lines, and a n
 | A pointer for each new file | 1,000 feeds that rotate hourly would push out every finished load within a day |
 | Find other followers in `/v1/runs` | It takes the `publish` role |
 
-Our first count of arrivals asked needlessly in 9 of 46 busy runs: a file that had stayed empty counted as missed. It is now held open, and passed over if it is still empty.
+Our first count of arrivals took a file that had stayed empty for a missed one, and 10 of 46 busy runs asked. It is now held open, and passed over if it is still empty.
+Five of those ten still ask: two with `shred`, and three whose identical lines left the folder and were removed, which looks like an edit.
+After the fixes, none of 171 runs of followers lost or doubled a line unasked.
 
 ## What is left
 
 - A file that is copied to an unrelated folder, truncated and filled with the same bytes, all unseen, leaves no trace. The kernel reports a truncation as any other write. It is [an assumption](../../docs/guarantees.md#assumptions), with a test.
-- A slow copy into a subfolder, of lines that recur, is a needless question. It is a [known issue](../../docs/known-issues.md).
+- A slow copy into a subfolder, of lines that recur, is a needless question, and so is `shred`. They are [known issues](../../docs/known-issues.md).
 - A load or follower that had a name under 0.3.0 is found only under that name, the follower until it has started once. Under another name it is new work. The manual said "any name", and now says this.

@@ -3,7 +3,6 @@ package io.tidemark.load;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.transfer.Failure;
 import java.io.EOFException;
-import java.util.zip.ZipException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**

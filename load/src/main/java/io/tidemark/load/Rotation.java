@@ -128,8 +128,10 @@ final class Rotation {
     var doubtful = new ArrayList<LogFile>();
     for (LogFile file : archived.since(saved, horizonMillis)) {
       boolean other =
-          (!hasChanged() && self.isEmpty()) || (file.isReadable()
-          ? isCopyOfNameless(file) || (varied && self.startsWithAllOf(open.of(file))) : varied);
+          (!hasChanged() && self.isEmpty())
+              || (file.isReadable()
+                  ? isCopyOfNameless(file) || (varied && self.startsWithAllOf(open.of(file)))
+                  : varied);
       (other ? harmless : doubtful).add(file);
     }
     if (hasChanged() && !doubtful.isEmpty()) {

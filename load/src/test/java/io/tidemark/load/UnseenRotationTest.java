@@ -3,10 +3,11 @@ package io.tidemark.load;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,6 +226,20 @@ class UnseenRotationTest extends FeedStory {
     Files.delete(rotated(2));
     answer(Choice.RESUME);
     assertThat(saved).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail("the open file no longer shows what the compressed one was made of")
+  void aFileThatIsShreddedOnceItIsCompressedIsNoQuestion() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    append(feed, "c");
+    try (var shredder = Files.newOutputStream(feed, StandardOpenOption.WRITE)) {
+      pack(rename(rotated(1)));
+      shredder.write(new byte[4096]);
+    }
+    append(feed, "d");
+    assertAllSavedOnce();
   }
 
   @Test

@@ -7,5 +7,5 @@
 | `LostVetoTest` | Builds differed in their snapshots, and seconds passed | They differ in their commits, and no time passes | The assertions are the same, with one more. The case that was expected to fail passes |
 | `AdoptionTest.norIsOneInChanges…` | The host with lost changes was known by being 51 s staler | It reports its epochs, and is also tried as equally stale | The same assertions, in one more case |
 | `BlindSpotStoriesTest.awayWhileTheOriginsWentBack…` | The host stays at the position at which it was paused | It stays between there and the lost history's head, and asks for `adopt` | A batch of its own history can be on its way at the pause, and was once message sizes changed. The new history is over twice as long, so following it still fails |
-| `SubscriberReloadTest.itGoesBackToNoEarlierVersion…` | On a lost version 2 the host is `behind`, and takes the next version 2 unasked | It is `cut_off`, keeps its table when the number is taken, and changes after `adopt` | The old test asserted the bug. No test now checks the words "no earlier one", which remain for a catalog that is only late |
+| `SubscriberReloadTest.itGoesBackToNoEarlierVersion…` | On a lost version 2 the host is `behind`, and takes the next version 2 unasked | It is `cut_off`, keeps its table when the number is taken, and changes after `adopt` | The old test asserted the bug. The words "no earlier one" remain for a catalog that is only late, and `ReloadObstacleTest` checks them |
 | `WriterTest.afterMoreRestartsThanTheLogLists…` | 260 forged beats stood for restarts | The origin restarts 260 times | A beat begins no epoch. Cases and assertions are the same |

@@ -34,7 +34,8 @@ record PlaneRules(
   static PlaneRules of(Plane plane) {
     return switch (plane) {
       case STREAM -> new PlaneRules(Grant.NODES, Grant.PARENTS, 16 << 20, LOG_BYTES, 256 << 10);
-      case HISTORY -> new PlaneRules(Grant.NODES, Grant.PARENTS, 1 << 20, LOG_BYTES, 64 << 10);
+      // A subscriber may stand in. The caller checks that it has reached the node that it meant to.
+      case HISTORY -> new PlaneRules(Grant.NODES, Grant.NODES, 1 << 20, LOG_BYTES, 64 << 10);
       case BULK -> new PlaneRules(Grant.NODES, Grant.NODES, CHUNK_BYTES, CHUNK_BYTES, 64 << 10);
       case CONSENSUS, CONTROL, RAFT ->
           new PlaneRules(ORIGINS, ORIGINS, LOG_BYTES, LOG_BYTES, 256 << 10);

@@ -175,7 +175,13 @@ class TlsTest {
     List<Plane> tree = List.of(Plane.STREAM, Plane.HISTORY, Plane.BULK);
     var calls = Map.of(Grant.ORIGIN, all, Grant.RELAY, tree, Grant.SUBSCRIBER, tree);
     var serves =
-        Map.of(Grant.ORIGIN, all, Grant.RELAY, tree, Grant.SUBSCRIBER, List.of(Plane.BULK));
+        Map.of(
+            Grant.ORIGIN,
+            all,
+            Grant.RELAY,
+            tree,
+            Grant.SUBSCRIBER,
+            List.of(Plane.HISTORY, Plane.BULK));
     for (Grant grant : Grant.values()) {
       Transport other = node(as(grant));
       assertThat(planes(other, origin))

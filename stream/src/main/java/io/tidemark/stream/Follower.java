@@ -7,9 +7,11 @@ import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
+import io.tidemark.stream.history.HistoryServer;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import io.tidemark.stream.tree.Uplink;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +31,25 @@ public final class Follower extends LocalFeed {
   private final Uplink uplink;
   private final long diskBytes;
 
+  /** For the subscribers to which an origin names this one as their stand-in. */
+  private final HistoryServer standIn;
+
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Follower(
       Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
     this.env = env;
     this.uplink = new Uplink(env, disk, self, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();
+    this.standIn =
+        new HistoryServer(
+            env,
+            uplink.live(),
+            uplink.history(),
+            null,
+            _ -> CompletableFuture.failedFuture(new IOException("a subscriber gives no digests")),
+            settings);
     env.loop().execute(uplink::start);
+    env.loop().execute(standIn::listen);
     env.every(TRIM_EVERY, () -> trim(0));
   }
 
@@ -123,7 +137,9 @@ public final class Follower extends LocalFeed {
    * Tells the origins that this node is going, then closes. Completes once the log is written out.
    */
   public CompletableFuture<Void> leave() {
-    return onLoop(env, () -> uplink.announceLeaving().thenCompose(_ -> uplink.close()));
+    return onLoop(
+        env,
+        () -> uplink.announceLeaving().thenRun(standIn::close).thenCompose(_ -> uplink.close()));
   }
 
   @Override

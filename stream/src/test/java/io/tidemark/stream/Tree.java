@@ -45,7 +45,7 @@ final class Tree {
   /** Is shown every message that a relay sends a child. */
   Consumer<byte[]> onMessageDown = _ -> {};
 
-  /** May change what a relay answers on the history plane. */
+  /** May change what a relay or a stand-in answers on the history plane. */
   BiFunction<String, byte[], byte[]> onAnswer = (_, answer) -> answer;
 
   /** The relays' ends of the links on which they have sent something to a child. */
@@ -164,9 +164,14 @@ final class Tree {
 
   Reader startReader(String name) {
     Node node = node(name, Role.SUBSCRIBER);
-    Env env =
+    Env answering =
         TappedLink.around(
             sim.host(name).env(),
+            (plane, end) -> plane == Plane.HISTORY && end == TappedLink.End.ACCEPTED,
+            (answer, link) -> link.send(onAnswer.apply(name, answer)));
+    Env env =
+        TappedLink.around(
+            answering,
             (plane, _) -> plane == Plane.STREAM,
             (message, link) -> {
               Up sent = Up.fromBytes(message);

@@ -97,6 +97,12 @@ public final class Network {
     batch(List.of("tc", "-netns", namespace), "qdisc " + verb + " dev eth0 root" + queue);
   }
 
+  /** What a frame takes of a link, with its length, checksum, TLS record and packet headers. */
+  public static int wireBytes(byte[] frame) {
+    int bytes = frame.length + 8 + 22;
+    return bytes + 66 * Math.ceilDiv(bytes, 1448);
+  }
+
   /** Caps a relay's or an origin's link, each way. */
   public Cut choke(Host server, int mbit) throws IOException {
     String namespace = Objects.requireNonNull(server.namespace(), "loopback has no links");

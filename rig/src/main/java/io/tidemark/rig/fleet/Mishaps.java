@@ -48,6 +48,7 @@ final class Mishaps {
       actions.put(ailment.action(), number -> ailments.inflict(ailment, strike(origin(number))));
     }
     actions.put("restart-relays", _ -> restartRelays());
+    actions.put("cap-origins", mbit -> capOrigins(Integer.parseInt(mbit.getFirst())));
     actions.put("cut-zone", _ -> cutZone());
     actions.put("deploy", this::deploy);
     actions.put("heal", _ -> heal());
@@ -104,6 +105,12 @@ final class Mishaps {
     List<Member> victims = cluster.members(Kind.RELAY).subList(0, count);
     struck.addAll(victims);
     victims.parallelStream().forEach(Member::kill);
+  }
+
+  private void capOrigins(int mbit) throws IOException {
+    for (Member origin : cluster.members(Kind.ORIGIN)) {
+      cuts.add(cluster.network().choke(origin.place().host(), mbit));
+    }
   }
 
   private void restartRelays() throws IOException {

@@ -68,7 +68,7 @@ final class SimulatedTree {
                 Duration.ofNanos(
                     Objects.equals(zones.get(from), zones.get(to)) ? 150_000 : 1_000_000),
             hopJitter);
-    sim.network().weigh(SimulatedTree::wireBytes);
+    sim.network().weigh(Network::wireBytes);
 
     var servers = new ArrayList<>(nodes(Role.ORIGIN, ZONES));
     servers.addAll(nodes(Role.RELAY, relayCount));
@@ -124,12 +124,6 @@ final class SimulatedTree {
         .toList();
   }
 
-  /** With its length, checksum and TLS record, and the headers of each packet. */
-  private static int wireBytes(byte[] frame) {
-    int bytes = frame.length + 8 + 22;
-    return bytes + 66 * Math.ceilDiv(bytes, 1448);
-  }
-
   private void startRelay(Node node) {
     SimHost host = sim.host(node.name());
     relays.put(
@@ -162,11 +156,16 @@ final class SimulatedTree {
 
   private void startSubscriber(Node node) {
     SimHost host = sim.host(node.name());
-    // Simulated disks and windows are memory, and there are thousands.
+    // Simulated disks are memory, and there are thousands. A stand-in needs its whole window.
     host.disk().full(true);
-    StreamSettings small = StreamSettings.defaults().withSizes(1 << 20, 1 << 20, 1 << 17);
     var follower =
-        new Follower(host.env(), host.disk().folder("log"), node, directory, bulk(node), small);
+        new Follower(
+            host.env(),
+            host.disk().folder("log"),
+            node,
+            directory,
+            bulk(node),
+            StreamSettings.defaults());
     follower.report(() ->
         new Health(
             Health.State.LIVE,

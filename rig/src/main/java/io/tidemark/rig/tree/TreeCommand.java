@@ -52,7 +52,7 @@ public final class TreeCommand implements Callable<Integer> {
   @Option(names = "--origin-mbit", description = "The rate of each origin's link.")
   private long originMbit = Network.SERVER_MBIT;
 
-  @Option(names = "--subscribers", description = "Each takes about 0.5 MB of heap.")
+  @Option(names = "--subscribers", description = "Each takes about 2 MB of heap.")
   private int subscribers = 1000;
 
   @Option(names = "--per-relay", description = "Subscribers for each relay.")

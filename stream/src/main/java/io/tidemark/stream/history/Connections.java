@@ -81,6 +81,10 @@ final class Connections {
     return connection == null ? Long.MIN_VALUE : connection.heardNanos;
   }
 
+  boolean isOpen(Node node) {
+    return connections.containsKey(node);
+  }
+
   void closeAll() {
     List.copyOf(connections.values()).forEach(connection -> connection.onClose("closed"));
   }

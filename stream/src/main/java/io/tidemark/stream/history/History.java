@@ -220,6 +220,10 @@ public final class History {
     return log.isStalled();
   }
 
+  Role role() {
+    return role;
+  }
+
   int era() {
     return era;
   }

@@ -76,7 +76,7 @@ public final class HistoryServer {
   private int readsAtOnce;
   private boolean closed;
 
-  /** The sealer is null at an origin, whose children are few. */
+  /** Only a relay has a sealer. */
   public HistoryServer(
       Env env,
       Live live,
@@ -165,7 +165,11 @@ public final class HistoryServer {
     readsAtOnce++;
     rereading |= resumed;
     // Origins ask each other, so an origin's question must go no further.
-    return (peer ? history.readHeld(asked.after(), through) : history.read(asked.after(), through))
+    // Nor may one to a stand-in, which is there to spare its origin.
+    boolean heldOnly = peer || history.role() == Role.SUBSCRIBER;
+    return (heldOnly
+            ? history.readHeld(asked.after(), through)
+            : history.read(asked.after(), through))
         .whenComplete((batches, failure) -> {
           readsAtOnce--;
           if (resumed) {

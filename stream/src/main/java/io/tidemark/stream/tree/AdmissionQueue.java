@@ -1,18 +1,20 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets as many subscribers follow an origin as its link and its stream's thread can bear, and keeps
- * the rest in line. One that waits stays connected: it goes on reporting, and costs no further
- * handshake.
+ * the rest in line. One that waits stays connected: it goes on reporting, and takes its batches
+ * from a stand-in.
  */
 final class AdmissionQueue {
   private static final Logger LOG = LoggerFactory.getLogger(AdmissionQueue.class);
@@ -30,7 +32,10 @@ final class AdmissionQueue {
   /** One in line that is this late goes to the back. */
   private static final long SLOW_CHILD_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Shedding keeps delays far shorter, so this one is frozen or cut off, and must not count. */
+  /**
+   * One that has neither taken nor said anything for so long is frozen or cut off, and must not
+   * count.
+   */
   private static final long STUCK_CHILD_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Delays this soon after catching up may be its doing, and are no reason to shed anyone. */
@@ -42,6 +47,11 @@ final class AdmissionQueue {
   /** A link that is full with less than this share of it left for catching up takes no more. */
   private static final double MIN_SPARE_SHARE = 0.15;
 
+  /** In this time a child shows whether it has a stand-in. */
+  private static final long STAND_IN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long EASE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int MAX_DRAWS = 4;
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -71,10 +81,16 @@ final class AdmissionQueue {
   private final SequencedSet<Child> fed = new LinkedHashSet<>();
 
   private final SequencedSet<Child> line = new LinkedHashSet<>();
+
+  /** Those that are fed, copied at most once for each look. */
+  private List<Child> standIns = List.of();
+
   private volatile int waiting;
   private long delayedNanos = Live.NEVER;
   private long waitedNanos = Live.NEVER;
   private long caughtUpNanos = Live.NEVER;
+  private long easedUntilNanos = Live.NEVER;
+  private int easedCount;
   private boolean delayed;
   private boolean looking;
 
@@ -114,6 +130,25 @@ final class AdmissionQueue {
     waiting = line.size();
   }
 
+  boolean isWaiting(Child child) {
+    return line.contains(child);
+  }
+
+  /** One of those that are fed, at random, and of the child's zone if that is soon found. */
+  @Nullable Node standInFor(Child child) {
+    if (standIns.isEmpty()) {
+      standIns = List.copyOf(fed);
+    }
+    Node found = null;
+    for (int draws = Math.min(MAX_DRAWS, standIns.size()); draws > 0; draws--) {
+      found = standIns.get(env.random().nextInt(standIns.size())).node;
+      if (found != null && child.node != null && found.sameZone(child.node)) {
+        break;
+      }
+    }
+    return found;
+  }
+
   /** How many are in line. Safe on any thread. */
   int waiting() {
     return waiting;
@@ -135,12 +170,21 @@ final class AdmissionQueue {
 
   private void look(long dueNanos) {
     looking = false;
+    standIns = List.of();
     long now = env.clock().nanos();
-    long delayNanos = Math.max(now - dueNanos, linkDelayNanos());
+    long linkNanos = linkDelayNanos();
+    if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
+      ease(now);
+    }
+    long delayNanos = Math.max(now - dueNanos, linkNanos);
     delayed = delayNanos >= Overload.TARGET_NANOS;
     delayedNanos = delayed ? now : delayedNanos;
     if (delayNanos > STUCK_CHILD_NANOS) {
-      stop(fed.stream().filter(child -> child.sendDelayNanos() > STUCK_CHILD_NANOS).toList());
+      stop(
+          fed.stream()
+              .filter(child ->
+                  Math.min(child.sendDelayNanos(), now - child.heardNanos) > STUCK_CHILD_NANOS)
+              .toList());
     }
     int excess =
         overload.onDelay(now - caughtUpNanos < DRAIN_NANOS ? 0 : delayNanos, fed.size(), now);
@@ -167,6 +211,31 @@ final class AdmissionQueue {
     rate.onLook(delayed);
     admit(now);
     lookSoon();
+  }
+
+  /**
+   * While stand-ins deliver, a full link gains little and delays every write. So at its first sign
+   * a fifth are handed to them, and none that they serve is taken back for a while.
+   */
+  private void ease(long now) {
+    if (line.stream().limit(FRONT).anyMatch(child -> hasStandIn(child, now))) {
+      easedUntilNanos = now + EASE_NANOS;
+      stop(
+          fed.reversed().stream()
+              .limit(Math.min(fed.size() / 5, fed.size() - Overload.ALWAYS_FED))
+              .toList());
+      easedCount = fed.size();
+    }
+  }
+
+  private boolean mayStayWithStandIn(Child child, long now) {
+    return now < easedUntilNanos
+        && fed.size() >= easedCount
+        && (hasStandIn(child, now) || easedUntilNanos - now > EASE_NANOS - STAND_IN_NANOS);
+  }
+
+  private static boolean hasStandIn(Child child, long now) {
+    return now - child.standInNanos < STAND_IN_NANOS;
   }
 
   private void beginPeriod(long now) {
@@ -215,7 +284,7 @@ final class AdmissionQueue {
   private void admit(long now) {
     int clogged = 0;
     for (Child next : line.stream().limit(FRONT).toList()) {
-      if (next.sendDelayNanos() > SLOW_CHILD_NANOS) {
+      if (mayStayWithStandIn(next, now) || next.sendDelayNanos() > SLOW_CHILD_NANOS) {
         line.addLast(next);
       } else if (!hasRoom(now) || clogged == MAX_CLOGGED) {
         return;

@@ -12,6 +12,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Link;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.log.Codebook;
+import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ final class Child implements Link.Receiver {
 
   long sentBytes;
   long heardNanos;
+
+  /** When it last showed that a stand-in keeps it within a second. */
+  long standInNanos = Live.NEVER;
+
   private boolean skipped;
   private boolean closed;
 
@@ -164,6 +169,7 @@ final class Child implements Link.Receiver {
         cursor = Math.max(cursor, ask.after());
         owner.onAsk(this);
       }
+      case Up.Vouch asked -> owner.onVouch(this, asked);
       case Up.Reports up -> {
         for (Report report : up.reports()) {
           Decoder.require(

@@ -179,6 +179,13 @@ public final class Children {
     }
   }
 
+  void onVouch(Child child, Up.Vouch asked) {
+    if (admission.isWaiting(child) && child.hasRoom()) {
+      frames.sendVoucher(child, asked, admission.standInFor(child));
+      frames.endRound();
+    }
+  }
+
   void serveNow(Child child) {
     serve(List.of(child), /* coded= */ false);
   }

@@ -7,6 +7,7 @@ import static io.tidemark.stream.tree.Situation.Condition.SOUND;
 import static io.tidemark.stream.tree.Situation.Condition.UNANSWERED;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.stream.tree.Situation.Candidate;
 import io.tidemark.stream.tree.Situation.Contact;
 import io.tidemark.stream.tree.Situation.Trials;
@@ -142,7 +143,12 @@ final class Choice {
           .map(it -> new ParentStep.Follow(it.node(), "the primary has no room", false));
     }
     Optional<Contact> full = first(it -> it.is(FULL));
-    if (full.isPresent() && count(it -> it.is(SOUND) && it.rooted()) == 0) {
+    // A relay that is overrun is worse than a stand-in.
+    boolean trails =
+        current.node().role() == Role.RELAY
+            && full.filter(Contact::ahead).isPresent()
+            && is.now() - is.tickNanos() > Parent.LAGGING_NANOS;
+    if (trails || (full.isPresent() && count(it -> it.is(SOUND) && it.rooted()) == 0)) {
       return full.map(it -> new ParentStep.Follow(it.node(), "it is worth waiting for", false));
     }
     if (!current.is(SOUND)) {

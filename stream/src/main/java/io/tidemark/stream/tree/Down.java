@@ -2,10 +2,12 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;
@@ -105,6 +107,29 @@ sealed interface Down {
   /** A piece of a large batch. A frame with no batches of its own follows the last. */
   record Sliced(Slice slice) implements Down {}
 
+  /**
+   * An origin's word on the batches between two positions, and a subscriber that has them.
+   *
+   * @param rawBytes their length when unpacked
+   */
+  record Voucher(long after, long through, long rawBytes, ChunkId hash, Node standIn)
+      implements Down {
+    private void write(FieldWriter out) {
+      out.uint(1, after).uint(2, through).uint(3, rawBytes);
+      out.value(4, hash, ChunkId::encode).message(5, standIn, Node::write);
+    }
+
+    private static Voucher read(FieldReader in) {
+      Decoder.require(in.uint(1) < in.uint(2), "a voucher for no batches");
+      return new Voucher(
+          in.uint(1),
+          in.uint(2),
+          in.uint(3),
+          in.value(4, ChunkId::decode),
+          in.message(5, Node::read));
+    }
+  }
+
   default byte[] toBytes() {
     return toBytes(Codebook.NONE);
   }
@@ -122,6 +147,7 @@ sealed interface Down {
       case Part m -> out.message(6, to -> to.bool(1, m.last).bytes(2, m.bytes));
       case NewCodebook m -> out.message(7, to -> to.value(1, m.book, Codebook::encode));
       case Sliced m -> out.message(8, m.slice, Slice::write);
+      case Voucher m -> out.message(9, m::write);
     }
     return bytes.toBytes();
   }
@@ -156,6 +182,7 @@ sealed interface Down {
       case 6 -> new Part(in.bool(1), in.bytes(2));
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
       case 8 -> new Sliced(Slice.read(in));
+      case 9 -> Voucher.read(in);
       default -> null;
     };
   }

@@ -60,11 +60,7 @@ final class FrameIntake {
         // It passes them on as they are stored, and must seal the same bytes as every other relay.
         fresh = fresh.stream().map(Batch::repacked).toList();
       }
-      for (Batch batch : fresh) {
-        window.append(batch);
-      }
-      log.add(fresh);
-      headMoved();
+      append(fresh);
     }
     boolean news = !fresh.isEmpty();
     if (primary) {
@@ -75,6 +71,37 @@ final class FrameIntake {
       live.changed();
     }
     return true;
+  }
+
+  /**
+   * Takes batches that a parent has vouched for, and the tick that it had then. Returns false if
+   * they are of another history.
+   */
+  boolean takeVouched(Parent parent, List<Batch> batches, @Nullable Tick tick) {
+    List<Batch> fresh = Batches.after(batches, live.head());
+    if (fresh.isEmpty()) {
+      return true;
+    }
+    if (!followsHead(fresh.getFirst())) {
+      lineage.onForeign(parent.catalog(), parent.tickNanos());
+      return false;
+    }
+    append(fresh);
+    takeTick(tick);
+    live.changed();
+    return true;
+  }
+
+  private void append(List<Batch> fresh) {
+    for (Batch batch : fresh) {
+      live.window().append(batch);
+    }
+    log.add(fresh);
+    headMoved();
+  }
+
+  private boolean followsHead(Batch next) {
+    return next.after() == live.head() && next.chainBefore() == live.window().chain();
   }
 
   /** When the head last moved. */
@@ -140,7 +167,7 @@ final class FrameIntake {
     if (!fresh.isEmpty()) {
       Batch next = fresh.getFirst();
       Decoder.require(next.after() <= window.head(), "batches past a gap");
-      return next.after() != window.head() || next.chainBefore() != window.chain();
+      return !followsHead(next);
     }
     // A tick says that nothing past it was saved by then. If this node had more, the log went back.
     // That shows what no epoch does: origins that came back with their memory, or a disk of 0.3.0.

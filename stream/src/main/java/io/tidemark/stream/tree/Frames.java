@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Node;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
@@ -59,6 +60,7 @@ final class Frames {
   private final Clock clock;
   private final Live live;
   private final Codebooks books;
+  private final Vouchers vouchers;
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
   private final Predicate<Child> isFullFor;
@@ -75,6 +77,7 @@ final class Frames {
       Predicate<Child> isFullFor) {
     this.clock = env.clock();
     this.books = new Codebooks(env, live.window());
+    this.vouchers = new Vouchers(live.window());
     this.live = live;
     this.rooted = rooted;
     this.draining = draining;
@@ -90,6 +93,34 @@ final class Frames {
                 new Need(
                     HEAD_ONLY, true, false, isFullFor.test(child), interval(child), Codebook.NONE))
             .wire());
+  }
+
+  /** Tells a child that waits for room all that is new, and where it can get the batches. */
+  void sendVoucher(Child child, Up.Vouch asked, @Nullable Node standIn) {
+    Window window = live.window();
+    sendCatalog(child);
+    if (asked.after() > child.cursor) {
+      child.cursor = asked.after();
+      child.standInNanos = window.isFarBehind(child.cursor, 0) ? Live.NEVER : clock.nanos();
+    }
+    boolean skips =
+        child.cursor < window.after()
+            || (asked.maySkip() && window.isFarBehind(child.cursor, CATCH_UP_BYTES));
+    if (skips) {
+      jump(child);
+    }
+    boolean digests = child.sentDigests != live.lastDigests();
+    child.sentDigests = live.lastDigests();
+    child.send(
+        frame(new Need(HEAD_ONLY, true, digests, true, interval(child), Codebook.NONE)).wire());
+    if (!skips && standIn != null && window.next(asked.after()) != null) {
+      child.send(vouchers.after(asked.after(), standIn).toWire(Codebook.NONE));
+    }
+  }
+
+  private void jump(Child child) {
+    child.cursor = live.head();
+    child.send(new Down.Jump(live.head(), live.window().chain()).toWire(Codebook.NONE));
   }
 
   /** Whether the child lacks many frames that would be made for it alone. */
@@ -132,8 +163,7 @@ final class Frames {
     sendCatalog(child);
     boolean midBatch = slicedBytes(child) > 0 && child.cursor >= window.after();
     if (!midBatch && window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
-      child.cursor = window.head();
-      child.send(new Down.Jump(window.head(), window.chain()).toWire(Codebook.NONE));
+      jump(child);
     }
     sendBatches(child, coded ? sendCodebook(child) : Codebook.NONE);
   }

@@ -35,6 +35,8 @@ final class Parent implements Link.Receiver {
 
     void onJump(Parent parent, Down.Jump jump);
 
+    void onVoucher(Parent parent, Down.Voucher voucher);
+
     void onLost(Parent parent, String reason, Duration retryAfter);
 
     /** The parent will not send the rest of this batch. */
@@ -352,6 +354,10 @@ final class Parent implements Link.Receiver {
       case Down.Sliced sliced -> {
         Decoder.require(hasAnswered(), "a slice before any frame");
         slices.add(sliced.slice(), heardNanos);
+      }
+      case Down.Voucher voucher -> {
+        Decoder.require(hasAnswered(), "a voucher before any frame");
+        owner.onVoucher(this, voucher);
       }
       case Down.Part part -> assemble(part);
     }

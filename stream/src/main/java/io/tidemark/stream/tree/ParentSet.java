@@ -192,7 +192,8 @@ final class ParentSet {
     var others = new ArrayList<>(candidates.values());
     others.removeIf(it -> contacts.stream().anyMatch(c -> c.candidate().rank() == it.rank()));
     long newsNanos = Math.max(firstNewsNanos, Math.max(headNanos, live.newestTickNanos()));
-    return new Situation(contacts, others, ofPrimary, newsNanos, isRooted(), trials, now);
+    return new Situation(
+        contacts, others, ofPrimary, newsNanos, live.newestTickNanos(), isRooted(), trials, now);
   }
 
   void dial(Node node) {

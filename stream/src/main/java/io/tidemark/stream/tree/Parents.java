@@ -34,6 +34,7 @@ final class Parents implements Parent.Owner {
   private final ParentSet roster;
   private final Hedge hedge;
   private final Watch watch;
+  private final StandInIntake standIns;
 
   /** The last time at which all waiting input had been read, or was about to be. */
   private long readNanos;
@@ -62,6 +63,7 @@ final class Parents implements Parent.Owner {
     var hello = new Up.Hello(self, (int) settings.frameInterval().toMillis());
     this.roster = new ParentSet(env, hello, live, this);
     this.hedge = new Hedge(env, live, roster::primary, this::askable, patience);
+    this.standIns = new StandInIntake(env, live, intake, roster::primary);
     this.watch = new Watch(live);
     this.readNanos = env.clock().nanos();
     this.nextLeadNanos = readNanos;
@@ -95,6 +97,7 @@ final class Parents implements Parent.Owner {
         parent.poll(now);
       }
     }
+    standIns.review();
     if (!isSettled(now) || now - chosenNanos >= SETTLED_GAP_NANOS) {
       roster.forgive(now);
       choose();
@@ -145,6 +148,8 @@ final class Parents implements Parent.Owner {
     Parent primary = roster.primary();
     if (!fromPrimary) {
       parent.lead.onFrame(parent, primary, live, now);
+    } else if (parent.isFull()) {
+      standIns.onHead(parent);
     }
     if (primary == null) {
       choose();
@@ -171,6 +176,11 @@ final class Parents implements Parent.Owner {
     } else {
       intake.jump(parent, jump);
     }
+  }
+
+  @Override
+  public void onVoucher(Parent parent, Down.Voucher voucher) {
+    standIns.onVoucher(parent, voucher);
   }
 
   @Override

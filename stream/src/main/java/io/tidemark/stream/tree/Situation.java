@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param others the remaining candidates, in the same order
  * @param primary one of the connected
  * @param newsNanos when the last new batch or tick came
+ * @param tickNanos the time of the newest tick
  * @param rooted whether this node would hear of anything that the origins save
  */
 record Situation(
@@ -20,6 +21,7 @@ record Situation(
     List<Candidate> others,
     @Nullable Contact primary,
     long newsNanos,
+    long tickNanos,
     boolean rooted,
     Trials trials,
     long now) {

@@ -35,6 +35,13 @@ public sealed interface Up {
   /** Asks a standby for the batches after this position, once, as soon as it has any. */
   record Ask(long after) implements Up {}
 
+  /**
+   * Asks an origin at which this subscriber waits for its head, and a {@link Down.Voucher}.
+   *
+   * @param maySkip whether it would rather jump to the head, if it is far behind
+   */
+  record Vouch(long after, boolean maySkip) implements Up {}
+
   record Reports(List<Report> reports) implements Up {}
 
   default byte[] toBytes() {
@@ -50,6 +57,7 @@ public sealed interface Up {
       case Standby _ -> out.message(4, _ -> {});
       case Reports m -> out.message(5, to -> to.messages(1, m.reports, Report::write));
       case Ask m -> out.message(6, to -> to.uint(1, m.after));
+      case Vouch m -> out.message(7, to -> to.uint(1, m.after).bool(2, m.maySkip));
     }
   }
 
@@ -66,6 +74,7 @@ public sealed interface Up {
       case 4 -> new Standby();
       case 5 -> new Reports(in.messages(1, Report::read));
       case 6 -> new Ask(in.uint(1));
+      case 7 -> new Vouch(in.uint(1), in.bool(2));
       default -> null;
     };
   }

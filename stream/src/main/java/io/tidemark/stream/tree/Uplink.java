@@ -34,7 +34,9 @@ public final class Uplink {
   private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
   private static final Duration SUBSCRIBER_SAVE_DELAY = Duration.ofSeconds(10);
   private static final Duration LAST_WORDS = Duration.ofMillis(100);
-  private static final String NO_ROOM = "no relay feeds it, and the origins have no room for it";
+  private static final long LEFT_OUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final String NO_ROOM =
+      "no relay or stand-in feeds it, and the origins have no room for it";
 
   private final Env env;
   private final Bulk bulk;
@@ -215,7 +217,7 @@ public final class Uplink {
     leftOut =
         primary != null
             && primary.isFull()
-            && env.clock().nanos() - live.newestTickNanos() > Parent.LAGGING_NANOS;
+            && env.clock().nanos() - live.newestTickNanos() > LEFT_OUT_NANOS;
     Duration delay = primary == null ? null : primary.delay.take();
     if (delay != null) {
       bulk.streamDelay(delay);

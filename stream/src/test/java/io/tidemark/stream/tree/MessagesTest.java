@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
@@ -40,6 +41,7 @@ class MessagesTest {
                 new Up.Ping(1),
                 new Up.Follow(2, true),
                 new Up.Ask(3),
+                new Up.Vouch(3, true),
                 new Up.Standby(),
                 new Up.Reports(
                     List.of(
@@ -62,6 +64,7 @@ class MessagesTest {
                 new Down.Refusal("no", 1),
                 new Down.Pong(1, 2),
                 new Down.Jump(1, 2),
+                new Down.Voucher(1, 2, 3, new ChunkId(4, 5, 6, 7), NODE),
                 new Down.Sliced(Slice.of(Fuzz.batches(random, 1).getFirst(), 1, 5)),
                 new Down.NewCodebook(Codebook.NONE),
                 new Down.Part(true, new byte[9]),

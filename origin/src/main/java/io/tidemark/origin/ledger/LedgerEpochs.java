@@ -70,10 +70,9 @@ final class LedgerEpochs {
     return new Batch.Contents(contents.writes(), contents.stated().withEpochs(begun));
   }
 
-  /** Tells a generated id in which epoch its write was saved. */
+  /** Tells a writer or a source in which epoch its write was saved. */
   Outcome stamp(IdempotencyKey key, Outcome outcome) {
-    if (key instanceof IdempotencyKey.Numbered numbered
-        && numbered.isGenerated()
+    if ((key instanceof IdempotencyKey.Numbered || key instanceof IdempotencyKey.Offsets)
         && outcome instanceof Outcome.Saved saved) {
       Receipt receipt = saved.receipt();
       return new Outcome.Saved(receipt, epochOf(receipt.after() + receipt.count()));

@@ -30,6 +30,7 @@ import io.tidemark.origin.ledger.Source;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -178,7 +179,7 @@ public final class WriteRoutes {
       @Nullable String contentType, byte[] body, LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
         ? submission(body, hold, intake)
-        : intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::positions);
+        : intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::withEpoch);
   }
 
   /** Answers the body of a {@code Writer}'s request. */
@@ -186,11 +187,9 @@ public final class WriteRoutes {
       byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake
         .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
-        .thenApply(outcome -> {
-          long restart = outcome instanceof Outcome.Saved saved ? saved.epoch() : 0;
-          return Response.of(
-              Response.BINARY, new Confirmation(receipt(outcome), restart).toBytes());
-        });
+        .thenApply(outcome ->
+            Response.of(
+                Response.BINARY, new Confirmation(receipt(outcome), epoch(outcome)).toBytes()));
   }
 
   Response save(Proposal.Save save) throws Exception {
@@ -198,9 +197,23 @@ public final class WriteRoutes {
   }
 
   private static Response positions(Outcome outcome) {
-    Receipt receipt = receipt(outcome);
-    return Response.json(
-        Json.object("first", receipt.after() + 1, "last", receipt.after() + receipt.count()));
+    return Response.json(range(receipt(outcome)));
+  }
+
+  /** The epoch is text, as many readers of JSON would round a number of 64 bits. */
+  private static Response withEpoch(Outcome outcome) {
+    Map<String, @Nullable Object> fields = range(receipt(outcome));
+    long epoch = epoch(outcome);
+    fields.put("epoch", epoch == 0 ? null : HexFormat.of().toHexDigits(epoch));
+    return Response.json(fields);
+  }
+
+  private static Map<String, @Nullable Object> range(Receipt receipt) {
+    return Json.object("first", receipt.after() + 1, "last", receipt.after() + receipt.count());
+  }
+
+  private static long epoch(Outcome outcome) {
+    return outcome instanceof Outcome.Saved saved ? saved.epoch() : 0;
   }
 
   private static Response bookmarked(Outcome outcome) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param mark the new {@link Timeline#mark}. Without one, a write that moves the source clears it
  * @param exclusive whether sources under another name, apart from its last {@code -PART}, must not
  *     share the identity
- * @param attempt a refused record is tried anew only under a higher one: see {@link Refusals}
+ * @param attempt a refused record is tried anew only under a higher one: see {@link RefusedRecords}
  */
 public record FeedNotes(
     @Nullable Long generation,

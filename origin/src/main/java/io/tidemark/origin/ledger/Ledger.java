@@ -69,6 +69,7 @@ public final class Ledger {
   private Bookmarks bookmarks = new Bookmarks();
   private Writers writers = new Writers();
   private Refusals refusals = new Refusals();
+  private RefusedRecords refusedRecords = new RefusedRecords();
   private Sources sources = new Sources();
   private CursorDeltas cursorDeltas = new CursorDeltas();
   private @Nullable RestorePoint seed;
@@ -141,7 +142,7 @@ public final class Ledger {
         } else if (settled == null && save.claim() instanceof IdempotencyKey.Copied copied) {
           settled = new Copies(sources).settle(copied, save.parts());
         } else if (settled == null) {
-          settled = refusals.earlier(save);
+          settled = refusedRecords.earlier(save);
         }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
@@ -226,7 +227,7 @@ public final class Ledger {
 
   /** The refusal that an earlier try of a source's write has left for it, or null. */
   public Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
-    return refusals.earlier(save);
+    return refusedRecords.earlier(save);
   }
 
   private @Nullable Outcome settle(IdempotencyKey claim, Entry entry) {
@@ -254,13 +255,15 @@ public final class Ledger {
   private Outcome decline(Proposal.Decline decline, Entry entry) {
     Outcome settled = settle(decline.claim(), entry);
     if (settled == null && sources.level().has(SENDER_HISTORY)) {
-      refusals.add(decline);
+      refusals.add(decline.claim(), decline.refusal());
+      refusedRecords.add(decline);
     }
     return Objects.requireNonNullElse(settled, decline.refusal());
   }
 
   private Outcome save(Proposal.Save save, Entry entry, List<Write> saved) {
     refusals.saved(save.claim());
+    refusedRecords.saved(save.claim());
     long after = head;
     boolean copy = save.claim() instanceof IdempotencyKey.Copied;
     List<Write> parts =
@@ -579,6 +582,7 @@ public final class Ledger {
     out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);
     out.message(14, handover::write).strings(Features.FIELD, control.features());
     out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
+    out.message(19, refusedRecords::write);
   }
 
   private void read(FieldReader in, Decoder rings) {
@@ -603,6 +607,7 @@ public final class Ledger {
     handover = in.message(14, Handover::read);
     epochs = in.message(16, LedgerEpochs::read);
     refusals = in.message(17, Refusals::read);
+    refusedRecords = in.message(19, RefusedRecords::read);
     control.restore(in.bytes(18));
   }
 

@@ -79,6 +79,9 @@ public sealed interface Outcome {
    */
   record Refused(Reason reason, String message, long number, List<Receipt.Fault> faults)
       implements Outcome {
+    /** This many fit in the megabyte that a client reads of a refusal. */
+    public static final int NAMED_FAULTS = 5_000;
+
     public Refused(Reason reason, String message, long number) {
       this(reason, message, number, List.of());
     }

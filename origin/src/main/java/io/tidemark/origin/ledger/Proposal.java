@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.Decoder;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
@@ -72,21 +73,20 @@ public sealed interface Proposal {
    * A write that the leader turned down. It still goes through the ledger, which alone knows
    * whether it is a retry of a saved one.
    *
-   * @param fingerprint of a source's changes through the first at fault; otherwise 0
+   * @param fingerprints for a source's write, one for each of the refusal's faults
    */
-  record Decline(IdempotencyKey claim, Outcome.Refused refusal, long fingerprint)
-      implements Proposal {
+  record Decline(IdempotencyKey claim, Outcome.Refused refusal, List<Long> fingerprints) implements Proposal {
     public Decline(IdempotencyKey claim, Outcome.Refused refusal) {
-      this(claim, refusal, 0);
+      this(claim, refusal, List.of());
     }
 
-    /** For a write that a row cannot take. The refusal's number is the first change at fault. */
+    /** For a write that a row cannot take. */
     public static Decline forRow(Save save, Outcome.Refused refusal) {
-      long fingerprint =
-          save.claim instanceof IdempotencyKey.Offsets
-              ? Refusals.fingerprints(save)[(int) refusal.number()]
-              : 0;
-      return new Decline(save.claim, refusal, fingerprint);
+      if (!(save.claim instanceof IdempotencyKey.Offsets)) {
+        return new Decline(save.claim, refusal);
+      }
+      long[] all = RefusedRecords.fingerprints(save);
+      return new Decline(save.claim, refusal, refusal.faults().stream().map(fault -> all[fault.change()]).toList());
     }
 
     public Decline {
@@ -206,7 +206,7 @@ public sealed interface Proposal {
               to ->
                   to.message(1, p.claim, IdempotencyKey::write)
                       .message(2, p.refusal, Outcome.Refused::writeFields)
-                      .fixed(3, p.fingerprint));
+                      .values(4, p.fingerprints, (each, bytes) -> bytes.i64(each)));
       case OpenWriter p -> out.message(3, to -> to.fixed(1, p.drawn));
       case Beat p ->
           out.message(
@@ -259,7 +259,7 @@ public sealed interface Proposal {
           new Decline(
               in.message(1, IdempotencyKey::read),
               in.message(2, Outcome.Refused::readFields),
-              in.fixed(3));
+              in.values(4, Decoder::i64));
       case 3 -> new OpenWriter(in.fixed(1));
       case 4 ->
           new Beat(

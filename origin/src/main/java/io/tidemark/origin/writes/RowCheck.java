@@ -40,9 +40,6 @@ final class RowCheck implements AutoCloseable {
   /** Looking a tag up takes about as long as reading this much of a row. */
   private static final int LOOKUP_BYTES = 512;
 
-  /** This many fit in the megabyte that a client reads of a refusal. */
-  private static final int NAMED_FAULTS = 5_000;
-
   /**
    * A row that could go wrong.
    *
@@ -157,7 +154,7 @@ final class RowCheck implements AutoCloseable {
   private Proposal judgeRecords(Map<RowWrite, Trial> trials, Deque<Runnable> undo) {
     List<Long> offsets = save.parts().getFirst().offsets();
     var faults = new ArrayList<Receipt.Fault>();
-    for (int from = 0, to = 1; to <= offsets.size() && faults.size() < NAMED_FAULTS; to++) {
+    for (int from = 0, to = 1; to <= offsets.size() && faults.size() < Outcome.Refused.NAMED_FAULTS; to++) {
       if (to == offsets.size() || !offsets.get(to).equals(offsets.get(from))) {
         Receipt.Fault fault = attempt(0, 0, from, to, trials, undo);
         if (fault != null) {

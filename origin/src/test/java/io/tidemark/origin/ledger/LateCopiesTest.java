@@ -1,5 +1,7 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Receipt;
+import io.tidemark.core.RowEditor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
@@ -75,7 +77,7 @@ class LateCopiesTest {
 
   private void refuse(Proposal.Save save, int change) {
     member.apply(
-        Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change)));
+        Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change, List.of(new Receipt.Fault(0, change, RowEditor.Outcome.NOT_A_NUMBER)))));
   }
 
   @Test
@@ -93,7 +95,8 @@ class LateCopiesTest {
 
     assertThat(member.refusal(tryOf(0, "a", "k"))).isEqualTo(Reason.NOT_A_NUMBER);
     assertThat(member.refusal(tryOf(0, "a", "k", "b", "c"))).isEqualTo(Reason.NOT_A_NUMBER);
-    assertThat(member.refusal(tryOf(0, "mended", "k", "b"))).isNull();
+    assertThat(member.refusal(tryOf(0, "other", "k", "b"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(0, "a", "mended", "b"))).isNull();
   }
 
   @Test

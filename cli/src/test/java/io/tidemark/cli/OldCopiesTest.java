@@ -24,59 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two origins start from one disk, so they have one log id and two histories. */
-class OldCopiesTest {
-  @TempDir Path dir;
-  OneOrigin lost;
-  OneOrigin copy;
-
-  private static String row(String key) {
-    return "{\"key\":\"%s\",\"tags\":{\"n\":\"1\"}}\n".formatted(key);
-  }
-
-  private static void write(OneOrigin origin, Change... changes) {
-    try (var writer = Writer.connect(List.of(origin.url()))) {
-      writer.write(List.of(changes)).join();
-    }
-  }
-
-  private static Change add(String key) {
-    return Change.increment(key, "n", 1);
-  }
-
-  private static byte[] list(OneOrigin origin) {
-    return origin.http().call(Call.get("/v1/erasures"));
-  }
-
-  private static Outcome ok(Outcome outcome) {
-    assertThat(outcome.code()).as(outcome.err()).isZero();
-    return outcome;
-  }
-
-  @BeforeEach
-  void fork() throws IOException {
-    Path first = Files.createDirectory(dir.resolve("lost"));
-    try (var origin = new OneOrigin(first, row("ann") + row("bob") + row("carl"))) {
-      write(origin, Change.erase("shared"), add("shared"));
-      // Both histories then have the list's secret.
-      await().until(() -> Arrays.equals(list(origin), list(origin)));
-      ok(origin.run("cut", "--stamp", dir.resolve("before")));
-    }
-    try (Stream<Path> files = Files.walk(first)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, dir.resolve("copy").resolve(first.relativize(file)));
-      }
-    }
-    lost = new OneOrigin(first);
-    copy = new OneOrigin(dir.resolve("copy"));
-  }
-
-  @AfterEach
-  void stop() {
-    lost.close();
-    copy.close();
-  }
-
+class OldCopiesTest extends ForkedOrigins {
   @Test
   void aStampCountsOnlyInTheHistoryThatItWasCutFrom() throws IOException {
     write(lost, add("ann"));
@@ -112,6 +60,22 @@ class OldCopiesTest {
       assertThat(refused.err()).contains("went back to older copies");
     }
     ok(lost.run("publish", input));
+  }
+
+  @Test
+  void aStampOfAnEarlierReleaseCountsOnlyWhereItsCutIsHeld() throws IOException {
+    publish(lost, "dora");
+    Path input = dir.resolve("input");
+    ok(lost.run("cut", "--stamp", input));
+    ok(lost.run("export", "--stamp", input, "--output", input.resolve("rows.jsonl")));
+    Path stamp = input.resolve("_stamp.json");
+    Files.writeString(stamp, Files.readString(stamp).replaceAll(",\\s*.point.:[^}]*", ""));
+
+    assertThat(copy.run("publish", input, "--force").err()).contains("names no point");
+    Object[] publish = {"publish", input, "--id", "night"};
+    ok(lost.run(publish));
+    ok(lost.run("cut", "release", "--stamp", input));
+    assertThat(ok(lost.run(publish)).out()).contains("already published");
   }
 
   @ParameterizedTest
@@ -164,20 +128,6 @@ class OldCopiesTest {
       primary.leadTo(copy.url());
       assertThat(standby.run(follow).err()).contains("has lost its version 2");
     }
-  }
-
-  private Path backUp(OneOrigin origin, String name, boolean fromSubscriber) throws Exception {
-    Path to = dir.resolve(name);
-    if (!fromSubscriber) {
-      ok(origin.run("backup", "--to", to));
-      return to;
-    }
-    var options = NodeOptions.loopback(dir.resolve(name + "-node"), name, List.of(origin.url()));
-    try (var sidecar = SidecarNode.start(options)) {
-      sidecar.subscriber().awaitPosition(origin.head(), Duration.ofMinutes(1));
-      ok(origin.run("backup", "--to", to, "--subscriber", sidecar.node().http()));
-    }
-    return to;
   }
 
   /** Each history erases another key at the very same position. */

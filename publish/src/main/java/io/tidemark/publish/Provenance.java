@@ -43,6 +43,18 @@ public final class Provenance {
     }
   }
 
+  /** An earlier release's stamp has no point, so only its cut shows that it is of this history. */
+  static void checkCut(PublishRequest request, BuildSite site) {
+    if (request.point() == null
+        && request.cut() != null
+        && site.versions().history().withId(request.id()).isEmpty()
+        && site.versions().holds().stream().noneMatch(hold -> hold.name().equals(request.cut()))) {
+      throw new RefusedException(
+          "another_history",
+          "the stamp names no point and its cut is not held, so it may be from before the origins went back to older copies of their disks. Start again from a new cut, or if they never did, delete \"cut\" from the stamp");
+    }
+  }
+
   private static RefusedException abandoned(String what) {
     return new RefusedException(
         "another_history",

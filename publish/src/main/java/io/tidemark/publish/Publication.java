@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.publish.build.LiveRows;
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
@@ -76,6 +77,7 @@ public final class Publication implements Closeable {
       long head = job.await(site.versions().sync());
       Provenance.checkLog(request.logId(), site);
       Provenance.checkPoint(request.point(), site);
+      Provenance.checkCut(request, site);
       Provenance.checkChain(request.at(), request.chain(), head, site);
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
@@ -209,10 +211,21 @@ public final class Publication implements Closeable {
     }
   }
 
+  /**
+   * The table from which the audit counts back. There is none while the live one lacks records that the build has and the log never had.
+   */
+  private LiveRows anchor() {
+    long live = site.versions().history().live().map(Published::number).orElse(0L);
+    boolean lacking =
+        request.offsets() != null
+            && site.sources().cursors().sources().stream().anyMatch(source -> !source.holders().include(live));
+    return lacking ? (_, _, _) -> null : site.live();
+  }
+
   private String audit(UploadedRows rows, Rivals rivals, long head, Job own) {
     var erased = ErasedRows.at(head, site, own);
     Verdict verdict =
-        new SeamAudit(site.log(), site.live(), rows, erased.test(), site.workers(), own)
+        new SeamAudit(site.log(), anchor(), rows, erased.test(), site.workers(), own)
             .run(rivals, lease.after(), head);
     if (verdict.wrong()) {
       throw new WrongStampException(verdict);

@@ -46,7 +46,7 @@ public final class RestoreCommand extends Action {
 
   @Option(
       names = "--forget-erasures",
-      description = "Restore a subscriber's backup although no list of the erased keys is left.")
+      description = "Restore although no list is known to have all of the backup's erased keys.")
   boolean forgetErasures;
 
   private Restoration plan(BackupFolder.Checked checked) throws IOException {

@@ -13,8 +13,24 @@ import org.jspecify.annotations.Nullable;
 final class EarlierOverlap {
   private EarlierOverlap() {}
 
-  /** The end of the latest erasing batch that both have, which its hash chain proves. */
   static long sharedPosition(ErasureList list, Backup backup, @Nullable ErasureList own) {
+    long uncontested = own == null ? Long.MAX_VALUE : firstLacked(list, own) - 1;
+    return Math.max(lastSharedBatch(list, backup, own), Math.min(unnoted(list, backup), uncontested));
+  }
+
+  /** The position of the list's first erasure whose key the other has not erased then or since. */
+  private static long firstLacked(ErasureList list, ErasureList other) {
+    return list.entries()
+        .filter(key -> {
+          ErasureList.Entry same = other.find(key.hash());
+          return same == null || same.position() < key.position();
+        })
+        .mapToLong(ErasureList.Entry::position)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** The end of the latest erasing batch that both have, which its hash chain proves. */
+  static long lastSharedBatch(ErasureList list, Backup backup, @Nullable ErasureList own) {
     var known = new HashSet<>(backup.cursors().erasings());
     if (own != null) {
       own.erasureHistory().events().forEach(event -> known.add(batchOf(event)));
@@ -22,7 +38,7 @@ final class EarlierOverlap {
     return list.erasureHistory().events().stream()
         .filter(event -> event.batchEnd() <= backup.lastErasure() && known.contains(batchOf(event)))
         .mapToLong(ErasureEvent::batchEnd)
-        .reduce(unnoted(list, backup), Math::max);
+        .reduce(0, Math::max);
   }
 
   private static Erasing batchOf(ErasureEvent event) {

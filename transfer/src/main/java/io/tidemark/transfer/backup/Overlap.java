@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
  * reflects just those erasures that lie before the two histories part.
  *
  * @param holds whether the backup's rows reflect the erasure at a position of the list
- * @param forked whether either has an erasure at a position where the other has another change
+ * @param forked whether either has an erasure at a position where the other has another change. For a standby's list, whether the two may have different changes at any position
  * @param whole whether the list has every erasure that the backup holds
+ * @param shared the position of the backup's log through which both have the same changes
  */
-record Overlap(LongPredicate holds, boolean forked, boolean whole) {
-  static final Overlap NONE = new Overlap(_ -> false, false, false);
+record Overlap(LongPredicate holds, boolean forked, boolean whole, long shared) {
+  static final Overlap NONE = new Overlap(_ -> false, false, false, 0);
 
   /**
    * For a list of the backup's log.
@@ -37,7 +38,9 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
     boolean forked =
         (shared < last && (last <= list.position() || byPoints.orElse(last) < list.position()))
             || erasesBetween(list, shared, backup.position());
-    return new Overlap(at -> at <= shared || isInherited(at, noted), forked, last <= shared);
+    // Only the backup's own list can vouch for an erasure of which no batch was noted.
+    long held = byPoints.isPresent() || own != null ? shared : EarlierOverlap.lastSharedBatch(list, backup, null);
+    return new Overlap(at -> at <= held || isInherited(at, noted), forked, last <= shared, shared);
   }
 
   /** Whether the list has an erase or unerase after one position and up to another. */
@@ -61,15 +64,9 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
   /** For the list of a standby that had copied the backup's log so far. */
   static Overlap ofStandby(ErasureList list, long copied, Backup backup) {
     ErasureHistory noted = list.erasureHistory();
-    List<Epoch> epochs = noted.followedEpochs();
-    // One that has no epoch in common with a history that is known from its start shares nothing.
-    // Otherwise an earlier release noted none, and positions are all there is to go by.
-    boolean bothWhole = isWhole(epochs) && isWhole(backup.cursors().epochs());
+    // Positions alone prove nothing, so without an epoch in common no erasure counts as held.
     long shared =
-        backup
-            .history()
-            .sharedPosition(EpochHistory.ofChange(epochs, copied))
-            .orElse(bothWhole ? 0 : Math.min(copied, backup.position()));
+        backup.history().sharedPosition(EpochHistory.ofChange(noted.followedEpochs(), copied)).orElse(0);
     LongPredicate holds =
         position -> {
           ErasureEvent event = position == 0 ? noted.seeded() : noted.at(position);
@@ -78,10 +75,6 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole) {
               && event.followed() != ErasureEvent.NOT_COPIED
               && event.followed() <= shared;
         };
-    return new Overlap(holds, false, backup.lastErasure() <= shared);
-  }
-
-  private static boolean isWhole(List<Epoch> epochs) {
-    return !epochs.isEmpty() && epochs.getFirst().after() == 0;
+    return new Overlap(holds, shared < Math.min(copied, backup.position()), backup.lastErasure() <= shared, shared);
   }
 }

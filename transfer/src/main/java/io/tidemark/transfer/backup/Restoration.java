@@ -106,11 +106,18 @@ public record Restoration(
     if (own != null && own.sharesSecret(given)) {
       return with(id, checked, joined(carried(own, backup), list), "");
     } else if (copied >= 0) {
-      if (own != null
-          && (!overlap.whole() || own.entries().anyMatch(entry -> entry.position() > copied))) {
-        throw older(copied);
+      boolean whole =
+          overlap.whole()
+              && (own == null || own.entries().allMatch(key -> key.position() <= overlap.shared()));
+      if (own != null && !whole) {
+        if (!overlap.forked()) {
+          throw older(copied);
+        } else if (!withoutList) {
+          throw new Failure(
+              "that standby's list may lack keys that this backup's own has, as it is of another history or names none. The two cannot be joined: give a list of the backup's cluster, or add --forget-erasures to use the standby's alone");
+        }
       }
-      return with(id, checked, list, overlap.whole() ? "" : lacking(copied));
+      return with(id, checked, list, whole ? "" : lacking(overlap.shared()));
     }
     String stranger = "erasures are of another log, and not of a standby of this backup's cluster";
     if (own != null) {

@@ -34,3 +34,5 @@ standby's list with no epochs goes by positions alone. That is weaker than 0.3.0
 `adopt` says that it cannot tell if the backup has no epochs, or none of the 16 that a subscriber reports.
 
 **Tests.** The three faults above are in `OldCopiesTest`. `AdoptionTest` and `adopt-compares-two-histories.py` have the first.
+
+**Later.** Going by positions alone [brought erased rows back](faults-found/backups-and-stamps.md#erased-rows-came-back), and is gone.

@@ -19,3 +19,5 @@ The hash travels in the entry that declines the write. Entries of earlier releas
 did not promise that such a write is saved. Changes are hashed only for a source that has a refusal. Sources share the writers' cap of 10,000 kept refusals.
 
 **Tests.** `SourceAttemptsTest` failed before, and `LateCopiesTest` has the ledger's cases.
+
+**Later.** Tries do not all begin alike, so [a refusal is now kept by record](faults-found/backups-and-stamps.md#a-refused-record-was-saved).

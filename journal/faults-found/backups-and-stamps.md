@@ -1,20 +1,21 @@
 # An attempt to break backups, stamps and sources' refusals
 
-The promises were listed from the manual, and the first attacks were written before the code was read. Five faults were found and fixed.
+The promises were listed from the manual, and the first attacks were written before the code was read. Four faults were found and fixed.
 No run lost or doubled a change.
 
 ## What held
 
 | Promise | Attack, on real processes | Result |
 |---|---|---|
-| A backup is one state with its cursors | Three origins, a standby under `follow --reload`, and subscribers of both. Sources and a named writer count, through random builds, holds, vetoes, rollbacks, source starts, replays, erasures and kills of origins, subscribers and the follower. Backups are taken all the while at each kind of node, and their counters are compared with their offsets | STORMS |
-| After a restore nothing is lost or doubled, and no erased row returns | Some of those are restored with the primary's or the standby's last list. Sources send the rest again, and all that was set aside is replayed | RESTORES |
-| `adopt` counts what is given up, and the fleet takes the restored table | At the end of the later runs | Held |
+| A backup is one state with its cursors | Three origins, a standby under `follow --reload`, and subscribers of both. Sources and a named writer count, through random builds, holds, vetoes, rollbacks, source starts, replays, erasures and kills of origins, subscribers and the follower. Backups are taken all the while at each kind of node, and their counters are compared with their offsets | All 501 were right, in six runs |
+| After a restore nothing is lost or doubled, and no erased row returns | Some of those are restored with the primary's or the standby's last list. Sources send the rest again, and all that was set aside is replayed | All 111 equalled the model |
+| `adopt` counts what is given up, and the fleet takes the restored table | At the end of two of those runs | Held |
 | A stamp from an abandoned history is refused | Cuts from before the copy, a lost version, a lost write and a write that was sent again, also with offsets, through `export`, `log` and `publish --force` | Held. With stamps of 0.3.0, one passed |
 | No list lets a row return that either history erased | 17 pairs of a backup and a list from either side of a return to old copies | Held. With those of 0.3.0, two failed |
 | A refused record stays refused | 17 late tries: after idle writes, a retirement, a replay, a restart, other refusals, and in other company | 13 were refused, and three were the fault below. One was saved after its source had moved and been rewound, which `generation` is there to stop |
 
 One more run ended unjudged: its model let a table go live that a host vetoed, and gave the rollout less than the two minutes that it waits for such a host.
+After the fixes, that seed was run with the host joining first, as one of the six. The late tries, and the stamps and pairs of 0.3.0, were run again too, and the faults were gone.
 Kafka, followed files, chains of standbys and tables above some hundred rows were not tried.
 
 ## A refused record was saved

@@ -1,29 +1,17 @@
 package io.tidemark.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
-import io.tidemark.transfer.backup.BackupFolder;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import io.tidemark.client.Writer;
-import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
-import io.tidemark.node.NodeOptions;
-import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.transfer.backup.BackupFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,7 +40,16 @@ class EarlierListsTest extends ForkedOrigins {
 
   private static ErasureList asOfReleaseThree(ErasureList list) {
     ErasureHistory noted = list.erasureHistory();
-    return list.with(new ErasureHistory(noted.since(), noted.events(), noted.watches(), noted.seeded(), noted.offsets(), noted.withheld(), List.of(), List.of()));
+    return list.with(
+        new ErasureHistory(
+            noted.since(),
+            noted.events(),
+            noted.watches(),
+            noted.seeded(),
+            noted.offsets(),
+            noted.withheld(),
+            List.of(),
+            List.of()));
   }
 
   @ParameterizedTest
@@ -64,7 +61,9 @@ class EarlierListsTest extends ForkedOrigins {
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", list));
-      assertThat(restored.rows()).contains(row("bob").strip()).noneMatch(row -> row.contains("ann"));
+      assertThat(restored.rows())
+          .contains(row("bob").strip())
+          .noneMatch(row -> row.contains("ann"));
     }
   }
 
@@ -73,7 +72,10 @@ class EarlierListsTest extends ForkedOrigins {
     Path backup;
     Path list;
     // A standby that begins before the first erasure draws its own secret.
-    try (var primary = new OneOrigin(Files.createDirectory(dir.resolve("primary")), row("ann") + row("bob") + row("carl"));
+    try (var primary =
+            new OneOrigin(
+                Files.createDirectory(dir.resolve("primary")),
+                row("ann") + row("bob") + row("carl"));
         var standby = new OneOrigin(dir.resolve("standby"))) {
       Object[] follow = {"follow", "--from", primary.url(), "--until-end"};
       ok(standby.run(follow));
@@ -86,7 +88,8 @@ class EarlierListsTest extends ForkedOrigins {
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       assertThat(restored.run("restore", "--from", backup, "--erasures", list).err())
-          .contains("--forget-erasures").doesNotContain("leave out");
+          .contains("--forget-erasures")
+          .doesNotContain("leave out");
       ok(restored.run("restore", "--from", backup, "--erasures", list, "--forget-erasures"));
       assertThat(restored.rows()).containsExactly(row("carl").strip());
     }
@@ -103,8 +106,9 @@ class EarlierListsTest extends ForkedOrigins {
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", list));
-      assertThat(restored.rows()).anyMatch(row -> row.contains("carl")).noneMatch(row -> row.contains("ann") || row.contains("bob"));
+      assertThat(restored.rows())
+          .anyMatch(row -> row.contains("carl"))
+          .noneMatch(row -> row.contains("ann") || row.contains("bob"));
     }
   }
-
 }

@@ -1,9 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.api.erasure.ErasureHistory;
-import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.api.erasure.Withheld;
-import io.tidemark.transfer.backup.BackupFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,15 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two origins start from one disk, so they have one log id and two histories. */
 abstract class ForkedOrigins {
@@ -93,5 +85,4 @@ abstract class ForkedOrigins {
     }
     return to;
   }
-
 }

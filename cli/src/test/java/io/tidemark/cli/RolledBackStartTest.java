@@ -15,12 +15,15 @@ class RolledBackStartTest {
   @TempDir Path dir;
 
   private static String rows(int count) {
-    return IntStream.range(0, 10).mapToObj(i -> "{\"key\":\"k%d\",\"tags\":{\"n\":\"%d\"}}\n".formatted(i, count)).collect(joining());
+    return IntStream.range(0, 10)
+        .mapToObj(i -> "{\"key\":\"k%d\",\"tags\":{\"n\":\"%d\"}}\n".formatted(i, count))
+        .collect(joining());
   }
 
   private void publish(OneOrigin origin, int records) throws IOException {
     Path build = Files.writeString(dir.resolve("night.jsonl"), rows(records / 10));
-    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": %d}".formatted(records - 1));
+    Path offsets =
+        Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": %d}".formatted(records - 1));
     Outcome outcome = origin.run("publish", build, "--at-offsets", offsets, "--wait");
     assertThat(outcome.code()).as(outcome.err()).isZero();
   }
@@ -28,10 +31,14 @@ class RolledBackStartTest {
   @Test
   void theAuditPassesTheBuildThatBringsItsFirstRecordsAgain() throws IOException {
     String add = "{'op':'increment','key':'k%d','name':'n','by':1,'offset':%d}";
-    String changes = IntStream.range(40, 400).mapToObj(i -> add.formatted(i % 10, i)).collect(joining(","));
+    String changes =
+        IntStream.range(40, 400).mapToObj(i -> add.formatted(i % 10, i)).collect(joining(","));
     try (var origin = new OneOrigin(dir, rows(0))) {
       publish(origin, 40);
-      origin.write("{'source':'t-0','after':39,'through':399,'changes':[%s]}".formatted(changes).replace('\'', '"'));
+      origin.write(
+          "{'source':'t-0','after':39,'through':399,'changes':[%s]}"
+              .formatted(changes)
+              .replace('\'', '"'));
       assertThat(origin.run("rollback", "--wait").code()).isZero();
 
       publish(origin, 200);

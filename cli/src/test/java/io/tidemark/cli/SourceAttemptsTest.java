@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -8,6 +7,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,22 +48,33 @@ class SourceAttemptsTest {
   }
 
   @Test
-  void everyRecordThatWasNamedStaysRefusedWhateverComesBeforeIt(@TempDir Path dir) throws IOException {
+  void everyRecordThatWasNamedStaysRefusedWhateverComesBeforeIt(@TempDir Path dir)
+      throws IOException {
     String second = ADD.replace("'offset':0", "'offset':1");
     try (var origin = new OneOrigin(dir, "{\"key\":\"u\",\"tags\":{\"n\":\"text\"}}")) {
       assertThat(faults(refusal(origin, write(1, "", ADD + "," + second)))).containsExactly(0, 1);
-      origin.write("{'writer':'w','seq':1,'changes':[{'op':'delete','key':'u'}]}".replace('\'', '"'));
+      origin.write(
+          "{'writer':'w','seq':1,'changes':[{'op':'delete','key':'u'}]}".replace('\'', '"'));
 
       assertThat(faults(refusal(origin, write(1, "", second)))).containsExactly(0);
-      assertThat(faults(refusal(origin, write(1, "", "{'op':'delete','key':'k','offset':0}," + second)))).containsExactly(1);
+      assertThat(
+              faults(
+                  refusal(origin, write(1, "", "{'op':'delete','key':'k','offset':0}," + second))))
+          .containsExactly(1);
       assertThat(faults(refusal(origin, write(1, "", ADD + "," + second)))).containsExactly(0, 1);
 
       origin.write(write(1, "", "{'op':'put','key':'u','tags':{'n':5},'offset':1}," + second));
-      assertThat(origin.rows()).as("the mended record").containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"6\"}}");
+      assertThat(origin.rows())
+          .as("the mended record")
+          .containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"6\"}}");
     }
   }
 
   private static List<Integer> faults(RefusedException refusal) {
-    return Replies.tree(refusal.body()).path("faults").valueStream().map(fault -> fault.path("change").asInt()).toList();
+    return Replies.tree(refusal.body())
+        .path("faults")
+        .valueStream()
+        .map(fault -> fault.path("change").asInt())
+        .toList();
   }
 }

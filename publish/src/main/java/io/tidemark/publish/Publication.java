@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import io.tidemark.publish.build.LiveRows;
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
@@ -19,6 +18,7 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.Received;
 import io.tidemark.publish.build.Results;
@@ -212,13 +212,15 @@ public final class Publication implements Closeable {
   }
 
   /**
-   * The table from which the audit counts back. There is none while the live one lacks records that the build has and the log never had.
+   * The table from which the audit counts back. There is none while the live one lacks records that
+   * the build has and the log never had.
    */
   private LiveRows anchor() {
     long live = site.versions().history().live().map(Published::number).orElse(0L);
     boolean lacking =
         request.offsets() != null
-            && site.sources().cursors().sources().stream().anyMatch(source -> !source.holders().include(live));
+            && site.sources().cursors().sources().stream()
+                .anyMatch(source -> !source.holders().include(live));
     return lacking ? (_, _, _) -> null : site.live();
   }
 

@@ -1,10 +1,10 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
@@ -75,7 +75,8 @@ public sealed interface Proposal {
    *
    * @param fingerprints for a source's write, one for each of the refusal's faults
    */
-  record Decline(IdempotencyKey claim, Outcome.Refused refusal, List<Long> fingerprints) implements Proposal {
+  record Decline(IdempotencyKey claim, Outcome.Refused refusal, List<Long> fingerprints)
+      implements Proposal {
     public Decline(IdempotencyKey claim, Outcome.Refused refusal) {
       this(claim, refusal, List.of());
     }
@@ -86,7 +87,10 @@ public sealed interface Proposal {
         return new Decline(save.claim, refusal);
       }
       long[] all = RefusedRecords.fingerprints(save);
-      return new Decline(save.claim, refusal, refusal.faults().stream().map(fault -> all[fault.change()]).toList());
+      return new Decline(
+          save.claim,
+          refusal,
+          refusal.faults().stream().map(fault -> all[fault.change()]).toList());
     }
 
     public Decline {

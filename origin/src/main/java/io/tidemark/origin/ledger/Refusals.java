@@ -1,11 +1,8 @@
 package io.tidemark.origin.ledger;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -82,12 +79,20 @@ final class Refusals {
   void write(FieldWriter out) {
     bySender.forEach((sender, own) ->
         own.forEach((fingerprint, refusal) ->
-            out.message(1, to -> to.string(1, sender).fixed(2, fingerprint).message(3, refusal::writeFields))));
+            out.message(
+                1,
+                to ->
+                    to.string(1, sender).fixed(2, fingerprint).message(3, refusal::writeFields))));
   }
 
   static Refusals read(FieldReader in) {
     var refusals = new Refusals();
-    in.forEach(1, each -> refusals.put(new Sent(each.string(1), each.fixed(2)), each.message(3, Outcome.Refused::readFields)));
+    in.forEach(
+        1,
+        each ->
+            refusals.put(
+                new Sent(each.string(1), each.fixed(2)),
+                each.message(3, Outcome.Refused::readFields)));
     return refusals;
   }
 

@@ -15,9 +15,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of sources that were refused for what a row held, until their source moves. A try that was held up may
- * have other records around one, so each is known by its own offset and changes. A source gets a new verdict by
- * raising {@link FeedNotes#attempt}.
+ * The records of sources that were refused for what a row held, until their source moves. A try
+ * that was held up may have other records around one, so each is known by its own offset and
+ * changes. A source gets a new verdict by raising {@link FeedNotes#attempt}.
  */
 final class RefusedRecords {
   /** One refusal can name 5,000. */
@@ -77,7 +77,8 @@ final class RefusedRecords {
     String message =
         "%s. That answer is final for this attempt: once the row is mended, send the write with \"attempt\": %d"
             .formatted(first.message(), attempt + 1);
-    return new Outcome.Refused(Outcome.Reason.valueOf(first.outcome().name()), message, first.change(), faults);
+    return new Outcome.Refused(
+        Outcome.Reason.valueOf(first.outcome().name()), message, first.change(), faults);
   }
 
   /** For a claim that is its source's next. */
@@ -102,7 +103,9 @@ final class RefusedRecords {
 
   /** A source that has moved keeps its late tries out by that. An idle write does not move it. */
   void saved(IdempotencyKey claim) {
-    if (count > 0 && claim instanceof IdempotencyKey.Offsets moved && moved.through() != moved.after()) {
+    if (count > 0
+        && claim instanceof IdempotencyKey.Offsets moved
+        && moved.through() != moved.after()) {
       var own = bySource.remove(moved.source());
       count -= own == null ? 0 : own.size();
     }
@@ -110,17 +113,29 @@ final class RefusedRecords {
 
   void write(FieldWriter out) {
     bySource.forEach((source, own) ->
-        out.message(1, to -> to.string(1, source).messages(2, own.entrySet(), RefusedRecords::writeRecord)));
+        out.message(
+            1,
+            to -> to.string(1, source).messages(2, own.entrySet(), RefusedRecords::writeRecord)));
   }
 
   private static void writeRecord(Map.Entry<Long, Kept> record, FieldWriter out) {
-    out.fixed(1, record.getKey()).constant(2, record.getValue().outcome).uint(3, record.getValue().attempt);
+    out.fixed(1, record.getKey())
+        .constant(2, record.getValue().outcome)
+        .uint(3, record.getValue().attempt);
   }
 
   static RefusedRecords read(FieldReader in) {
     var records = new RefusedRecords();
-    in.forEach(1, source -> source.forEach(2, each ->
-        records.put(source.string(1), each.fixed(1), new Kept(each.constant(2, RowEditor.Outcome.values()), each.uint(3)))));
+    in.forEach(
+        1,
+        source ->
+            source.forEach(
+                2,
+                each ->
+                    records.put(
+                        source.string(1),
+                        each.fixed(1),
+                        new Kept(each.constant(2, RowEditor.Outcome.values()), each.uint(3)))));
     return records;
   }
 }

@@ -154,7 +154,9 @@ final class RowCheck implements AutoCloseable {
   private Proposal judgeRecords(Map<RowWrite, Trial> trials, Deque<Runnable> undo) {
     List<Long> offsets = save.parts().getFirst().offsets();
     var faults = new ArrayList<Receipt.Fault>();
-    for (int from = 0, to = 1; to <= offsets.size() && faults.size() < Outcome.Refused.NAMED_FAULTS; to++) {
+    for (int from = 0, to = 1;
+        to <= offsets.size() && faults.size() < Outcome.Refused.NAMED_FAULTS;
+        to++) {
       if (to == offsets.size() || !offsets.get(to).equals(offsets.get(from))) {
         Receipt.Fault fault = attempt(0, 0, from, to, trials, undo);
         if (fault != null) {

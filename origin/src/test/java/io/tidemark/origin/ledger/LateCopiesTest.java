@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.api.write.Receipt;
-import io.tidemark.core.RowEditor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
+import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.List;
@@ -77,7 +77,13 @@ class LateCopiesTest {
 
   private void refuse(Proposal.Save save, int change) {
     member.apply(
-        Proposal.Decline.forRow(save, new Outcome.Refused(Reason.NOT_A_NUMBER, "no", change, List.of(new Receipt.Fault(0, change, RowEditor.Outcome.NOT_A_NUMBER)))));
+        Proposal.Decline.forRow(
+            save,
+            new Outcome.Refused(
+                Reason.NOT_A_NUMBER,
+                "no",
+                change,
+                List.of(new Receipt.Fault(0, change, RowEditor.Outcome.NOT_A_NUMBER)))));
   }
 
   @Test

@@ -15,7 +15,8 @@ final class EarlierOverlap {
 
   static long sharedPosition(ErasureList list, Backup backup, @Nullable ErasureList own) {
     long uncontested = own == null ? Long.MAX_VALUE : firstLacked(list, own) - 1;
-    return Math.max(lastSharedBatch(list, backup, own), Math.min(unnoted(list, backup), uncontested));
+    return Math.max(
+        lastSharedBatch(list, backup, own), Math.min(unnoted(list, backup), uncontested));
   }
 
   /** The position of the list's first erasure whose key the other has not erased then or since. */

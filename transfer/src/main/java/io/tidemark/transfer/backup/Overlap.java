@@ -3,9 +3,7 @@ package io.tidemark.transfer.backup;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -17,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * reflects just those erasures that lie before the two histories part.
  *
  * @param holds whether the backup's rows reflect the erasure at a position of the list
- * @param forked whether either has an erasure at a position where the other has another change. For a standby's list, whether the two may have different changes at any position
+ * @param forked whether either has an erasure at a position where the other has another change. For
+ *     a standby's list, whether the two may have different changes at any position
  * @param whole whether the list has every erasure that the backup holds
  * @param shared the position of the backup's log through which both have the same changes
  */
@@ -39,7 +38,10 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole, long shared) 
         (shared < last && (last <= list.position() || byPoints.orElse(last) < list.position()))
             || erasesBetween(list, shared, backup.position());
     // Only the backup's own list can vouch for an erasure of which no batch was noted.
-    long held = byPoints.isPresent() || own != null ? shared : EarlierOverlap.lastSharedBatch(list, backup, null);
+    long held =
+        byPoints.isPresent() || own != null
+            ? shared
+            : EarlierOverlap.lastSharedBatch(list, backup, null);
     return new Overlap(at -> at <= held || isInherited(at, noted), forked, last <= shared, shared);
   }
 
@@ -66,7 +68,10 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole, long shared) 
     ErasureHistory noted = list.erasureHistory();
     // Positions alone prove nothing, so without an epoch in common no erasure counts as held.
     long shared =
-        backup.history().sharedPosition(EpochHistory.ofChange(noted.followedEpochs(), copied)).orElse(0);
+        backup
+            .history()
+            .sharedPosition(EpochHistory.ofChange(noted.followedEpochs(), copied))
+            .orElse(0);
     LongPredicate holds =
         position -> {
           ErasureEvent event = position == 0 ? noted.seeded() : noted.at(position);
@@ -75,6 +80,10 @@ record Overlap(LongPredicate holds, boolean forked, boolean whole, long shared) 
               && event.followed() != ErasureEvent.NOT_COPIED
               && event.followed() <= shared;
         };
-    return new Overlap(holds, shared < Math.min(copied, backup.position()), backup.lastErasure() <= shared, shared);
+    return new Overlap(
+        holds,
+        shared < Math.min(copied, backup.position()),
+        backup.lastErasure() <= shared,
+        shared);
   }
 }

@@ -30,9 +30,11 @@ class RolledBackStartTest {
 
   @Test
   void theAuditPassesTheBuildThatBringsItsFirstRecordsAgain() throws IOException {
-    String add = "{'op':'increment','key':'k%d','name':'n','by':1,'offset':%d}";
     String changes =
-        IntStream.range(40, 400).mapToObj(i -> add.formatted(i % 10, i)).collect(joining(","));
+        IntStream.range(40, 400)
+            .mapToObj(i ->
+                "{'op':'increment','key':'k%d','name':'n','by':1,'offset':%d}".formatted(i % 10, i))
+            .collect(joining(","));
     try (var origin = new OneOrigin(dir, rows(0))) {
       publish(origin, 40);
       origin.write(

@@ -214,8 +214,8 @@ final class Checkpoints implements Keeper {
   }
 
   /**
-   * Gives up the former history's checkpoint once the adopted snapshot has been noted. A restart
-   * then starts from that snapshot.
+   * Gives up the checkpoint, as once an adopted snapshot has been noted. A restart then starts from
+   * that snapshot.
    */
   private CompletableFuture<Void> dropAfter(CompletableFuture<Void> noted) {
     int adopted = era + 1;
@@ -266,9 +266,13 @@ final class Checkpoints implements Keeper {
   /** Keeps nothing older than the origins' log, so that erased rows leave this disk with it. */
   private void expire() {
     Catalog catalog = parts.feed().catalog();
-    if (catalog == null
-        || position == Health.NONE
-        || !catalog.logId().equals(parts.served().logId())) {
+    if (catalog == null || !catalog.logId().equals(parts.served().logId())) {
+      return;
+    }
+    if (position < catalog.logAfter() && hasDroppedUndoneRows(catalog)) {
+      giveUp(catalog);
+    }
+    if (position == Health.NONE) {
       return;
     }
     if (position < catalog.logAfter() && catalog.logAfter() <= table.position() && !obsolete) {
@@ -279,6 +283,23 @@ final class Checkpoints implements Keeper {
       seenLogAfter = catalog.logAfter();
       keepLogFor(position);
     }
+  }
+
+  /** Such a host can write no newer checkpoint, and will not go back to this one. */
+  private boolean hasDroppedUndoneRows(Catalog catalog) {
+    return parts.integrity().emptied()
+        && !lastServed.hasServed()
+        && !parts.served().foreign()
+        && catalog.state(table.version()).undone();
+  }
+
+  private void giveUp(Catalog catalog) {
+    if (manifest != null) {
+      manifest = null;
+      var _ = dropAfter(CompletableFuture.completedFuture(null));
+    }
+    lastServed.checkpointed(catalog.logId(), Long.MAX_VALUE);
+    keepLogAfter.accept(catalog.logAfter());
   }
 
   private boolean due() {

@@ -142,9 +142,12 @@ final class Needs {
     if (version == table.version() && table.position() >= parts.feed().head()) {
       return null;
     }
-    return served.block() == Served.Block.MEMORY_FULL
-        ? pastThePeak(routes.snapshot(version))
-        : route(routes, version);
+    if (served.block() == Served.Block.MEMORY_FULL) {
+      return pastThePeak(routes.snapshot(version));
+    }
+    // A delta waits for a digest from the origins, while a snapshot brings its own.
+    boolean cannotWait = !admission.admitsTable() && parts.feed().nothingFresherInReach();
+    return cannotWait ? routes.snapshot(version) : route(routes, version);
   }
 
   /** The log leads through a table that does not fit, so only a later snapshot can help. */

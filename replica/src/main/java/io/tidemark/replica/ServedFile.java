@@ -191,6 +191,11 @@ final class ServedFile implements LastServed {
     }
   }
 
+  /** Whether this process has served anything. */
+  boolean hasServed() {
+    return served;
+  }
+
   private ServedNote noteOf(UUID logId) {
     return note != null && note.logId().equals(logId) ? note : ServedNote.blank(logId);
   }

@@ -37,11 +37,23 @@ record ServedNote(
   private static final int MAX_VETOES = 64;
 
   ServedNote {
+    steps = leadingToTheLast(steps);
     vetoes =
         vetoes.stream()
             .filter(vetoed -> mayBeOffered(vetoed.number(), version, states))
             .distinct()
             .toList();
+  }
+
+  /** A restart can go around a halted version, and the step to that is then a dead end. */
+  private static List<Step> leadingToTheLast(List<Step> steps) {
+    var path = new ArrayList<Step>();
+    for (Step step : steps.reversed()) {
+      if (path.isEmpty() || step.version() <= path.getLast().transfer().base()) {
+        path.add(step);
+      }
+    }
+    return List.copyOf(path.reversed());
   }
 
   /** If the served version is halted, a restart is offered the one that is live before it. */

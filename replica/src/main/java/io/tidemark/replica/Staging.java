@@ -442,11 +442,13 @@ final class Staging {
       verifiedPosition = integrity.verifiedPosition();
       return true;
     }
-    // With nothing replayed it has been checked. And a table that is stuck meets no agreed digest.
+    // With nothing replayed it has been checked. And a table that is stuck meets no agreed digest,
+    // nor does one that has yet to start and is cut off from the origins.
     if (step.whole()
         && (staged.position() == to.position()
             || integrity.diverged()
-            || !parts.served().moving())) {
+            || !parts.served().moving()
+            || (!admission.serving() && parts.feed().nothingFresherInReach()))) {
       return true;
     }
     if (step.kind() == Step.Kind.REPAIR

@@ -11,6 +11,7 @@ import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.TableView;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -135,6 +136,83 @@ class UndoneVersionStoriesTest {
   }
 
   @Test
+  void withNoSourceItRebuildsARollbackThatWentAroundTheHaltedVersion() {
+    takeARollingVersion(false);
+    host.host.kill();
+    fleet.rollBack(true);
+    until(() -> fleet.catalog().live() == 3);
+    restart();
+    until(() -> served.contains(3L));
+    restartCutOff();
+    assertThat(served).as("%s", host.health()).containsExactly(3L);
+  }
+
+  @ParameterizedTest(name = "its checkpoint is of the undone version: {0}")
+  @ValueSource(booleans = {false, true})
+  void withEveryOriginDownItTakesTheRollbackFromARelay(boolean checkpointed) {
+    takeARollingVersion(checkpointed);
+    host.host.kill();
+    fleet.rollBack(true);
+    until(() -> fleet.catalog().live() == 3);
+    loseEveryOrigin();
+    restart();
+    until(() -> !served.isEmpty());
+    assertThat(served).doesNotContain(2L);
+  }
+
+  @Test
+  void withEveryOriginDownItTakesTheLiveVersionFromARelay() {
+    takeARollingVersion(true);
+    sim.runFor(ofSeconds(3));
+    host.host.kill();
+    haltWithNothingToReplaceIt();
+    loseEveryOrigin();
+    restart();
+    until(() -> !served.isEmpty());
+    assertThat(served).containsExactly(1L);
+  }
+
+  @Test
+  void aHaltThatItHeardOfWhileStartingOutlastsAnotherRestart() {
+    takeARollingVersion(true);
+    host.host.kill();
+    haltWithNothingToReplaceIt();
+    loseEveryOrigin();
+    bad.add(1L);
+    restart();
+    until(() -> host.health().reason().contains("version 2 is halted"));
+    sim.runFor(ofMillis(100));
+    restartCutOff();
+    assertThat(served).isEmpty();
+  }
+
+  @Test
+  void rowsThatItDroppedLeaveItsDiskWhileItWaitsForTheNextBuild() {
+    missARollbackWithRoomForOneTable();
+    String undone = fleet.control().history().get(3).orElseThrow().snapshot().manifest().toString();
+    assertThat(host.host.disk().paths()).anyMatch(path -> path.contains(undone));
+    bad.add(4L);
+    restart();
+    until(() -> host.health().rejected() == 4);
+    long head = fleet.truth().head();
+    fleet.retainLogFor(ofSeconds(10));
+    fleet.origins().forEach(Member::start);
+    fleet.writing(true);
+    until(() -> fleet.truth().head() > head);
+    fleet.writing(false);
+    for (int hours = 0; hours < 24; hours += 7) {
+      var skipped = Duration.ofHours(hours);
+      fleet.members().forEach(node -> node.host.clock().wallOffset(skipped));
+      sim.runFor(ofSeconds(25));
+    }
+    assertThat(fleet.catalog().logAfter()).isGreaterThan(head);
+    assertThat(host.host.disk().paths()).noneMatch(path -> path.contains(undone));
+
+    restartCutOff();
+    assertThat(served).isEmpty();
+  }
+
+  @Test
   void withRoomForOneTableItStartsOnTheRollback() {
     missARollbackWithRoomForOneTable();
     restart();
@@ -199,6 +277,12 @@ class UndoneVersionStoriesTest {
     until(() -> fleet.control().rollingVersion() > version);
     fleet.command(new Command.Steer(version + 1, true));
     sim.runFor(ofMillis(500));
+  }
+
+  private void loseEveryOrigin() {
+    sim.runFor(ofMillis(3400));
+    fleet.origins().forEach(origin -> origin.host.kill());
+    sim.runFor(ofSeconds(10));
   }
 
   private void restart() {

@@ -2,9 +2,11 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,6 +26,7 @@ final class CatalogFile {
   private @Nullable Catalog unsaved;
   private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
   private @Nullable Supplier<CompletableFuture<Void>> syncReplacedLog;
+  private List<VersionStates.Run> undone = List.of();
   private boolean timerSet;
   private boolean atOnce;
   private boolean closed;
@@ -53,9 +56,12 @@ final class CatalogFile {
     syncReplacedLog = syncLog;
   }
 
+  /** News of a halt or a rollback does not wait: the next process must not start on that version. */
   void save(Catalog catalog) {
     unsaved = catalog;
-    if (atOnce) {
+    List<VersionStates.Run> before = undone;
+    undone = catalog.states().undone();
+    if (atOnce || !undone.equals(before)) {
       atOnce = false;
       flush();
     } else {

@@ -198,8 +198,10 @@ final class Admission {
             ? catalog.state(version)
             : note.states().get(version);
     if (state.undone()) {
-      String last = note.served() > version ? "it last served version %d, and ".formatted(note.served()) : "";
-      return "%sversion %d is %s, so it starts only on another".formatted(last, version, state.words());
+      String last =
+          note.served() > version ? "it last served version %d, and ".formatted(note.served()) : "";
+      return "%sversion %d is %s, so it starts only on another"
+          .formatted(last, version, state.words());
     }
     String unlessNamed = ", so it serves no other unless the origins name it";
     return switch (note.kind()) {

@@ -56,7 +56,9 @@ final class CatalogFile {
     syncReplacedLog = syncLog;
   }
 
-  /** News of a halt or a rollback does not wait: the next process must not start on that version. */
+  /**
+   * News of a halt or a rollback does not wait: the next process must not start on that version.
+   */
   void save(Catalog catalog) {
     unsaved = catalog;
     List<VersionStates.Run> before = undone;

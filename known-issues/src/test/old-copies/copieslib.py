@@ -146,6 +146,18 @@ class Cluster:
             o.start(*flags)
         must("the origins", lambda: all(o.ready() for o in s.origins))
 
+    def copy(s, tag):
+        for step in (Node.pause, lambda o: o.save(tag), Node.resume):
+            for o in s.origins:
+                step(o)
+
+    def go_back(s, tag):
+        for o in s.origins:
+            o.kill()
+            o.back(tag)
+        s.start()
+        note("all origins are back at", tag)
+
     def disaster(s, *flags):
         for o in s.origins:
             o.kill()

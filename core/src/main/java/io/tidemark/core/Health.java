@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems whatever is wrong with it, the gravest first
  * @param history the point of its latest change or version; with some earlier epochs while the
  *     origins offer another history
+ * @param rejectedCommit that of the rejected version, which tells it from others of its number
  */
 public record Health(
     State state,
@@ -41,7 +43,8 @@ public record Health(
     long logStalenessMillis,
     boolean leftBehind,
     List<Problem> problems,
-    EpochHistory history) {
+    EpochHistory history,
+    Point rejectedCommit) {
   public static final long NONE = -1;
 
   public Health {
@@ -76,7 +79,7 @@ public record Health(
         stalenessMillis,
         false,
         List.of(),
-        EpochHistory.NONE);
+        EpochHistory.NONE, Point.NONE);
   }
 
   /** The one-word verdict. */
@@ -98,6 +101,12 @@ public record Health(
     return Stream.concat(problems.stream().map(Problem::text), Stream.of(activity))
         .filter(words -> !words.isEmpty())
         .collect(Collectors.joining("; "));
+  }
+
+  /** Whether it has rejected this very version, and not a lost one that had its number. */
+  public boolean rejects(VersionId published) {
+    return rejected == published.number()
+        && (rejectedCommit.equals(Point.NONE) || rejectedCommit.equals(published.commit()));
   }
 
   public boolean has(Problem.Kind kind) {
@@ -133,7 +142,7 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         problems,
-        history);
+        history, next.rejectedCommit);
   }
 
   private Health saying(String doing, List<Problem> all) {
@@ -152,7 +161,7 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         all,
-        history);
+        history, rejectedCommit);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -172,7 +181,7 @@ public record Health(
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
         leftBehind,
         problems,
-        history);
+        history, rejectedCommit);
   }
 
   public void write(FieldWriter out) {
@@ -181,6 +190,9 @@ public record Health(
     out.uint(8, downloaded, NONE).uint(9, rejected, NONE).string(10, activity);
     out.uint(11, loadingAt, NONE).uint(12, logStalenessMillis, NONE).bool(13, leftBehind);
     out.messages(14, problems, Problem::write).message(16, history::write);
+    if (!rejectedCommit.equals(Point.NONE)) {
+ out.message(17, rejectedCommit::write);
+}
   }
 
   public static Health read(FieldReader in) {
@@ -199,6 +211,6 @@ public record Health(
         in.uint(12, NONE),
         in.bool(13),
         in.messages(14, Problem::read),
-        in.message(16, EpochHistory::read));
+        in.message(16, EpochHistory::read), Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE));
   }
 }

@@ -9,16 +9,21 @@ import java.util.UUID;
  *
  * @param opened where it was given
  * @param formerLogs the other logs that subscribers were known to have then
+ * @param formerEpochs the epochs that they were known to have. Any other may have begun since
  */
-public record Invitation(Point opened, List<UUID> formerLogs) {
+public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerEpochs) {
   /** Also stands for one that a release before 0.4.0 recorded. */
-  public static final Invitation NONE = new Invitation(Point.NONE, List.of());
+  public static final Invitation NONE = new Invitation(Point.NONE, List.of(), List.of());
 
   /** Whether it holds, in a catalog, for a subscriber with this log and history. */
   boolean holdsFor(Catalog catalog, UUID logId, EpochHistory held) {
     EpochHistory offered = catalog.history();
     if (opened.epoch() == offered.head().epoch()) {
       return true; // Its leader still leads, so no disk has gone back since.
+    }
+    long last = held.head().epoch();
+    if (last != 0 && !formerEpochs.contains(last) && !offered.upTo(opened).hasEpoch(last)) {
+      return false;
     }
     if (!logId.equals(catalog.logId())) {
       return formerLogs.contains(logId);
@@ -29,9 +34,10 @@ public record Invitation(Point opened, List<UUID> formerLogs) {
 
   public void write(FieldWriter out) {
     out.message(1, opened::write).values(2, formerLogs, (id, to) -> to.uuid(id));
+    out.values(3, formerEpochs, (id, to) -> to.i64(id));
   }
 
   public static Invitation read(FieldReader in) {
-    return new Invitation(in.message(1, Point::read), in.values(2, Decoder::uuid));
+    return new Invitation(in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64));
   }
 }

@@ -15,7 +15,7 @@ class InvitationTest {
   private static final EpochHistory LOST = FIRST.reaching(90, 9);
   private static final EpochHistory OPENED = FIRST.begin(new Epoch(2, 50, 5)).reaching(60, 5);
   private static final EpochHistory NEXT_LEADER = OPENED.begin(new Epoch(3, 70, 5));
-  private static final Invitation GIVEN = new Invitation(OPENED.head(), List.of(FORMER));
+  private static final Invitation GIVEN = new Invitation(OPENED.head(), List.of(FORMER), List.of(7L));
 
   private static Catalog catalog(EpochHistory made, Invitation invitation) {
     return new Catalog(LOG, 1, List.of(), List.of(), 0, null, 0, 1).at(made, invitation);
@@ -46,6 +46,16 @@ class InvitationTest {
     assertThat(catalog.invites("s", LOG, OPENED.begin(new Epoch(4, 99, 15)).latest(1))).isFalse();
     assertThat(catalog.invites("s", LOG, EpochHistory.NONE)).isFalse();
     assertThat(catalog.invites("s", LATER, EpochHistory.NONE)).isFalse();
+  }
+
+  @Test
+  void norForThoseOnABranchThatNobodyHadThen() {
+    Catalog catalog = catalog(NEXT_LEADER, GIVEN);
+
+    for (UUID log : List.of(LOG, FORMER)) {
+      assertThat(catalog.invites("s", log, FIRST.begin(new Epoch(7, 50, 5)))).isTrue();
+      assertThat(catalog.invites("s", log, FIRST.begin(new Epoch(8, 50, 5)))).isFalse();
+    }
   }
 
   @Test

@@ -163,7 +163,7 @@ final class Samples {
             position(),
             random.nextDouble(),
             versionStates())
-        .at(history(), new Invitation(point(), list(this::uuid)));
+        .at(history(), new Invitation(point(), list(this::uuid), list(this::anyLong)));
   }
 
   private VersionStates versionStates() {
@@ -202,7 +202,7 @@ final class Samples {
         position() - 1,
         random.nextBoolean(),
         pick(Problem.Kind.values()).of(text()),
-        history());
+        history(), point());
   }
 
   Digest digest() {

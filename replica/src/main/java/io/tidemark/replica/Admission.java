@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Tick;
@@ -177,6 +178,11 @@ final class Admission {
   /** The newest version that the host has refused, or {@link Health#NONE}. */
   long lastVetoed() {
     return vetoes.isEmpty() ? Health.NONE : vetoes.lastKey();
+  }
+
+  /** The versions of a catalog's history that the host has refused. */
+  Stream<VersionId> refusedIn(Catalog catalog) {
+    return refused.keySet().stream().filter(catalog::hasCommitted);
   }
 
   /** Why a table that is loaded is not served, in words; empty if its version is not the reason. */

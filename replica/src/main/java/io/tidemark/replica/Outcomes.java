@@ -1,8 +1,9 @@
 package io.tidemark.replica;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Health;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ final class Outcomes {
   private final Set<ChunkId> shunned = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
   private final Set<Long> crowdedOut = new HashSet<>();
-  private long rejected = Health.NONE;
+  private @Nullable VersionId rejected;
   private long snapshotLoads;
   private long repairs;
   private String problem = "";
@@ -47,7 +48,7 @@ final class Outcomes {
               "its digest does not match the origins'");
       case Staging.Rotten _ -> log.warn("dropped {}: the table has rotted", step.describe());
       case Staging.Unsound _ -> {
-        rejected = step.version() > table.version() ? step.version() : rejected;
+        rejected = step.version() > table.version() ? step.id() : rejected;
         shun(step, RETRY_MISMATCH, "its rows do not match its digest");
       }
       case Staging.Cramped cramped -> {
@@ -71,7 +72,7 @@ final class Outcomes {
     tooLarge.clear();
     crowdedOut.clear();
     if (!switched.sameHistory()) {
-      rejected = Health.NONE;
+      rejected = null;
     }
     snapshotLoads += step.kind() == Step.Kind.SNAPSHOT ? 1 : 0;
     repairs += step.kind() == Step.Kind.REPAIR ? 1 : 0;
@@ -110,7 +111,7 @@ final class Outcomes {
     return problem;
   }
 
-  long rejected() {
+  @Nullable VersionId rejected() {
     return rejected;
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.replica;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
+import io.tidemark.core.VersionId;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -282,6 +285,14 @@ public final class Replica {
     planner.close();
   }
 
+  private VersionId lastRejected(Catalog catalog) {
+    return Stream.concat(
+            Stream.ofNullable(planner.outcomes().rejected()).filter(catalog::hasCommitted),
+            planner.admission().refusedIn(catalog))
+        .max(Comparator.comparingLong(VersionId::number))
+        .orElse(ReplicaHealth.NO_VERSION);
+  }
+
   private void post() {
     Catalog catalog = parts.feed().catalog();
     Served served = parts.served();
@@ -299,7 +310,7 @@ public final class Replica {
             catalog == null || served.foreign() ? 0 : target.wanted(catalog),
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
-            Math.max(outcomes.rejected(), planner.admission().lastVetoed()),
+            catalog == null ? ReplicaHealth.NO_VERSION : lastRejected(catalog),
             staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
                 ? Health.NONE
                 : staging.step().transfer().position(),

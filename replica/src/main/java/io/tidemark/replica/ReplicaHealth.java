@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
@@ -19,6 +21,8 @@ final class ReplicaHealth {
   /** A failover leaves a node without a parent for a moment; that is not being cut off. */
   private static final long CUT_OFF_MILLIS = 1000;
 
+  static final VersionId NO_VERSION = new VersionId(Health.NONE, Point.NONE);
+
   /**
    * What only the loop knows.
    *
@@ -35,7 +39,7 @@ final class ReplicaHealth {
       long wanted,
       long verifiedPosition,
       long downloaded,
-      long rejected,
+      VersionId rejected,
       long loadingAt,
       String activity,
       List<Problem> problems,
@@ -51,7 +55,7 @@ final class ReplicaHealth {
           0,
           Health.NONE,
           Health.NONE,
-          Health.NONE,
+          NO_VERSION,
           Health.NONE,
           activity,
           List.of(),
@@ -123,13 +127,13 @@ final class ReplicaHealth {
         known.verifiedPosition(),
         outdated,
         known.downloaded(),
-        known.rejected(),
+        known.rejected().number(),
         unexplained ? explain(state, outdated, known) : known.activity(),
         known.loadingAt(),
         logStaleness,
         outdated && freshness.leftBehind(),
         known.problems(),
-        known.history());
+        known.history(), known.rejected().commit());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

@@ -54,7 +54,7 @@ public final class RollbackCommand extends Action {
       JsonNode answer = rollBack(origins);
       long version = answer.path("version").asLong();
       if (await) {
-        RolloutWait.await(origins, version, timeout, this::progress);
+        RolloutWait.await(origins, version, answer.path("id").asString(), timeout, this::progress);
       }
       return result(
           answer, "Version %d restores version %s.".formatted(version, answer.path("rollback_of")));

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.api.status.VersionList;
 import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -26,10 +27,11 @@ public final class RolloutWait {
    * Returns once every subscriber that is in touch serves the version, or its canaries do if it is
    * held. Rides out an outage of the origins.
    *
-   * @throws Failure if the rollout is halted, the whole fleet stays away, or the time runs out
+   * @param id under which the version was published
+   * @throws Failure if the rollout is halted or lost, the whole fleet stays away, or the time runs out
    */
   public static void await(
-      Origins origins, long version, Duration timeout, Consumer<String> progress)
+      Origins origins, long version, String id, Duration timeout, Consumer<String> progress)
       throws InterruptedException {
     long started = System.nanoTime();
     Duration toldAt = Duration.ZERO;
@@ -42,6 +44,7 @@ public final class RolloutWait {
             Replies.as(
                 RolloutStatus.class,
                 Replies.tree(origins.call(Call.get("/v1/rollout").query("version", version))));
+        requireOwn(origins, version, id);
         if (!rollout.note().isEmpty()) {
           throw new Failure("version %d was stopped: %s".formatted(version, rollout.note()));
         }
@@ -74,6 +77,14 @@ public final class RolloutWait {
         toldAt = waited;
       }
       Thread.sleep(Collections.min(List.of(FIRST_POLL.plus(waited.dividedBy(100)), PROGRESS)));
+    }
+  }
+
+  private static void requireOwn(Origins origins, long version, String id) {
+    var list = Replies.as(VersionList.class, Replies.tree(origins.call(Call.get("/v1/versions"))));
+    if (list.versions().stream().anyMatch(each -> each.version() == version && !each.id().equals(id))) {
+      throw new Failure(
+          "the origins have lost version %d, and another has taken its number. Publish it again".formatted(version));
     }
   }
 }

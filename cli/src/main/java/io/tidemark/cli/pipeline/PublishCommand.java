@@ -175,7 +175,7 @@ public final class PublishCommand extends Action {
       }
       if (waits && !dryRun) {
         progress("version " + version + " is durable; waiting for the fleet");
-        RolloutWait.await(origins, version, upload.left(), this::progress);
+        RolloutWait.await(origins, version, id, upload.left(), this::progress);
       }
       return result(forPrograms, forPeople);
     }

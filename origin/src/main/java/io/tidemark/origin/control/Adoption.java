@@ -3,6 +3,7 @@ package io.tidemark.origin.control;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
+import io.tidemark.core.Epoch;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.api.seed.AdoptionCost.Furthest;
 import io.tidemark.api.seed.AdoptionCost.Group;
@@ -110,15 +111,20 @@ public final class Adoption {
     return histories;
   }
 
-  /** The command that opens adoption for the logs that were heard of, and the one restored from. */
-  public static Command open(AdoptionCost cost, @Nullable RestorePoint restored) {
+  /** The command that opens adoption for the histories that were heard of, and the one restored from. */
+  public static Command open(AdoptionCost cost, Survey survey, @Nullable RestorePoint restored) {
+    Stream<Epoch> epochs =
+        Stream.concat(
+            survey.sightings().values().stream()
+                .flatMap(last -> last.report().health().history().epochs().stream()),
+            Stream.ofNullable(restored).flatMap(backup -> backup.formerEpochs().stream()));
     return new Command.OpenAdoption(
         Stream.concat(
                 cost.groups().stream().map(Group::logId),
                 Stream.ofNullable(restored).map(RestorePoint::formerLog))
             .filter(log -> !log.equals(cost.logId()))
             .distinct()
-            .toList());
+            .toList(), epochs.map(Epoch::id).distinct().toList());
   }
 
   private static long staleness(Report report) {

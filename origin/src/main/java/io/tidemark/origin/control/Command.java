@@ -88,7 +88,7 @@ public sealed interface Command {
   record Sweep(long oldThrough, long retentionMillis) implements Command {}
 
   /** An operator opens adoption: see {@link io.tidemark.core.Invitation}. */
-  record OpenAdoption(List<UUID> formerLogs) implements Command {}
+  record OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs) implements Command {}
 
   /** Moves adoption from one step of {@link Wave#share} to another. Step 0 is closed. */
   record Adopt(int fromStep, int toStep) implements Command {}
@@ -162,7 +162,7 @@ public sealed interface Command {
       case Sweep c -> out.message(16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis));
       case Adopt c -> out.message(17, to -> to.uint(1, c.fromStep).uint(2, c.toStep));
       case OpenAdoption c ->
-          out.message(30, to -> to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id)));
+          out.message(30, to -> to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id)).values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id)));
       case ListErasures c -> out.message(18, to -> to.message(1, c.list::write).uint(2, c.keys));
       case OpenTicket c ->
           out.message(
@@ -209,7 +209,7 @@ public sealed interface Command {
       case 20 -> new RenewTicket(in.string(1), in.uint(2));
       case 21 -> new EndTicket(in.string(1));
       case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
-      case 30 -> new OpenAdoption(in.values(1, Decoder::uuid));
+      case 30 -> new OpenAdoption(in.values(1, Decoder::uuid), in.values(2, Decoder::i64));
       case 31 -> new EnableFeature(in.string(1));
       default -> null;
     };

@@ -107,7 +107,7 @@ public record Control(
       case Command.NoteAbsences c -> with(releases.note(c), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
       case Command.OpenAdoption c ->
-          with(adoption.opened(new Invitation(context.point(), c.formerLogs())));
+          with(adoption.opened(new Invitation(context.point(), c.formerLogs(), c.formerEpochs())));
       case Command.Adopt c -> with(adoption.moved(c));
       case Command.ListErasures c -> listing(c, context);
     };

@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Point;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
@@ -45,8 +47,9 @@ final class RolloutPilot implements Decider {
       return Optional.empty();
     }
     Duration elapsed = inWave.unchanged(wave.staging(0), survey.nowNanos());
-    if (!control.releases().restoresLive(control.releases().rolling().orElseThrow())) {
-      Optional<Command> halt = rejection(wave, logId, survey);
+    Published rolling = control.releases().rolling().orElseThrow();
+    if (!control.releases().restoresLive(rolling)) {
+      Optional<Command> halt = rejection(wave, rolling.commit(), logId, survey);
       if (halt.isPresent()) {
         return halt;
       }
@@ -129,10 +132,10 @@ final class RolloutPilot implements Decider {
   }
 
   /** A node's last word counts even if it has since gone silent or left. */
-  private static Optional<Command> rejection(Wave wave, UUID logId, Survey survey) {
+  private static Optional<Command> rejection(Wave wave, Point commit, UUID logId, Survey survey) {
     return survey.sightings().values().stream()
         .map(sighting -> sighting.report())
-        .filter(report -> report.health().rejected() == wave.version())
+        .filter(report -> report.health().rejects(new VersionId(wave.version(), commit)))
         .filter(report -> report.health().version() < wave.version())
         .filter(report -> !Audience.foreign(report.health(), logId))
         .filter(report -> wave.rollout().reaches(report.node().name()))

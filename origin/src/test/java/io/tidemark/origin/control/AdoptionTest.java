@@ -2,6 +2,7 @@ package io.tidemark.origin.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Point;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
@@ -57,7 +58,7 @@ class AdoptionTest {
             staleMs,
             false,
             List.of(),
-            history);
+            history, Point.NONE);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }

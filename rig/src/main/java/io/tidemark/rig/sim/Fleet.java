@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Epoch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.io.Env;
@@ -120,13 +121,9 @@ final class Fleet {
       publish(false, _ -> traffic.rebuild(Map.of(), 1));
     } else if (era().adopted && (!era().adoptionTaken || control().adoptStep() == 0)) {
       Era era = era();
-      var adoption =
-          new Command.OpenAdoption(
-              eras.stream()
-                  .map(Era::catalog)
-                  .filter(Objects::nonNull)
-                  .map(Catalog::logId)
-                  .toList());
+      List<Catalog> known = eras.stream().map(Era::catalog).filter(Objects::nonNull).toList();
+      var adoption = new Command.OpenAdoption(known.stream().map(Catalog::logId).toList(),
+          known.stream().flatMap(each -> each.history().epochs().stream()).map(Epoch::id).toList());
       servingOrigin()
           .ifPresent(host ->
               host.ask(origin ->

@@ -111,7 +111,7 @@ class OldCopiesStoriesTest {
   }
 
   private void adoptOnce() {
-    fleet.command(new Command.OpenAdoption(List.of()));
+    fleet.command(new Command.OpenAdoption(List.of(), List.of()));
     sim.runUntil(() -> fleet.catalog().adoptShare() > 0, ofSeconds(10));
   }
 

@@ -105,7 +105,7 @@ public record AdminRoutes(
                 : built)
         .map(version ->
             Response.json(
-                Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf())))
+                Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf(), "id", version.terms().id())))
         .orElseGet(() ->
             Response.json(Map.of("building", true, "rollback_of", rollbacks.target(name)))
                 .withStatus(202));
@@ -118,7 +118,7 @@ public record AdminRoutes(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     AdoptionCost cost = adoptionCost();
-    ControlAnswers.await(sender(request).propose(Adoption.open(cost, seed.get())));
+    ControlAnswers.await(sender(request).propose(Adoption.open(cost, watch.survey(), seed.get())));
     return Response.json(cost);
   }
 

@@ -193,16 +193,7 @@ final class Lineage {
   /** Whether a node with this catalog and head has another log, or another history of this one. */
   boolean hasForked(Catalog theirs, long theirHead, long ownHead) {
     Catalog own = live.catalog();
-    return own == null
-        || !own.logId().equals(theirs.logId())
-        || own.history().reaching(0, ownHead).forksFrom(theirs.history().reaching(0, theirHead))
-        || (!own.history().hasIndex() && lacksVersionsOf(own, theirs));
-  }
-
-  /** A catalog that an earlier release left on the disk has only its versions to be known by. */
-  private static boolean lacksVersionsOf(Catalog own, Catalog theirs) {
-    return own.versions().stream()
-        .anyMatch(each -> theirs.hasLost(each.number(), own.history().upTo(each.commit())));
+    return own == null || CatalogOrder.haveForked(own, ownHead, theirs, theirHead);
   }
 
   /** Whether an earlier catalog was still in force at a time when this node already had its own. */
@@ -223,7 +214,7 @@ final class Lineage {
    * Called with a parent's catalog of this history, before anything that came after it is taken.
    */
   void onCatalog(Catalog theirs) {
-    if (theirs.revision() > Objects.requireNonNull(live.catalog()).revision()) {
+    if (CatalogOrder.isLater(theirs, Objects.requireNonNull(live.catalog()))) {
       adopt(theirs);
     }
   }
@@ -316,7 +307,7 @@ final class Lineage {
     }
     boolean sameLog = own == null || isOfThisLog(found);
     hint = null;
-    if (own == null || (found.revision() > own.revision() && !hasForked(found, 0, live.head()))) {
+    if (own == null || (CatalogOrder.isLater(found, own) && !hasForked(found, 0, live.head()))) {
       adopt(found);
     } else if (sameLog && isFresh(live.newestTickNanos())) {
       listener.onTree(own);

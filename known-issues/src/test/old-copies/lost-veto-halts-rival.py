@@ -14,7 +14,9 @@ def test(c):
     listen, gate = f"127.0.0.1:{next(c.ports)}", c.dir / "gate"
     java = f"{os.environ['JAVA_HOME']}/bin/java" if "JAVA_HOME" in os.environ else "java"
     source = Path(__file__).with_name("VetoingHost.java")
-    start = lambda: c.spawn("host", "-Xmx256m", "-cp", f"{lib}/*", source, c.urls, listen, c.dir / "host", gate, tm=java)
+    start = lambda: c.spawn(
+        "host", "-Xmx256m", "-cp", f"{lib}/*", source, c.urls, listen, c.dir / "host", gate, tm=java
+    )
     states = lambda: {v["version"]: v["state"] for v in js(c.o.call("/v1/versions")[1])["versions"]}
     c.start()
     c.publish({"a": {"build": "first"}}, 0)

@@ -279,7 +279,9 @@ class Story:
             if R.random() < 0.7:
                 s.play([s.adopt] + R.choices(usual + [s.copy] * 4, k=R.randint(0, 2)) + [s.settle] * (R.random() < 0.7))
         s.play([s.settle, s.adopt, s.settle])
-        return not s.faults, f"seed {SEED}, {s.judged} reads: " + ("BROKEN: " + json.dumps(s.faults) if s.faults else "held")
+        return not s.faults, f"seed {SEED}, {s.judged} reads: " + (
+            "BROKEN: " + json.dumps(s.faults) if s.faults else "held"
+        )
 
 
 run(lambda c: Story(c).tell(), origins=R.choice([1, 1, 3, 3, 5]))

@@ -24,7 +24,10 @@ def test(c):
     job.send_signal(signal.SIGCONT)
     until(lambda: job.poll() is not None, 40)
     held = job.poll() == 1
-    return held, f"{'held' if held else 'BROKEN'}: its build is lost, and it exits with {job.poll()}: {c.said('job')[-400:]}"
+    return (
+        held,
+        f"{'held' if held else 'BROKEN'}: its build is lost, and it exits with {job.poll()}: {c.said('job')[-400:]}",
+    )
 
 
 run(test, origins=1)

@@ -1,8 +1,8 @@
 package io.tidemark.core;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,7 +79,8 @@ public record Health(
         stalenessMillis,
         false,
         List.of(),
-        EpochHistory.NONE, Point.NONE);
+        EpochHistory.NONE,
+        Point.NONE);
   }
 
   /** The one-word verdict. */
@@ -142,7 +143,8 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         problems,
-        history, next.rejectedCommit);
+        history,
+        next.rejectedCommit);
   }
 
   private Health saying(String doing, List<Problem> all) {
@@ -161,7 +163,8 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         all,
-        history, rejectedCommit);
+        history,
+        rejectedCommit);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -181,7 +184,8 @@ public record Health(
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
         leftBehind,
         problems,
-        history, rejectedCommit);
+        history,
+        rejectedCommit);
   }
 
   public void write(FieldWriter out) {
@@ -191,8 +195,8 @@ public record Health(
     out.uint(11, loadingAt, NONE).uint(12, logStalenessMillis, NONE).bool(13, leftBehind);
     out.messages(14, problems, Problem::write).message(16, history::write);
     if (!rejectedCommit.equals(Point.NONE)) {
- out.message(17, rejectedCommit::write);
-}
+      out.message(17, rejectedCommit::write);
+    }
   }
 
   public static Health read(FieldReader in) {
@@ -211,6 +215,7 @@ public record Health(
         in.uint(12, NONE),
         in.bool(13),
         in.messages(14, Problem::read),
-        in.message(16, EpochHistory::read), Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE));
+        in.message(16, EpochHistory::read),
+        Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE));
   }
 }

@@ -38,6 +38,7 @@ public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerE
   }
 
   public static Invitation read(FieldReader in) {
-    return new Invitation(in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64));
+    return new Invitation(
+        in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64));
   }
 }

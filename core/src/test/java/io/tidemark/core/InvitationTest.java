@@ -15,7 +15,8 @@ class InvitationTest {
   private static final EpochHistory LOST = FIRST.reaching(90, 9);
   private static final EpochHistory OPENED = FIRST.begin(new Epoch(2, 50, 5)).reaching(60, 5);
   private static final EpochHistory NEXT_LEADER = OPENED.begin(new Epoch(3, 70, 5));
-  private static final Invitation GIVEN = new Invitation(OPENED.head(), List.of(FORMER), List.of(7L));
+  private static final Invitation GIVEN =
+      new Invitation(OPENED.head(), List.of(FORMER), List.of(7L));
 
   private static Catalog catalog(EpochHistory made, Invitation invitation) {
     return new Catalog(LOG, 1, List.of(), List.of(), 0, null, 0, 1).at(made, invitation);

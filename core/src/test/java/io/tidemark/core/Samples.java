@@ -202,7 +202,8 @@ final class Samples {
         position() - 1,
         random.nextBoolean(),
         pick(Problem.Kind.values()).of(text()),
-        history(), point());
+        history(),
+        point());
   }
 
   Digest digest() {

@@ -1,13 +1,13 @@
 package io.tidemark.replica;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.VersionId;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.VersionId;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,13 +1,11 @@
 package io.tidemark.replica;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
-import io.tidemark.core.VersionId;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.DivergedException;
@@ -17,11 +15,13 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.Follower;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,10 +1,10 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Point;
-import io.tidemark.core.VersionId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
+import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
@@ -133,7 +133,8 @@ final class ReplicaHealth {
         logStaleness,
         outdated && freshness.leftBehind(),
         known.problems(),
-        known.history(), known.rejected().commit());
+        known.history(),
+        known.rejected().commit());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

@@ -1,7 +1,7 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.api.status.VersionList;
 import io.tidemark.api.status.RolloutStatus;
+import io.tidemark.api.status.VersionList;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -28,7 +28,8 @@ public final class RolloutWait {
    * held. Rides out an outage of the origins.
    *
    * @param id under which the version was published
-   * @throws Failure if the rollout is halted or lost, the whole fleet stays away, or the time runs out
+   * @throws Failure if the rollout is halted or lost, the whole fleet stays away, or the time runs
+   *     out
    */
   public static void await(
       Origins origins, long version, String id, Duration timeout, Consumer<String> progress)
@@ -82,9 +83,11 @@ public final class RolloutWait {
 
   private static void requireOwn(Origins origins, long version, String id) {
     var list = Replies.as(VersionList.class, Replies.tree(origins.call(Call.get("/v1/versions"))));
-    if (list.versions().stream().anyMatch(each -> each.version() == version && !each.id().equals(id))) {
+    if (list.versions().stream()
+        .anyMatch(each -> each.version() == version && !each.id().equals(id))) {
       throw new Failure(
-          "the origins have lost version %d, and another has taken its number. Publish it again".formatted(version));
+          "the origins have lost version %d, and another has taken its number. Publish it again"
+              .formatted(version));
     }
   }
 }

@@ -3,10 +3,10 @@ package io.tidemark.origin.control;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
-import io.tidemark.core.Epoch;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.api.seed.AdoptionCost.Furthest;
 import io.tidemark.api.seed.AdoptionCost.Group;
+import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
@@ -111,7 +111,10 @@ public final class Adoption {
     return histories;
   }
 
-  /** The command that opens adoption for the histories that were heard of, and the one restored from. */
+  /**
+   * The command that opens adoption for the histories that were heard of, and the one restored
+   * from.
+   */
   public static Command open(AdoptionCost cost, Survey survey, @Nullable RestorePoint restored) {
     Stream<Epoch> epochs =
         Stream.concat(
@@ -124,7 +127,8 @@ public final class Adoption {
                 Stream.ofNullable(restored).map(RestorePoint::formerLog))
             .filter(log -> !log.equals(cost.logId()))
             .distinct()
-            .toList(), epochs.map(Epoch::id).distinct().toList());
+            .toList(),
+        epochs.map(Epoch::id).distinct().toList());
   }
 
   private static long staleness(Report report) {

@@ -162,7 +162,11 @@ public sealed interface Command {
       case Sweep c -> out.message(16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis));
       case Adopt c -> out.message(17, to -> to.uint(1, c.fromStep).uint(2, c.toStep));
       case OpenAdoption c ->
-          out.message(30, to -> to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id)).values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id)));
+          out.message(
+              30,
+              to ->
+                  to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id))
+                      .values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id)));
       case ListErasures c -> out.message(18, to -> to.message(1, c.list::write).uint(2, c.keys));
       case OpenTicket c ->
           out.message(

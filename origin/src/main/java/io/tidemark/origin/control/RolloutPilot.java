@@ -1,12 +1,12 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Point;
-import io.tidemark.core.VersionId;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Point;
 import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
+import io.tidemark.core.VersionId;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;

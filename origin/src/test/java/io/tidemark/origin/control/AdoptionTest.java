@@ -2,13 +2,13 @@ package io.tidemark.origin.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Point;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
+import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.Validity;
 import io.tidemark.origin.fleet.Sighting;
@@ -58,7 +58,8 @@ class AdoptionTest {
             staleMs,
             false,
             List.of(),
-            history, Point.NONE);
+            history,
+            Point.NONE);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }

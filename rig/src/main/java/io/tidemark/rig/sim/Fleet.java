@@ -1,8 +1,8 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Epoch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Epoch;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
@@ -122,8 +122,13 @@ final class Fleet {
     } else if (era().adopted && (!era().adoptionTaken || control().adoptStep() == 0)) {
       Era era = era();
       List<Catalog> known = eras.stream().map(Era::catalog).filter(Objects::nonNull).toList();
-      var adoption = new Command.OpenAdoption(known.stream().map(Catalog::logId).toList(),
-          known.stream().flatMap(each -> each.history().epochs().stream()).map(Epoch::id).toList());
+      var adoption =
+          new Command.OpenAdoption(
+              known.stream().map(Catalog::logId).toList(),
+              known.stream()
+                  .flatMap(each -> each.history().epochs().stream())
+                  .map(Epoch::id)
+                  .toList());
       servingOrigin()
           .ifPresent(host ->
               host.ask(origin ->

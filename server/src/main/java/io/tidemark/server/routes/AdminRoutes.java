@@ -105,7 +105,13 @@ public record AdminRoutes(
                 : built)
         .map(version ->
             Response.json(
-                Map.of("version", version.number(), "rollback_of", version.terms().rollbackOf(), "id", version.terms().id())))
+                Map.of(
+                    "version",
+                    version.number(),
+                    "rollback_of",
+                    version.terms().rollbackOf(),
+                    "id",
+                    version.terms().id())))
         .orElseGet(() ->
             Response.json(Map.of("building", true, "rollback_of", rollbacks.target(name)))
                 .withStatus(202));

@@ -24,7 +24,8 @@ final class CatalogOrder {
   /** With no epochs, it is known by its versions, and must end where the first epoch begins. */
   private static boolean wasLostBeforeUpgrade(Catalog old, long oldHead, Catalog since) {
     return !old.history().hasIndex()
-        && (since.history().epochs().stream().anyMatch(epoch -> epoch.firstIndex() > 0 && epoch.after() < oldHead)
+        && (since.history().epochs().stream()
+                .anyMatch(epoch -> epoch.firstIndex() > 0 && epoch.after() < oldHead)
             || old.versions().stream()
                 .anyMatch(each -> since.hasLost(each.number(), old.history().upTo(each.commit()))));
   }

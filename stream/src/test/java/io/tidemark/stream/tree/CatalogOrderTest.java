@@ -26,7 +26,8 @@ class CatalogOrderTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0, false", "1, 10, false", "1, 11, true", "2, 10, true"})
-  void eitherSideSeesThatAnEarlierReleasesDiskHasWhatWasLost(long version, long head, boolean lost) {
+  void eitherSideSeesThatAnEarlierReleasesDiskHasWhatWasLost(
+      long version, long head, boolean lost) {
     assertThat(CatalogOrder.haveForked(UPGRADED, 20, released(9, version), head)).isEqualTo(lost);
     assertThat(CatalogOrder.haveForked(released(9, version), head, UPGRADED, 20)).isEqualTo(lost);
   }

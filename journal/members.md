@@ -58,6 +58,21 @@ Letting anyone stand after a second removed all those cases, and the model had a
 | Any origin plans a step, and the leader takes it only if the set's number follows its own | Sending the operator to the leader | One URL is enough, and a repeat does nothing |
 | The writer's line names the origins | Polling | An idle writer learns before the last origin that it knows is gone |
 
+## On real processes
+
+One run, on a machine with a load average of 100 to 145 on 32 cores: a relay, a subscriber, 20,000 rows, and one writer that sent 2,000 single increments a second on a schedule.
+Ten changes replaced all three origins that the writer was told of, through five and down to two. All 162,026 writes were confirmed and counted once, and the subscriber did not reload.
+
+| During | Longest wait of a write, ms |
+|---|---|
+| No change | 63 |
+| Each of five additions | 75 to 135 |
+| Each of five removals, all of the leader | 50 to 158 |
+
+Another run went from one origin to five and back to another one. It included a publish, a dead origin's removal and return, a move, an emptied disk, and a restart of all with one emptied. It lost and doubled nothing in 169,240 increments.
+
+`bin/rig sim --members` passed seeds 1 to 150. The 1,000 that we want have not been run.
+
 ## Still to do
 
 - `follow --from` and a writer that has not yet written do not learn new origins. A writer keeps only the highest set's number, so after all origins go back it may not learn a new set.

@@ -55,7 +55,8 @@ def main():
         if not until(lambda: not unready(fleet), 50):
             stuck += unready(fleet)
         fleet.say(fleet.look(), {h: fleet.serving(h) or fleet.last(h) for h in CAPS})
-    fleet.command("rollback")
+    # A veto of what is still going out could withdraw the last build from the queue.
+    fleet.command("rollback", "--to", max(v for v, state in fleet.look().items() if state == "live"))
     fleet.publish("--one-wave", all_rows=False)
     last = max(fleet.look())
     CAPS.update(h2=ROOMY, h3=ROOMY)

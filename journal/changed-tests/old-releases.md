@@ -42,3 +42,12 @@ They had last run from 0.1 and 0.2.0. No limit, load or seed has changed.
 
 `startsBy`, the unsure bookmarks and their rules in `Copies`, `Sources` and `Unnoted` can no longer be reached by a request. They stay, with their tests in `AdmissionTest`,
 because a standby of 0.3.0 that followed 0.2.0 has such entries in its journal. They change the cursors that a batch states, so without them it would replay into another chain.
+
+## Second reader
+
+Read against the history from 86c4e4f4 to 5e427d80. The list is true, and no seed, limit, timing or load was changed to pass. What went needed a program that is now refused.
+
+- The audit's `in-place` no longer runs an old `Writer` and connector through the origins' restart. That is less load, and follows from a break that the changelog states.
+- In `way-back`, the build that must be refused passes on any exit but 0, whatever the reason.
+- `oneThatHasFallenSilentThere…` ran a follower until its standby's staleness grew. Other tests in `ReloadTest` still show that for a cluster of today.
+- Not listed: `rerun` now gives `write` a `--name`, which it needs.

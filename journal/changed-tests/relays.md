@@ -7,3 +7,9 @@
 
 `CandidatesTest.relaysWithDifferentCatalogsCannotFormALoop` is unchanged, but does not cover the one new exception to the order of relays, `Candidates.withLastResort`.
 `NoOriginTest` checks that such links end once the origins are back. `rig sim` draws one more kind of fault, so every seed now plays another story.
+
+## Second reader
+
+Read against 7ae166b8, 942d091d and b57299c9. The replacement is stricter: it holds every subscriber to 5 s under six faults, on fresh seeds. No limit or seed was changed to pass.
+Its upper bound is a little looser than the row above says: up to 40 current subscribers an origin, on links that are sized for 35.
+The simulator's new fault is an addition, and those commits leave the seeds of `SimulatorTest` as they were.

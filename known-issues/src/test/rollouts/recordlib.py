@@ -6,7 +6,7 @@ import base64, json, math, random, signal, subprocess as sp, threading, time
 from collections import namedtuple
 from pathlib import Path
 import rolloutlib as lib
-from rolloutlib import BASE, D, call, cli, must, node, spawn, until
+from rolloutlib import BASE, D, call, cli, must, node, spawn
 
 Read = namedtuple("Read", "at version position staleness counter labels")
 ROOMY, TIGHT, ROWS = 200 << 20, 50 << 20, 30000

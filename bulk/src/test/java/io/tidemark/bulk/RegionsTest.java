@@ -96,6 +96,11 @@ class RegionsTest {
     anOriginInTheRegionSoonHasTheTable(600);
   }
 
+  @Test
+  void aSeedThatWasUnluckyWithOtherSizesOfMessageKeepsTheLimit() {
+    anOriginInTheRegionSoonHasTheTable(1161);
+  }
+
   @ParameterizedTest
   @MethodSource("givenLosses")
   void whatCrossesFillsTheSubscribersLinks(long seed) {

@@ -394,6 +394,10 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         sim.runFor(Duration.ofSeconds(2));
         sites.stream().filter(site -> site.abandoned).forEach(this::emptyAsTold);
       }
+      if (!changing) {
+        awaitProgress(sites);
+        return;
+      }
       for (Members before = null; !invariants.members().equals(before); ) {
         before = invariants.members();
         // A change can lie behind a backlog of minutes.

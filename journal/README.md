@@ -5,13 +5,14 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 [benchmarks](../docs/benchmarks.md) has today's figures.
 
 [bugs/](bugs) has a file for each bug that was mended for 0.3.0, or that could not be: who found it, its cause, the fix and its cost.
+[changed-tests/](changed-tests) lists the tests that were changed or removed for 0.4.0, and says whether each replacement is as strict.
 [Changed tests](changed-tests.md) says which tests those fixes changed, and whether they are as strict.
 
 ## The origins' log
 
 | Entry | Today |
 |---|---|
-| [A Raft of our own](consensus.md) | One state machine with a safe start, for three or five members, checked by a simulator and a Spin model. A sick leader is replaced in one term, though a choked one misses 250 ms. Ratis is an experiment |
+| [A Raft of our own](consensus.md) | One state machine with a safe start, checked by a simulator and a Spin model. A sick leader is replaced in one term, though a choked one misses 250 ms. Ratis is an experiment |
 | [Abandoned histories](abandoned-histories.md) | An answer from another history counts as none, and an origin that a majority contradicts empties itself |
 | [Histories have names](histories.md) | Catalogs, batches and versions carry their epochs, and one function says whether two have forked |
 | [Changing the origins](members.md) | The members are in the log. A change of voters needs both majorities, as the safe start is unsafe without that |
@@ -26,7 +27,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Backup](backup.md) | Rows as JSON Lines with the cursors at their position, from the origins or a subscriber |
 | [A captured state](captured-state.md) | An origin reads version and cursors in one step, and a manifest has the cursors that a trial of its commit leaves |
 | [Points in backups](points-in-backups.md) | Stamps, backups and lists of erased keys name their history, and no clock compares them |
-| [A source's attempts](source-attempts.md) | A refusal holds for every write that begins with the same changes, until the source raises `attempt` |
+| [A source's attempts](source-attempts.md) | A refused record stays refused, in whatever write it comes, until the source raises `attempt` |
 | [Assumptions](assumptions.md) | Seven faults that leave no evidence are stated as assumptions. A committer's `_SUCCESS` was the one new trace found |
 | [Following](following.md) | One cluster copies another through its public export and log, so no node speaks an old wire |
 | [Writers at a standby](writers-at-a-standby.md) | Numbers are copied, with a note of whether they are first-hand |

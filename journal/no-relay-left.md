@@ -55,7 +55,10 @@ What failed on the way, all in the simulator:
 - **Letting the first sixteen in unpaced.** Children that moved between origins kept those places open, and starved a returning relay in one seed of 15.
 - **Keeping the origin as a standby after any use.** After a mere reset it added moves, and so copies, on a slow link. It now stays only after a real outage.
 - **Filling the link although stand-ins delivered.** With 5,000 subscribers, 99% had every change in 2.0 s, but the origins swung between 3,250 and 4,380 children, and a message between
-  two of them took up to 1.5 s. An origin now backs off at the first delay.
+  two of them took up to 1.5 s. An origin now backs off at the first delay. That errs the other way, as the figures below show.
+
+One more failed on real processes. On cores that other work had overloaded many times over, an origin with 60 subscribers found its loop late and shed to 16. The stand-ins were as starved, and 46 hosts
+passed 5 s, the worst by 7. Sixty children cannot have been the cause, so lateness now counts only from 200 on.
 
 ## Stand-ins
 
@@ -70,7 +73,7 @@ A stand-in checks only that the caller is a node of the cluster. Grants by table
 ## Results
 
 300 real subscribers, three origins and three relays on 32 idle cores, with TLS on the reference network, 2,000 rows and 1,000 changes/s. All relays are killed, and started 20 s later.
-The two builds ran in turn. This one had stand-ins, but not yet the last rule above; no link was full.
+The two builds ran in turn. This one had stand-ins, but not yet the last two rules above; no link was full.
 
 ```sh
 MALLOC_ARENA_MAX=1 taskset -c 0-7 bin/rig fleet --subscribers 300 --relays 3 --zones 3 --rows 2000 --rate 1000 --tls --network reference \
@@ -87,8 +90,15 @@ MALLOC_ARENA_MAX=1 taskset -c 0-7 bin/rig fleet --subscribers 300 --relays 3 --z
 
 Every check of the record passed in the three new runs, and nobody reloaded.
 
-Stand-ins on real sockets, once, on full cores and also before that rule: 32 subscribers, one origin, 1,000 changes/s and `cap-origins:10+kill-all-relays+wait:25s`.
+Stand-ins on real sockets, once, on full cores and also before those rules: 32 subscribers, one origin, 1,000 changes/s and `cap-origins:10+kill-all-relays+wait:25s`.
 The origin shed five times, to 20 or 18. The worst second was 1,632 ms and the median one 691. Saving took up to 139 ms, against 49 before. Every check passed.
+
+`bin/rig sim-tree`, one seed each:
+
+| | Origins feed; stand-ins | The loss | The return | Worst message between origins |
+|---|---|---|---|---|
+| `kill-all-relays --subscribers 5000 --seconds 10` | 684; 4,316 | 99% in 870 ms, 100% in 892 ms | 99% in 615 ms, 100% in 642 ms | 7 ms |
+| `freeze-all-relays --subscribers 500 --rate 20000 --seconds 6` | 312; 188 | 99% in 1,224 ms, 100% in 1,246 ms | 99% in 569 ms, 100% in 593 ms | 23 ms |
 
 The simulator has no processors and no turnstile. **So 5 s for 5,000 real hosts is not shown:** the turnstile's 4.2 s would leave little to spare.
 Nor was a publish or a cold start without relays measured.

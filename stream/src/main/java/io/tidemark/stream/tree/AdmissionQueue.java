@@ -51,6 +51,10 @@ final class AdmissionQueue {
   private static final long STAND_IN_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long EASE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Fewer take under a third of the thread, so if it is late, the machine is busy with others. */
+  private static final int MIN_TO_LOAD_THREAD = 200;
+
   private static final int MAX_DRAWS = 4;
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
@@ -176,7 +180,8 @@ final class AdmissionQueue {
     if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
       ease(now);
     }
-    long delayNanos = Math.max(now - dueNanos, linkNanos);
+    long lateNanos = fed.size() < MIN_TO_LOAD_THREAD ? 0 : now - dueNanos;
+    long delayNanos = Math.max(lateNanos, linkNanos);
     delayed = delayNanos >= Overload.TARGET_NANOS;
     delayedNanos = delayed ? now : delayedNanos;
     if (delayNanos > STUCK_CHILD_NANOS) {
@@ -189,7 +194,7 @@ final class AdmissionQueue {
     int excess =
         overload.onDelay(now - caughtUpNanos < DRAIN_NANOS ? 0 : delayNanos, fed.size(), now);
     if (excess > 0) {
-      shed(excess, now - dueNanos >= Overload.TARGET_NANOS);
+      shed(excess, lateNanos >= Overload.TARGET_NANOS);
       LOG.warn(
           "frames are delayed by {} ms: feeding {} subscribers, while {} wait",
           delayNanos / 1_000_000,

@@ -9,3 +9,12 @@
 | `BlindSpotStoriesTest.awayWhileTheOriginsWentBack…` | The host stays at the position at which it was paused | It stays between there and the lost history's head, and asks for `adopt` | A batch of its own history can be on its way at the pause, and was once message sizes changed. The new history is over twice as long, so following it still fails |
 | `SubscriberReloadTest.itGoesBackToNoEarlierVersion…` | On a lost version 2 the host is `behind`, and takes the next version 2 unasked | It is `cut_off`, keeps its table when the number is taken, and changes after `adopt` | The old test asserted the bug. The words "no earlier one" remain for a catalog that is only late, and `ReloadObstacleTest` checks them |
 | `WriterTest.afterMoreRestartsThanTheLogLists…` | 260 forged beats stood for restarts | The origin restarts 260 times | A beat begins no epoch. Cases and assertions are the same |
+
+## Second reading
+
+Checked against the differences from 0.3.0. No seed changed, and no wait grew.
+
+- `BlindSpotStoriesTest` widened an exact position to a range, after a change of message sizes failed it. It still catches its fault: a host that followed the new history
+  would pass the range and lose the reason, which is newly required.
+- `SubscriberReloadTest` checks the table right after the rival's publish, without waiting for the host to hear of it, so that one assertion proves little.
+- The others are as strict or stricter.

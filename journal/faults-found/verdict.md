@@ -27,7 +27,7 @@ Each has a story in `UndoneVersionStoriesTest` that failed before its fix. The s
 
 | Attack | Reads |
 |---|---|
-| `random_rollouts.py`, seeds 1 (before the fixes), 2 and 3: holds, pauses, vetoes, queues and rollbacks, with three origins, kills, freezes, and two hosts at their cap | 327,000 |
+| `random_rollouts.py`, seeds 1 (before the fixes) to 4: holds, pauses, vetoes, queues and rollbacks, with three origins, kills, freezes, and two hosts at their cap | 367,000 |
 | A rollback of a rollback, paused and then vetoed, while hosts return from three different moments | 26,000 |
 | Hosts frozen in mid-review until after the rollback | 9,000 |
 | New and cramped hosts that review a build as it is rolled back; that rollback is then vetoed | 30,000 |
@@ -37,6 +37,8 @@ Each has a story in `UndoneVersionStoriesTest` that failed before its fix. The s
 
 One host of 0.3.0 was killed 4 s after a rollback, before that release had saved the news. Upgraded and with only a relay that had missed it, it served the rolled-back version
 with unknown staleness. Nothing on its disk could have told it.
+
+With the fixes, 40 seeds of `rig sim --rollouts` pass too.
 
 ## Wrong alarms, all in the new scripts
 

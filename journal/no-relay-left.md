@@ -58,7 +58,7 @@ What failed on the way, all in the simulator:
   two of them took up to 1.5 s. An origin now backs off at the first delay. That errs the other way, as the figures below show.
 
 One more failed on real processes. On cores that other work had overloaded many times over, an origin with 60 subscribers found its loop late and shed to 16. The stand-ins were as starved, and 46 hosts
-passed 5 s, the worst by 7. Sixty children cannot have been the cause, so lateness now counts only from 200 on.
+passed 5 s, the worst by 7. Sixty children cannot have been the cause, so lateness now counts only from 200 on. That run proves little else, as 58 hosts had passed 5 s while the relays lived. The rule has not been tried under such load.
 
 ## Stand-ins
 

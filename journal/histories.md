@@ -65,6 +65,25 @@ With `rig sim --old-copies`, 13 of 40 seeds failed before this work, and 5 of 60
 - **A lost delta was applied to a table of the new history** (1 of 200 seeds). Skipping the digest for a step that was taken before had removed the only check.
 - **A tick of an abandoned epoch counted as freshness** (1 of 300). The origins went back, and then forward to a later copy, whose changes were older than that tick.
 
+## A gap in the host's own log
+
+A host takes version 2 by a delta, and is killed before its next checkpoint. Its disk loses the log before that delta, and the origins lose the version.
+The restart has version 1, which both histories share, so it followed the origins without `adopt`. The guess was that it could not have rebuilt version 2 anyway.
+That was wrong whenever the origins' copies reach the delta's position: their log fills the gap. Of four such stories, three dropped the version, by taking
+its rival's delta or the new history's writes first. Of four where nobody had the log, one waited for the delta's position and did not go live.
+
+| Option | Outcome |
+|---|---|
+| State it as an assumption | The delta on that disk may be the build's last copy |
+| Await `adopt` whenever the note names a lost version | The host would stand cut off on version 1, which the origins have, and nothing would be rescued |
+| **Stop where the histories part, and take the noted steps first** | Chosen. The table is then lost in the usual way |
+
+Epochs say at once whether the delta's position is shared. Nothing says that a chunk exists nowhere, so that case ends after 30 s without progress.
+A noted step on the way may be to a version that is still live. It used to wait for an agreed digest, which never comes for a table that is held behind the origins,
+so it is trusted as it is with no origin in reach.
+
+Log on the host's disk that lies after the gap and after the fork is not joined to the origins'. The stream reads one history at a time.
+
 ## What stayed
 
 The aim was that nothing infers a fork from a clock. One rule still uses one: a tick that was stamped after a node had some change, and lacks it, proves a loss.

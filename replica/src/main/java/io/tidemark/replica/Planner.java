@@ -6,6 +6,7 @@ import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ final class Planner {
   private final Admission admission;
   private final Needs needs;
   private final WayBack wayBack;
+  private final Salvage salvage;
 
   private volatile @Nullable Staging staging;
   private @Nullable Situation planned;
@@ -58,6 +60,7 @@ final class Planner {
     this.outcomes = new Outcomes(parts);
     this.admission = new Admission(parts, keeper.lastServed(), target);
     this.wayBack = new WayBack(parts, keeper);
+    this.salvage = new Salvage(parts, keeper.lastServed(), admission);
     this.needs = new Needs(parts, outcomes, admission, keeper, wayBack);
   }
 
@@ -102,12 +105,17 @@ final class Planner {
 
   /**
    * How far a table that is not served yet may follow the log. It stops where a link of its chain
-   * can be checked, and until the route is chosen, where any link could be.
+   * can be checked, and until the route is chosen, where any link could be. On its way to a lost
+   * version it stops where the histories part.
    */
   long followThrough() {
     Catalog catalog = parts.feed().catalog();
-    if (catalog == null || parts.feed().upstream() == null) {
+    if (catalog == null) {
       return Long.MAX_VALUE;
+    }
+    OptionalLong shared = salvage.followThrough(catalog);
+    if (shared.isPresent() || parts.feed().upstream() == null) {
+      return shared.orElse(Long.MAX_VALUE);
     }
     Staging current = staging;
     return catalog.versions().stream()
@@ -163,12 +171,13 @@ final class Planner {
       plannedFor = catalog.logId();
       close();
     }
-    Needs.Need need = needs.next(catalog, target, staging != null);
+    Needs.Need need = salvage.amend(needs.next(catalog, target, staging != null), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(
           "dropped {} at position {}: no longer needed",
           staging.step().describe(),
           table.position());
+      downloaded = staging.step().isLostIn(catalog) ? Health.NONE : downloaded;
       close();
     }
     if (need == null) {

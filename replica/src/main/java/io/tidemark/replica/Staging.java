@@ -150,6 +150,11 @@ final class Staging {
         && (step.isLostIn(catalog) || (step.kind() == Step.Kind.DELTA && parts.served().foreign()));
   }
 
+  private boolean leadsToLostVersion() {
+    Catalog catalog = parts.feed().catalog();
+    return catalog != null && lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog));
+  }
+
   private void onManifest(Manifest manifest, @Nullable Throwable error) {
     if (error != null) {
       fail(error);
@@ -461,8 +466,9 @@ final class Staging {
     if (comparison == null) {
       verifiedPosition = integrity.verifiedPosition();
       if (inService(to.version())) {
-        // With no origin in reach, a step that was verified before the restart is trusted.
-        return lastServed.took(step) && parts.recentTick() == null;
+        // With no origin in reach, a step that was verified before the restart is trusted. So is
+        // one on the way to a lost version, as the table is then held short of any agreed digest.
+        return lastServed.took(step) && (parts.recentTick() == null || leadsToLostVersion());
       }
       return step.kind() != Step.Kind.DELTA || lastServed.took(step) || soundLink(to, staged);
     }

@@ -152,7 +152,8 @@ final class Staging {
 
   private boolean leadsToLostVersion() {
     Catalog catalog = parts.feed().catalog();
-    return catalog != null && lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog));
+    return catalog != null
+        && lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog));
   }
 
   private void onManifest(Manifest manifest, @Nullable Throwable error) {

@@ -60,7 +60,7 @@ public sealed interface Outcome {
   /**
    * A write is in the log, by this attempt or an earlier one.
    *
-   * @param epoch for a generated id, that in which the write was saved; otherwise 0
+   * @param epoch for a writer or a source, that of its last position; 0 for others, or if unknown
    */
   record Saved(Receipt receipt, long epoch) implements Outcome {
     public Saved(Receipt receipt) {

@@ -52,3 +52,14 @@ too, and told what to do. A stamp that names neither a cut nor a point is still 
 
 This showed only in the runs' logs, 14 times in six. After a source's start was rolled back, the audit counted back from a live table that lacked its first 40 records.
 So it named an offset 40 too high, and an operator who took that advice would have lost 40 changes. It now counts back from no such table. `RolledBackStartTest`.
+
+## Two cases that became assumptions
+
+Both double a counter in a test. In both, the wrong request can be the same bytes as a right one, and each has a field that settles it.
+
+| Case | Option | Verdict |
+|---|---|---|
+| A late try with no `generation`, after a rewind. `SourceAttemptsTest` | Require `generation` once a source has been rewound | Closes it whole, but refuses right writes of a feed that gives it only with the rewind, as the manual of 0.3.0 allows |
+| | Remember records past the rewind | A producer that sends a lost record again can give it the same offset and bytes |
+| A stamp with neither `cut` nor `point`, from a lost version that had started a source. `OldCopiesTest` | Refuse it | The manual of 0.3.0 tells a warehouse job to write just that stamp, and `--at` says even less |
+| | Require some held cut at its position | Refuses a right one whose cut was released. In the test the old copy holds such a cut |

@@ -53,3 +53,5 @@ After the fixes, none of 171 runs of followers lost or doubled a line unasked.
 - A file that is copied to an unrelated folder, truncated and filled with the same bytes, all unseen, leaves no trace. The kernel reports a truncation as any other write. It is [an assumption](../../docs/guarantees.md#assumptions), with a test.
 - A slow copy into a subfolder, of lines that recur, is a needless question, and so is `shred`. They are [known issues](../../docs/known-issues.md).
 - A load or follower that had a name under 0.3.0 is found only under that name, the follower until it has started once. Under another name it is new work. The manual said "any name", and now says this.
+  For a load that is the rule of both releases. For a follower it is a [known issue](../../docs/known-issues.md), and no assumption: its note holds the file's identity, so the evidence is there.
+  Mending it takes a way for a writer to find bookmarks by that identity. `ReleaseThreeLoadsTest` keeps both.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
+import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 class OldCopiesTest extends ForkedOrigins {
   @Test
@@ -66,6 +69,43 @@ class OldCopiesTest extends ForkedOrigins {
     ok(lost.run(publish));
     ok(lost.run("cut", "release", "--stamp", input));
     assertThat(ok(lost.run(publish)).out()).contains("already published");
+  }
+
+  /**
+   * A lost version started a source, so the log never had its first record. The old copy reads that
+   * record, and is offered a build from the lost version, whose stamp lacks these fields.
+   */
+  private List<String> rowsAfterABuildFromALostVersion(String... leftOut) throws IOException {
+    Path build =
+        Files.writeString(
+            dir.resolve("night.jsonl"), row("ann") + row("bob") + row("carl") + row("dora"));
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"t-0\": 0}");
+    ok(lost.run("publish", build, "--at-offsets", offsets, "--force", "--wait"));
+    Path input = dir.resolve("input");
+    ok(lost.run("cut", "--stamp", input));
+    ok(lost.run("export", "--stamp", input, "--output", input.resolve("rows.jsonl")));
+    Path stamp = input.resolve("_stamp.json");
+    var fields = (ObjectNode) Json.mapper().readTree(stamp);
+    Files.write(stamp, Json.bytes(fields.remove(List.of(leftOut))));
+
+    copy.write(
+        "{'source':'t-0','after':-1,'through':0,'changes':[{'op':'increment','key':'dora','name':'n','by':1,'offset':0}]}"
+            .replace('\'', '"'));
+    copy.run("publish", input, "--wait");
+    return copy.rows();
+  }
+
+  @Test
+  void aStampWithAPointDoublesNoRecordOfALostVersion() throws IOException {
+    assertThat(rowsAfterABuildFromALostVersion("cut")).contains(row("dora").strip());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both histories have that position and chain, so a right stamp is the same",
+      withExceptions = AssertionError.class)
+  void norDoesOneWithNeitherCutNorPoint() throws IOException {
+    assertThat(rowsAfterABuildFromALostVersion("cut", "point")).contains(row("dora").strip());
   }
 
   @ParameterizedTest

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
 import io.tidemark.api.write.Erased;
 import io.tidemark.client.http.Call;
 import io.tidemark.formats.Json;
+import io.tidemark.load.FileNotes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The origin has the bookmarks that release 0.3.0 left in released/make-loads-86c4e4f4.py. */
@@ -35,17 +38,15 @@ class ReleaseThreeLoadsTest {
     origin = new OneOrigin(dir);
     facts = Json.mapper().readTree(getClass().getResourceAsStream("/released/loads-86c4e4f4.json"));
     for (JsonNode each : facts.required("bookmarks")) {
-      var write =
-          new BookmarkedWrite(
-              each.required("name").asString(),
-              1,
-              BookmarkedWrite.Follows.of(null),
-              each.required("note").asString(),
-              1,
-              Erased.ASK,
-              List.of());
-      origin.http().call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
+      keep(each.required("name").asString(), each.required("note").asString());
     }
+  }
+
+  private void keep(String bookmark, String note) {
+    var write =
+        new BookmarkedWrite(
+            bookmark, 1, BookmarkedWrite.Follows.of(null), note, 1, Erased.ASK, List.of());
+    origin.http().call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
   }
 
   @AfterEach
@@ -79,6 +80,52 @@ class ReleaseThreeLoadsTest {
     assertThat(origin.run("write", file("named", 2), "--name", "monday").code()).isOne();
     assertThat(origin.run("write", file("named", 3), "--name", "monday").out()).contains("already");
     assertThat(origin.run("write", file("named", 4), "--name", "monday").code()).isOne();
+    assertThat(origin.head()).isZero();
+  }
+
+  @Test
+  void underAnotherNameALoadIsNewWorkAsItWasThen() throws IOException {
+    assertThat(origin.run("write", file("named", 3), "--name", "tuesday").code()).isZero();
+    assertThat(origin.head()).isEqualTo(3);
+  }
+
+  /** Gives the file that many lines, and a bad one that ends a follower which gets so far. */
+  private String follow(OneOrigin at, int lines, String name) throws IOException {
+    Path file = Files.writeString(file("feed", lines), "bad\n", APPEND);
+    return at.run("write", "--follow", file, "--name", name).err();
+  }
+
+  /** Leaves what that release kept of a follower after three lines: a note, and no pointers. */
+  private void followedAs(String name) throws IOException {
+    try (var other = new OneOrigin(dir.resolve("other"))) {
+      follow(other, 3, name);
+      JsonNode run =
+          Json.mapper()
+              .readTree(other.http().call(Call.get("/v1/runs")))
+              .findParents("note")
+              .stream()
+              .filter(each -> each.required("name").asString().startsWith(Bookmark.OF_FILE))
+              .findFirst()
+              .orElseThrow();
+      keep(run.required("name").asString(), FileNotes.forRelease3(run.required("note").asString()));
+    }
+  }
+
+  @Test
+  void aFollowerThatHasStartedOnceIsFoundUnderAnotherName() throws IOException {
+    followedAs("host");
+    assertThat(follow(origin, 3, "host")).contains("line 4");
+    assertThat(follow(origin, 3, "renamed")).contains("up to line 3", "--resume");
+    assertThat(origin.head()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its note names the file, but a writer can only look up a bookmark by its name",
+      withExceptions = AssertionError.class)
+  void soIsOneThatHasNot() throws IOException {
+    followedAs("host");
+    follow(origin, 3, "renamed");
     assertThat(origin.head()).isZero();
   }
 

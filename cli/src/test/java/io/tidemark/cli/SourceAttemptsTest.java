@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A try that was held up comes after its retry was refused, and after the row was mended. */
 class SourceAttemptsTest {
@@ -68,6 +69,38 @@ class SourceAttemptsTest {
           .as("the mended record")
           .containsExactly("{\"key\":\"u\",\"tags\":{\"n\":\"6\"}}");
     }
+  }
+
+  /** Saves a record, rewinds its source, and returns how many changes a late try then saves. */
+  private static long savedAfterARewind(Path dir, String fields) throws IOException {
+    try (var origin = new OneOrigin(dir, "{\"key\":\"u\",\"tags\":{\"n\":\"0\"}}")) {
+      origin.write(write(-1, "", ""));
+      String delayed = write(0, fields, ADD);
+      origin.write(delayed);
+      origin.write(
+          "{'source':'s','after':0,'through':-1,'generation':0,'rewind':true,'changes':[]}"
+              .replace('\'', '"'));
+      long before = origin.head();
+      try {
+        origin.write(delayed);
+      } catch (RefusedException refusal) {
+        assertThat(refusal.code()).isEqualTo("wrong_offset");
+      }
+      return origin.head() - before;
+    }
+  }
+
+  @Test
+  void aLateTryThatNamesItsGenerationIsRefusedAfterARewind(@TempDir Path dir) throws IOException {
+    assertThat(savedAfterARewind(dir, "'generation':0,")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new record that reuses the offset can be the very same request",
+      withExceptions = AssertionError.class)
+  void soIsOneThatNamesNone(@TempDir Path dir) throws IOException {
+    assertThat(savedAfterARewind(dir, "")).isZero();
   }
 
   private static List<Integer> faults(RefusedException refusal) {

@@ -5,8 +5,8 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 [benchmarks](../docs/benchmarks.md) has today's figures.
 
 [bugs/](bugs) has a file for each bug that was mended for 0.3.0, or that could not be: who found it, its cause, the fix and its cost.
-[changed-tests/](changed-tests) lists the tests that were changed or removed for 0.4.0, and says whether each replacement is as strict.
 [Changed tests](changed-tests.md) says which tests those fixes changed, and whether they are as strict.
+[changed-tests/](changed-tests) lists the tests that were changed or removed for 0.4.0, and says whether each replacement is as strict.
 
 ## The origins' log
 

@@ -1,16 +1,16 @@
 # A second reading of all changed tests
 
-Someone who wrote none of the changes read every removed or changed line of the tests and the audit since 008da9b0, and of the simulator's `Reader`.
-This page has what the other pages here do not list or do not judge. New tests were read only where this page names them. A verdict rests on reading unless it names a run.
+Someone who wrote none of the changes read every removed or changed line of the tests and the audit from 008da9b0 to c4e8b584, and of the simulator's `Reader`.
+This page adds to the verdicts on the other pages here. New tests were read only where this page names them. A verdict rests on reading unless it names a run.
 
 ## Weakened, and restored
 
 | Test | What had changed | Now |
 |---|---|---|
-| `StormTest`, after healing. Not listed | Every seed got five minutes to find a leader, with members restarted meanwhile, before its 30 s for progress began | Seeds that change no members have just the 30 s again. The class passes with 1,500 fresh seeds. Those that change members are new, and keep the five minutes |
+| `StormTest`, after healing. Not listed | Every seed got five minutes to find a leader, with members restarted meanwhile, before its 30 s for progress began | Seeds that change no members have just the 30 s again. The class passes with 1,500 fresh seeds, and so do the 8,000 such seeds from 1,000 to 12,999. Those that change members are new, and keep the five minutes |
 | `RegionsTest.anUnluckyLaneDoesNotHoldUpAnOrigin` | Seed 1161 gave way to 600 | Both run. 1161 must keep the same limit, and does. The subscribers' half of that bug still has no witness |
 
-## Listed, but not yet judged
+## Listed elsewhere
 
 | Test | Verdict |
 |---|---|

@@ -24,6 +24,11 @@ public record ErasureTimes(Duration retention) {
     return retention.plusHours(20);
   }
 
+  /** By when it must have left every running node. */
+  public Duration promised() {
+    return retention.plusDays(1);
+  }
+
   private Duration atMost(Duration most) {
     return Collections.min(List.of(most, retention.dividedBy(2)));
   }

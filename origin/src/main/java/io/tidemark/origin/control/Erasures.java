@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys how many the list holds
  * @param listedAt a position at which the list is exact
  * @param last the end of the latest batch with an erase or unerase; 0 if this log has none
- * @param spans the stretches of the retained log that have any, oldest first
+ * @param spans the stretches of the log that have any, oldest first: all that are retained or not
+ *     yet due, and the one before
  */
 public record Erasures(
     @Nullable Transfer list, long keys, long listedAt, long last, List<Span> spans) {
@@ -71,8 +72,18 @@ public record Erasures(
     return new Erasures(next, nextKeys, next.position(), last, spans);
   }
 
-  Erasures droppedThrough(long position) {
-    List<Span> left = spans.stream().filter(span -> span.through() > position).toList();
+  /**
+   * Of the spans that the log has dropped and that began before a time, keeps only the last. A node
+   * that lacks any of them lacks that one.
+   */
+  Erasures droppedThrough(long position, long beforeMillis) {
+    long lastDue =
+        spans.stream()
+            .filter(span -> span.through() <= position && span.sinceMillis() < beforeMillis)
+            .mapToLong(Span::through)
+            .max()
+            .orElse(0);
+    List<Span> left = spans.stream().filter(span -> span.through() >= lastDue).toList();
     return new Erasures(list, keys, listedAt, last, left);
   }
 

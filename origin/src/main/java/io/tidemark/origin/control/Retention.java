@@ -2,6 +2,7 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.origin.control.Published.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,14 @@ final class Retention {
       }
     }
     var releases = new Releases(trim(control.history(), logAfter), control.releases().wave());
+    Duration promised = new ErasureTimes(Duration.ofMillis(sweep.retentionMillis())).promised();
     return new Control(
         control.roster(),
         releases,
         holds,
         logAfter,
         control.adoption(),
-        control.erasures().droppedThrough(logAfter));
+        control.erasures().droppedThrough(logAfter, nowMillis - promised.toMillis()));
   }
 
   /** The lowest position after which something still needs the log. */

@@ -8,9 +8,16 @@ import io.tidemark.origin.control.Published;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
-/** Whatever keeps erased rows on the disks for longer than is promised, or is going to. */
-record ErasureDelays(Control control, Duration retention, long nowMillis) {
+/**
+ * Whatever keeps erased rows on the disks for longer than is promised, or is going to.
+ *
+ * @param positions how far each relay and subscriber has applied this log, by name
+ */
+record ErasureDelays(Control control, Duration retention, long nowMillis, Map<String, Long> positions) {
+  private static final int NAMED = 20;
   private static final String TOO_LONG =
       "erased rows on the disks for over the log's retention and a day";
 
@@ -42,7 +49,27 @@ record ErasureDelays(Control control, Duration retention, long nowMillis) {
           "rows that were erased %s ago are still on the disks, as the log is not being dropped: see the leader's own log"
               .formatted(Words.time(oldest)));
     }
+    overdue().ifPresent(found::addFirst);
     return found;
+  }
+
+  private Optional<String> overdue() {
+    long promised = new ErasureTimes(retention).promised().toMillis();
+    List<String> late =
+        positions.entrySet().stream()
+            .filter(node -> age(node.getValue(), nowMillis) > promised)
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
+    if (late.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "an erasure is overdue, as %s not applied it within the log's retention and a day: %s%s"
+            .formatted(
+                late.size() == 1 ? "1 node has" : late.size() + " nodes have",
+                String.join(", ", late.subList(0, Math.min(NAMED, late.size()))),
+                late.size() > NAMED ? ", ..." : ""));
   }
 
   /** How old, at a time, the first erasure after a position is; 0 if there is none. */

@@ -3,9 +3,11 @@ package io.tidemark.server.status;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
@@ -18,7 +20,9 @@ import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -71,7 +75,24 @@ public record StatusAssembler(
   }
 
   ErasureDelays erasureDelays(Control control) {
-    return new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong());
+    return new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong(), positions(control));
+  }
+
+  /** By the last report of each counted node that holds data. Another log's data counts as 0. */
+  private Map<String, Long> positions(Control control) {
+    Catalog catalog = state.applied().catalog();
+    if (catalog == null) {
+      return Map.of();
+    }
+    var positions = new HashMap<String, Long>();
+    for (Sighting sighting : watch.survey().sightings().values()) {
+      String name = sighting.report().node().name();
+      Health health = sighting.report().health();
+      if (health.position() != Health.NONE && control.roster().nodes().containsKey(name)) {
+        positions.put(name, Audience.foreign(health, catalog.logId()) ? 0 : health.position());
+      }
+    }
+    return positions;
   }
 
   private FleetStatus status(Query query, Control control, Catalog catalog) {

@@ -49,6 +49,7 @@ public final class Story implements Clock {
     public long incarnation = 1;
     public long vetoes = Health.NONE;
     public long loadingAt = Health.NONE;
+    public long appliesThrough = Long.MAX_VALUE;
     public String upstream = "";
     public long stalenessMillis = 20;
     public NodeInfo nodeInfo = NodeInfo.own(null);
@@ -219,7 +220,7 @@ public final class Story implements Clock {
   }
 
   /** Time passes with the origins away. */
-  void skip(Duration time) {
+  public void skip(Duration time) {
     millis += time.toMillis();
   }
 
@@ -293,7 +294,7 @@ public final class Story implements Clock {
                 : actor.state,
             actor.logId,
             actor.version,
-            head,
+            Math.min(head, actor.appliesThrough),
             actor.stalenessMillis,
             head,
             wanted > actor.version,

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -99,6 +100,13 @@ class AfterTheWayBackTest {
   void aBuildFromAnEarlierCutIsRefusedAndOneFromALaterCutIsTaken() {
     assertThat(old.run("publish", dir.resolve("early"), "--wait").err()).contains(source);
     ok(old.run("publish", export("late"), "--wait"));
+    assertThat(old.rows()).containsExactly(WITH);
+  }
+
+  @Test
+  @ExpectedToFail("no rollback is refused for what its table lacks")
+  void aRollbackDoesNotRemoveTheWriteUnasked() {
+    old.run("rollback", "--wait");
     assertThat(old.rows()).containsExactly(WITH);
   }
 

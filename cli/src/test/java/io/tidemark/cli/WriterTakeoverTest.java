@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a takeover, a named writer learns which of its writes the table holds. */
 class WriterTakeoverTest {
@@ -104,6 +105,30 @@ class WriterTakeoverTest {
     write(standby, "w", 2, 2);
     write(standby, "long", 1, 2);
     assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10 + 2 + 3));
+  }
+
+  @Test
+  @ExpectedToFail("before its new write 1 has come, this is just what a retry looks like")
+  void aNewSecondWriteThatOvertakesTheFirstIsNotTakenForARetry() {
+    write(primary, "w", 1, 3);
+    copy(primary, standby);
+    takeOver(standby);
+
+    boolean acknowledged = add(standby, "w", 2, 2).equals("ok");
+    assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
+    assertThat(standby.rows()).containsExactly(total(6 + 10 + (acknowledged ? 2 : 0)));
+  }
+
+  @Test
+  void oneWithOtherChangesIsRefusedUntilTheFirstHasCome() {
+    write(primary, "w", 1, 3);
+    copy(primary, standby);
+    takeOver(standby);
+
+    assertThat(add(standby, "w", 2, 20)).isEqualTo("reused_number 4");
+    assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
+    assertThat(add(standby, "w", 2, 20)).isEqualTo("ok");
+    assertThat(standby.rows()).containsExactly(total(6 + 10 + 20));
   }
 
   /** Its third write at the standby must not pass for the one after the primary's two. */

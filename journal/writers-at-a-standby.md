@@ -26,5 +26,14 @@ been judged by the wrong counting. A standby's backup now treats those numbers a
 
 **Limit.** A writer that starts again at 1 relies on the standby hearing that first, and keeping it. If its write 2 overtakes its write 1, or all origins go back to disks
 from before its start, it is answered in the old counting. A writer that keeps its numbers has no such case.
+This can acknowledge a write that is not saved: in `WriterTakeoverTest.aNewSecondWrite…` a counter ends at 16 for 18. The write must have the number and changes of a copied one,
+so it is byte for byte a retry. One with other changes is refused.
+
+| Rule | Why it was not taken |
+|---|---|
+| Refuse every retry of a copied write | A writer that keeps its numbers would get 409 for a write that is saved, in an ordinary takeover. And a hole stays: after one copied write, the new write 2 is taken as the next, and the new write 1 then passes for a retry |
+| Refuse a start at 1 | Write 2 has been acknowledged by then |
+
+A whole fix needs the request to say in which counting it is meant. It is a known issue.
 
 **Tests.** `OvertakeTest.andLearnsWhich…` was expected to fail, and passes unchanged. `WriterTakeoverTest` has the other cases.

@@ -52,4 +52,17 @@ With the fixes, 40 seeds of `rig sim --rollouts` pass too.
 
 Cuts of single links (sources were killed or frozen instead), tables over 30 MB, full disks, and 2,000 changes a second.
 The search for an erased row finds only bytes that were stored uncompressed. By the code, a host that is stuck at its cap before an erasure keeps the row in memory and in its checkpoint.
-`check` warned that it was behind, and the manual now lists it with the nodes that are cut off.
+`check` warned only that it was behind.
+
+## Overdue erasures
+
+`check` now compares each node's reported position with the times of erasures. Those times were forgotten when the log dropped them, a day before they were due.
+
+| Option | Result |
+|---|---|
+| Go by the node's staleness | It can be unknown, and does not say when the erasure came |
+| Keep only the last erasure's time | With daily erasures, none would ever be overdue |
+| Keep each hour's span until it is due, and the last one that is | Chosen: about 25 more spans, and no new field |
+
+Two tests in `ErasureDelaysTest` failed before. They use a pretend fleet, and no real host was held at its cap for this.
+Times that an earlier release had already forgotten do not come back, so a host that was stuck by then is named only after a later erasure.

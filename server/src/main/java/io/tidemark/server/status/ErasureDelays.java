@@ -16,7 +16,8 @@ import java.util.Optional;
  *
  * @param positions how far each relay and subscriber has applied this log, by name
  */
-record ErasureDelays(Control control, Duration retention, long nowMillis, Map<String, Long> positions) {
+record ErasureDelays(
+    Control control, Duration retention, long nowMillis, Map<String, Long> positions) {
   private static final int NAMED = 20;
   private static final String TOO_LONG =
       "erased rows on the disks for over the log's retention and a day";

@@ -75,7 +75,8 @@ public record StatusAssembler(
   }
 
   ErasureDelays erasureDelays(Control control) {
-    return new ErasureDelays(control, settings.logRetention(), wallMillis.getAsLong(), positions(control));
+    return new ErasureDelays(
+        control, settings.logRetention(), wallMillis.getAsLong(), positions(control));
   }
 
   /** By the last report of each counted node that holds data. Another log's data counts as 0. */

@@ -64,6 +64,10 @@ With `rig sim --old-copies`, 13 of 40 seeds failed before this work, and 5 of 60
 - **A void adoption stayed open for an hour,** waiting for hosts that it did not invite.
 - **A lost delta was applied to a table of the new history** (1 of 200 seeds). Skipping the digest for a step that was taken before had removed the only check.
 - **A tick of an abandoned epoch counted as freshness** (1 of 300). The origins went back, and then forward to a later copy, whose changes were older than that tick.
+- **A retaken delta was rolled forward by the other history's log** (seed 472 at 47d7a6ff). A restart replayed its own log to 1553, stalled, and turned to the origins' log, which had parted at 1122.
+  It then retook a delta of position 853. Either log continues that, both had a write that ended at 1553, and no digest exists for a lost state. So the delta's rows were of one history and the rest of the other.
+  A stage that reaches the table must now have the table's hash chain. Refusing every retake after a fork would also stop those that need no log, or only the shared part.
+- **An old copy's adoption took hosts of a branch that began after it** (seeds 481 and 535 at 47d7a6ff). Since 65d9835f an invitation lists the epochs that hosts were known to have.
 
 ## A gap in the host's own log
 

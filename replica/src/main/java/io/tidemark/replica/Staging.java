@@ -425,6 +425,10 @@ final class Staging {
     if (changes.isEmpty()) {
       return false;
     }
+    // A stage that starts before a fork is continued by the log of either history.
+    Decoder.require(
+        !sameHistory || through < goal || (through == goal && linked == parts.served().chain()),
+        "the log does not lead to the table that this host holds");
     staged.replay(changes, through);
     chain = linked;
     logBytes += bytes;

@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import io.tidemark.simkit.Simulation;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +156,44 @@ class LostVersionStoriesTest {
 
     assertAwaitsAdoption();
     assertThat(host.health()).returns(CUT_OFF, Health::state).returns(3L, Health::version);
+    assertAdopts();
+  }
+
+  /** Both histories have the delta, so the log of either continues it. */
+  @ParameterizedTest(name = "2 changes lost, {0} in their place")
+  @ValueSource(ints = {2, 3})
+  void aDeltaThatItRetakesIsNotRolledForwardByAnotherHistorysLog(int changes) {
+    writeOnce();
+    var filesBefore = host.host.disk().copy().keySet();
+    var rows = fleet.truth().rows(1);
+    String inDelta = Traffic.key(0);
+    String outside = Traffic.key(1);
+    rows.put(inDelta, Map.of("count", "1000"));
+    fleet.publish(rows);
+    sim.runUntil(() -> host.health().version() == 2, ofSeconds(60));
+    DiskCopies copies = fleet.copyOrigins();
+    fleet.write(
+        List.of(Change.increment(inDelta, "count", 10), Change.increment(outside, "count", 1)));
+    sim.runFor(ofSeconds(2));
+    host.host.kill();
+    // Without the delta's chunks, it cannot retake the step until it has left its own log.
+    var files = new HashMap<>(host.host.disk().copy());
+    files.keySet().removeIf(name -> name.startsWith("chunks") && !filesBefore.contains(name));
+    host.host.disk().restore(files);
+    fleet.goBackTo(copies);
+    sim.runFor(ofSeconds(10));
+    fleet.write(Collections.nCopies(changes, Change.increment(inDelta, "count", 100)));
+    sim.runFor(ofSeconds(10));
+
+    fleet.isolate(List.of(host));
+    host.start();
+    sim.afterEachEvent(() -> host.reader().check());
+    sim.runFor(ofSeconds(8));
+    assertThat(host.health()).returns(1L, Health::version).returns(3L, Health::position);
+    fleet.healNetwork();
+
+    assertAwaitsAdoption();
+    assertThat(host.health().position()).isEqualTo(3);
     assertAdopts();
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Tick;
+import io.tidemark.store.Table;
 import java.time.Duration;
 
 /**
@@ -62,8 +63,10 @@ final class Readiness {
     waitedOut |= served.foreign() && recent != null && !refreshing;
     waitedOut &= !replaysOwnLog(now);
     boolean current = caughtUp && !refreshing;
+    // A relay that has restarted has no tick, and cannot know how much it lost or missed.
     boolean hasAll =
         parts.feed().nothingFresherInReach()
+            && served.freshAsOfNanos() != Table.UNKNOWN
             && !blocked
             && !refreshing
             && parts.table().loaded()

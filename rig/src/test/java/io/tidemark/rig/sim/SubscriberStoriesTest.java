@@ -301,6 +301,23 @@ class SubscriberStoriesTest {
   }
 
   @Test
+  void relaysThatRestartedWithoutOriginsCannotSayThatNothingFresherExists() {
+    sim.runFor(ofSeconds(5));
+    fleet.writing(false);
+    fleet.origins().forEach(origin -> origin.host.kill());
+    fleet.relays().forEach(relay -> relay.host.kill());
+    canary.host.kill();
+    sim.runFor(ofSeconds(2));
+    fleet.relays().forEach(SimRelay::start);
+    fleet.nameRelay(fleet.relays().getFirst());
+    canary.start();
+
+    sim.runFor(ofSeconds(25));
+    assertThat(replica().ready()).isFalse();
+    sim.runUntil(() -> replica().ready(), ofSeconds(15));
+  }
+
+  @Test
   void aReloadReplacesTheTableSoDeletedRowsStayDeleted() {
     fleet.isolate(List.of(canary));
     sim.runFor(ofSeconds(20));

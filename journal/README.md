@@ -105,6 +105,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 |---|---|
 | [Measuring from outside](measuring.md) | The rig judges only by what clients sent and got back |
 | [One queue for all tests](ci.md) | Test classes of all modules share one queue of JVMs, and lint, the audit and the release run beside it |
+| [The cost of named histories](cost-of-named-histories.md) | The worst second of a run with a lost leader is about 20 ms longer than in 0.3.0 |
 | [The simulator](simulator.md) | The product's origins, relays and subscribers run on one seeded queue of events. HTTP and a table's build are stand-ins |
 | [Benchmarks of 0.1](benchmarks-0.1.md) | The figures at a24d765, with 1,001 subscribers and the peers |
 | [The baseline](baseline.md) | The first build that passed every check, and comparisons with it |

@@ -36,7 +36,9 @@ bin/test --long                                             # out/tests/results.
 
 ## What went wrong
 
-- Lint became the longest step, at 537 s: Maven's JVM is held to the quick compiler, which suits short builds alone.
+- Lint became the longest step, at 537 s on a busy machine. We blamed Maven's quick compiler, but the optimising one took as long there: it was short of cores.
+- `WarehouseNightsTest` once timed out at a load of 130, with its connectors 9% behind. It kills each within 4 s of its start, so starved ones save little. We take that for the cause, and went from three lanes for four cores to five for eight.
+- The audit caught a host that was ready 20 s out of date after a blackout. Its relay had restarted too, and held no more. Now a host is ready early only once it knows its staleness, which such a relay cannot tell it.
 - `-Dlong=true` meant two things, so it could not go to every JVM. The larger numbers of seeds are now `-Dsoak=true`.
 - `BadNightsTest` once counted two subscribers that were not its own. One of its stories closes its subscribers after their cluster, and another JVM can take the freed ports at once. A test's JVM now keeps its clusters' ports until it ends.
 - The first failure that came and went was no race, but [a rare seed](changed-tests/row-hash-order.md).

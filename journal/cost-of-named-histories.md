@@ -1,0 +1,14 @@
+# What epochs, numbered fields and stand-ins cost the main job
+
+`bin/rig fleet --subscribers 16 --tls --kill-relay --freeze-relay --kill-leader`, with the fleet's data in memory, on 32 cores.
+86c4e4f4 and d2686558 ran in turn, three times each. Every check passed.
+
+| | 86c4e4f4 | d2686558 |
+|---|---|---|
+| The worst second for 99%, ms | 144, 148, 141 | 151, 171, 167 |
+| The median second, ms | 36, 32, 33 | 32, 34, 33 |
+| An origin, % of a core | 49, 43, 48 | 48, 54, 50 |
+| A subscriber, % of a core | 7.3, 6.8, 7.5 | 7.1, 7.8, 7.3 |
+| A 10% refresh, s | 4.6, 4.3, 5.2 | 4.6, 4.8, 4.6 |
+
+The worst second is about 20 ms longer. We have not profiled it. One suspect is that each election now sends the fleet a catalog, ahead of the new epoch's ticks.

@@ -24,7 +24,7 @@ been judged by the wrong counting. A standby's backup now treats those numbers a
 
 **Found by the tests.** The leader took any number up to the last for a retry, and proposed it without its changes. A start at 1 was answered `busy` for ever.
 
-**Limit.** A writer that starts again at 1 relies on the standby hearing that first, and keeping it. If its write 2 overtakes its write 1, or all origins go back to disks
+**Limit, at first.** A writer that starts again at 1 relies on the standby hearing that first, and keeping it. If its write 2 overtakes its write 1, or all origins go back to disks
 from before its start, it is answered in the old counting. A writer that keeps its numbers has no such case.
 This can acknowledge a write that is not saved: in `WriterTakeoverTest.aNewSecondWrite…` a counter ends at 16 for 18. The write must have the number and changes of a copied one,
 so it is byte for byte a retry. One with other changes is refused.
@@ -34,6 +34,12 @@ so it is byte for byte a retry. One with other changes is refused.
 | Refuse every retry of a copied write | A writer that keeps its numbers would get 409 for a write that is saved, in an ordinary takeover. And a hole stays: after one copied write, the new write 2 is taken as the next, and the new write 1 then passes for a retry |
 | Refuse a start at 1 | Write 2 has been acknowledged by then |
 
-A whole fix needs the request to say in which counting it is meant. It is a known issue.
+I took a whole fix to need the request to say in which counting it is meant. That was wrong: the first rule has no hole if the refusal lasts, as below.
 
 **Tests.** `OvertakeTest.andLearnsWhich…` was expected to fail, and passes unchanged. `WriterTakeoverTest` has the other cases.
+
+**Closed later: the overtaking write.** On one cluster the same writer, number and changes are by contract one write. A standby also allows a start at 1, so there they can be two.
+One counting for each name would only have renamed the loss: a program that follows 0.3.0's manual would still have its write 2 acknowledged. So a copied number is now never acknowledged.
+It gets `writer_not_copied` with `copied_seq`, and 0.3.0 refused such a retry too. The refusal lasts after the writer has gone on, since a new write `copied_seq + 1` can overtake as well.
+The cost: a writer whose unanswered write was copied must read `copied_seq`. Backups do not carry that boundary, so after a restore the refusal is `number_too_old`.
+Origins that all go back to disks from before a start at 1 can still take a new write `copied_seq + 1` for the next, and so not tell of the lost ones before it.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a takeover, a named writer learns which of its writes the table holds. */
 class WriterTakeoverTest {
@@ -85,10 +84,14 @@ class WriterTakeoverTest {
     takeOver(standby);
 
     assertThat(add(standby, "busy", 8, 8)).isEqualTo("skipped_number 6");
-    assertThat(add(standby, "busy", 5, 99)).isEqualTo("reused_number 6");
+    assertThat(add(standby, "busy", 5, 99)).isEqualTo("writer_not_copied 5");
     assertThat(add(standby, "new", 2, 2)).isEqualTo("skipped_number 1");
-    write(standby, "busy", 2, 8);
-    write(standby, "idle", 2, 3);
+    for (int seq = 2; seq <= 5; seq++) {
+      assertThat(add(standby, "busy", seq, seq)).isEqualTo("writer_not_copied 5");
+    }
+    write(standby, "busy", 6, 8);
+    assertThat(add(standby, "idle", 2, 2)).isEqualTo("writer_not_copied 2");
+    write(standby, "idle", 3, 3);
     write(standby, "new", 1, 2);
     assertThat(standby.rows()).containsExactly(total(36 + 6 + 3));
   }
@@ -108,7 +111,6 @@ class WriterTakeoverTest {
   }
 
   @Test
-  @ExpectedToFail("before its new write 1 has come, this is just what a retry looks like")
   void aNewSecondWriteThatOvertakesTheFirstIsNotTakenForARetry() {
     write(primary, "w", 1, 3);
     copy(primary, standby);
@@ -120,12 +122,33 @@ class WriterTakeoverTest {
   }
 
   @Test
+  void copiedNumbersStayRefusedOnceALaterWriteHasPassedForTheNext() throws IOException {
+    write(primary, "w", 1, 2);
+    copy(primary, standby);
+    takeOver(standby);
+    write(standby, "w", 3, 3);
+    standby.close();
+    standby = new OneOrigin(dir.resolve("standby"));
+
+    assertThat(add(standby, "w", 1, 1)).isEqualTo("writer_not_copied 2");
+    assertThat(add(standby, "w", 2, 2)).isEqualTo("writer_not_copied 2");
+    write(standby, "w", 3, 4);
+    assertThat(standby.rows()).containsExactly(total(10));
+
+    ok(standby.run("backup", "--to", dir.resolve("backup")));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      assertThat(add(restored, "w", 2, 2)).isEqualTo("number_too_old 5");
+    }
+  }
+
+  @Test
   void oneWithOtherChangesIsRefusedUntilTheFirstHasCome() {
     write(primary, "w", 1, 3);
     copy(primary, standby);
     takeOver(standby);
 
-    assertThat(add(standby, "w", 2, 20)).isEqualTo("reused_number 4");
+    assertThat(add(standby, "w", 2, 20)).isEqualTo("writer_not_copied 3");
     assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
     assertThat(add(standby, "w", 2, 20)).isEqualTo("ok");
     assertThat(standby.rows()).containsExactly(total(6 + 10 + 20));

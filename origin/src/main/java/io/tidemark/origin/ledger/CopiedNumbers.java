@@ -20,16 +20,31 @@ enum CopiedNumbers {
     if (claim.seq() == 1) {
       return mayRetryFirst(claim, copied)
           ? refusal(
-              copied,
+              copied.lastSeq(),
               "This may be a retry of the first, or a new write. Send what came after them "
                   + (this == FIRST_HAND ? "with the next numbers" : "under a new name"))
           : null;
     }
     return this == FIRST_HAND
-        ? copied.settle(claim)
+        ? settleAfter(copied.lastSeq(), claim, copied)
         : refusal(
-            copied,
+            copied.lastSeq(),
             "It holds no later one, and none that the writer sent to a standby. Send those again, numbered from 1");
+  }
+
+  /**
+   * As {@link WriterHistory#settle}, but a number up to {@code copiedSeq} is never acknowledged: a
+   * retry looks just like an equal new write of a writer that has started again at 1.
+   */
+  static @Nullable Outcome settleAfter(
+      long copiedSeq, IdempotencyKey.Numbered claim, WriterHistory history) {
+    if (claim.seq() < 1 || claim.seq() > copiedSeq) {
+      return history.settle(claim);
+    }
+    return refusal(
+        copiedSeq,
+        "If this is a retry of one of them, it is saved: do not send it again. If it is a new write, it is not saved: send it under a new name, or with this writer's next number, "
+            + (history.lastSeq() + 1));
   }
 
   private boolean mayRetryFirst(IdempotencyKey.Numbered claim, WriterHistory copied) {
@@ -40,11 +55,11 @@ enum CopiedNumbers {
     return this == FIRST_HAND && copied.lastSeq() <= Copy.FINGERPRINTS;
   }
 
-  private static Outcome refusal(WriterHistory copied, String advice) {
+  private static Outcome refusal(long copiedSeq, String advice) {
     return new Outcome.Refused(
         Outcome.Reason.WRITER_NOT_COPIED,
         "the table holds this writer's writes up to number %s, as they were numbered in the cluster that was followed. %s"
-            .formatted(copied.lastSeq(), advice),
-        copied.lastSeq());
+            .formatted(copiedSeq, advice),
+        copiedSeq);
   }
 }

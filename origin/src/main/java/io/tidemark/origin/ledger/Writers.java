@@ -42,6 +42,9 @@ final class Writers {
   /** The named writers that have not written here, and whose numbers are a followed log's. */
   private final Map<String, CopiedNumbers> copied = new TreeMap<>();
 
+  /** The last copied number of each named writer that has gone on from it here. */
+  private final Map<String, Long> continuedAfter = new TreeMap<>();
+
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, WriterHistory> generated = new LinkedHashMap<>();
 
@@ -108,7 +111,10 @@ final class Writers {
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
       CopiedNumbers numbers = copied.get(claim.writer());
-      return numbers == null ? history.settle(claim) : numbers.settle(claim, history);
+      long copiedSeq = continuedAfter.getOrDefault(claim.writer(), 0L);
+      return numbers == null
+          ? CopiedNumbers.settleAfter(copiedSeq, claim, history)
+          : numbers.settle(claim, history);
     }
     if (isGenerated) {
       return new Outcome.Refused(
@@ -135,8 +141,13 @@ final class Writers {
 
   /** Records a write that {@link #settle} let through. */
   void add(IdempotencyKey.Numbered claim, Receipt receipt, long nowMillis) {
-    if (copied.remove(claim.writer()) != null && claim.seq() == 1) {
-      named.remove(claim.writer());
+    if (copied.remove(claim.writer()) != null) {
+      // Without the copied fingerprints, no backup or standby of this log acknowledges them either.
+      long copiedSeq = claim.seq() - 1;
+      named.put(claim.writer(), WriterHistory.seeded(KEPT, copiedSeq, new long[0], nowMillis));
+      if (copiedSeq > 0) {
+        continuedAfter.put(claim.writer(), copiedSeq);
+      }
     }
     WriterHistory history = generated.get(claim.writer());
     if (history != null) {
@@ -212,6 +223,7 @@ final class Writers {
     out.map(3, generated, (history, to) -> to.message(2, history::write))
         .message(4, expired::write);
     out.map(5, copied, (numbers, to) -> to.constant(2, numbers));
+    out.map(6, continuedAfter, (seq, to) -> to.uint(2, seq));
   }
 
   /** Appends the rings, in the order in which {@link #write} lists their writers. */
@@ -228,6 +240,7 @@ final class Writers {
     writers.faultBytes = writers.all().mapToLong(WriterHistory::faultBytes).sum();
     writers.expired = in.message(4, ExpiredIds::read);
     writers.copied.putAll(in.map(5, each -> each.constant(2, CopiedNumbers.values())));
+    writers.continuedAfter.putAll(in.map(6, each -> each.uint(2)));
     return writers;
   }
 

@@ -75,6 +75,8 @@ class RollingUpgradeNightsTest {
     upgrade(origins.get(0));
     upgrade(origins.get(1));
     upgrade(origins.get(2));
+    // The catalog that the relays hold may have come from an old origin, so make a new one.
+    publishKeepingTheCounter("third");
     assertOldRelaysForwardWhatTheyDoNotKnow(early);
     assertRefusedFor("late, missed, relay-1, relay-2");
     for (NodeProcess relay : relays) {

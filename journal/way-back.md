@@ -17,8 +17,18 @@ Release 0.2.0 had none of this, which is why the earlier attempt did not see it.
 
 **Tests.** The three of `AfterTheWayBackTest` failed before. `ReloadTest.aBuildByOffsetsAloneAfterTheWayBack…` was expected to fail, and passes unchanged.
 
-**Cost and limit.** Jobs that stamp by offsets must name that source for good. A rollback is reported and can be undone, but is not refused: no release refuses a rollback for what it lacks,
-as it is how a bad build is stopped.
+**Cost and limit.** Jobs that stamp by offsets must name that source for good. 
+
+**Rollbacks** were at first only reported, on the ground that a rollback is how a bad build is stopped. But that left confirmed writes out of the table.
+
+| Option | Result |
+|---|---|
+| Refuse every rollback that lacks a source's start | Too wide. Those records are still in their feed, the next build brings them, and scripts rely on that rollback |
+| Carry the writes into the restored table | They exist only as rows of one build, so this is the first option above again |
+| Refuse at the commit, if the live table holds a moved source's record and the restored one does not | Chosen. The ledger already records which versions hold each source's start. A halt restores the live table, so it is never refused |
+
+Release 0.3.0 cannot be taught that. It does keep only two retired snapshots, so three publishes of the backup leave it no table without the writes.
+That is now part of step 4, and `BesideReleaseThreeNightsTest` shows the refusal on the real release.
 
 **Found on the way,** by going back to a real 0.3.0 on the fixtures. A source that had lost its tail, and not yet passed it again, was taken for a connector that is ahead,
 and the command refused. It compared the highest offset ever saved. `ReloadTest.theWayBackDoesNotTakeALostTail…` failed before.

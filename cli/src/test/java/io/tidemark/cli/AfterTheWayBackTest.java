@@ -58,15 +58,7 @@ class AfterTheWayBackTest {
         .forEach(each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
     Long at = offsets.remove("tidemark.followed");
     Path stamp = Files.write(dir.resolve("offsets.json"), Json.bytes(offsets));
-    ok(
-        old.run(
-            "publish",
-            backup.resolve("rows.jsonl.zst"),
-            "--at",
-            at,
-            "--at-offsets",
-            stamp,
-            "--wait"));
+    ok(old.run("publish", backup.resolve("rows.jsonl.zst"), "--at", at, "--at-offsets", stamp, "--wait"));
     assertThat(old.rows()).containsExactly(WITH);
   }
 
@@ -104,20 +96,29 @@ class AfterTheWayBackTest {
   }
 
   @Test
-  @ExpectedToFail("no rollback is refused for what its table lacks")
+  
   void aRollbackDoesNotRemoveTheWriteUnasked() {
-    old.run("rollback", "--wait");
+    assertThat(old.run("rollback", "--wait").err()).contains("another cluster", source);
     assertThat(old.rows()).containsExactly(WITH);
   }
 
   @Test
-  void aRollbackThatLacksTheWriteIsReportedUntilItIsUndone() {
+  void aRollbackBetweenTablesThatHoldTheWriteGoesOn() {
+    ok(old.run("publish", export("late"), "--wait"));
+    ok(old.run("rollback", "--wait"));
+    assertThat(old.run("rollback", "--to", 1, "--wait").code()).isOne();
+    assertThat(old.rows()).containsExactly(WITH);
+  }
+
+  @Test
+  void theWriteIsGivenUpOnlyByForceAndARollbackBringsItBack() throws IOException {
     JsonNode sources = old.call(Call.get("/v1/sources"));
     assertThat(sources.findValuesAsString("retired")).containsExactly("true");
 
-    ok(old.run("rollback", "--wait"));
-    assertThat(old.run("set-aside").out()).contains(source, "rolled_back");
-    await().untilAsserted(() -> assertThat(old.run("check").out()).contains("set aside"));
+    Path stamp = Files.write(dir.resolve("offsets.json"), Json.bytes(Map.of(source, -1)));
+    Path file = Files.writeString(dir.resolve("night.jsonl"), WITHOUT);
+    ok(old.run("publish", file, "--at-offsets", stamp, "--force=gap,older", "--wait"));
+    assertThat(old.rows()).containsExactly(WITHOUT);
 
     ok(old.run("rollback", "--to", 2, "--wait"));
     assertThat(old.rows()).containsExactly(WITH);

@@ -1,4 +1,5 @@
 package io.tidemark.follow;
+import io.tidemark.api.write.Copy;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -13,8 +14,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * A source of one record in the followed cluster, which stands for the writes with no source that
  * were made here. They reach that cluster only inside a build. With a source placed past them, its
- * log knows that it lacks something: it refuses a later build that does not hold them, and reports
- * a rollback that drops them.
+ * log knows that it lacks something: it refuses a later build that does not hold them, and from 0.4.0 a rollback that drops them.
  */
 public record DirectWritesSource(Upstream upstream, Origins origins, String name) {
   /** Places it, unless that has been done. Null if there are no such writes. */
@@ -25,7 +25,7 @@ public record DirectWritesSource(Upstream upstream, Origins origins, String name
       return null;
     }
     // A source is placed only once, so later writes need another.
-    String name = "tidemark.moved-%.8s-%s".formatted(own.path("log_id").asString(), last);
+    String name = Copy.MOVED + "%.8s-%s".formatted(own.path("log_id").asString(), last);
     var placing = Json.object("source", name, "after", -1, "through", 0, "changes", List.of());
     try {
       upstream.origins().call(Call.post("/v1/changes").json(Json.bytes(placing)));

@@ -73,9 +73,18 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
       addLine(OLD, old, 3);
       next.run(follow);
       requireSameRows(next);
-      assertThat(runOld("rollback", "--wait")).isZero();
-      assertThat(old.run("set-aside").out()).containsPattern("tidemark.moved-.*rolled_back");
+      soon().until(() -> restorable() <= 3);
+      long newest = old.origins.getFirst().get("/v1/versions").path("versions").size();
+      assertThat(runOld("rollback", "--to", newest - 3, "--wait")).isOne();
+      assertThat(said()).contains("can no longer be restored");
+      assertThat(runOld("rollback", "--to", newest - 2, "--wait")).isZero();
+      assertThat(old.run("set-aside").out()).doesNotContain("tidemark.moved-");
+      requireSameRows(next);
     }
+  }
+
+  private long restorable() throws Exception {
+    return old.origins.getFirst().get("/v1/versions").findValues("snapshot_bytes").stream().filter(bytes -> bytes.isNumber()).count();
   }
 
   private void goBack(ProcessCluster next) throws Exception {
@@ -98,7 +107,9 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
       "--wait"
     };
     JSON.writeValue(stamp, offsets);
-    assertThat(runOld(publish)).as(this::said).isZero();
+    for (int copy = 0; copy < 3; copy++) {
+      assertThat(runOld(publish)).as(this::said).isZero();
+    }
 
     offsets.keySet().removeIf(name -> name.startsWith("tidemark.moved-"));
     JSON.writeValue(stamp, offsets);

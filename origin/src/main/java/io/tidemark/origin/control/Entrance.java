@@ -13,6 +13,9 @@ public record Entrance(VersionHistory history, Gate gate) {
     Premises premises = commit.premises();
     if (premises != null) {
       judge(terms, premises);
+    } else if (terms.rollbackOf() != 0) {
+      long live = history.live().map(Published::number).orElse(0L);
+      require(gate.judgeRollback(history.buildBehind(live), history.buildBehind(terms.rollbackOf())));
     }
     admit(terms, premises);
   }
@@ -32,7 +35,10 @@ public record Entrance(VersionHistory history, Gate gate) {
   }
 
   void judge(Terms terms, Premises premises) {
-    Gate.Refusal refusal = gate.judge(build(terms, premises));
+    require(gate.judge(build(terms, premises)));
+  }
+
+  private static void require(Gate.@Nullable Refusal refusal) {
     if (refusal != null) {
       throw new RefusedException(refusal.code(), refusal.message());
     }

@@ -77,6 +77,11 @@ final class Coverage {
     return holders.lacking() && floor() >= 0;
   }
 
+  /** Whether this build's table has the records that the source was started past. */
+  boolean startIsIn(long build) {
+    return holders.include(build) && (waivedBy == 0 || waivedBy > build);
+  }
+
   /** The offset that a stamp must reach, or -1. */
   long floor() {
     return waivedBy > 0 ? -1 : floor;

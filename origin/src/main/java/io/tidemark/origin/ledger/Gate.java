@@ -27,6 +27,11 @@ public interface Gate {
   /** Takes a build that has just passed {@link #judge}. */
   default void admit(Build build) {}
 
+  /** Null if a rollback may go from the table of one build to that of another. */
+  default @Nullable Refusal judgeRollback(long from, long to) {
+    return null;
+  }
+
   /** Notes a version that restores the table of this build. */
   default void restore(long build, long version) {}
 }

@@ -232,7 +232,27 @@ record LedgerGate(
     }
   }
 
-  /** A rollback must go on, so it leaves what the restored table lacks for {@code check}. */
+  /** A feed's records come back with the next build. Moved writes are in no feed. */
+  @Override
+  public @Nullable Refusal judgeRollback(long from, long to) {
+    if (!sources.level().has(FeatureLevel.NUMBERED_FIELDS)) {
+      return null;
+    }
+    for (Source source : stampable()) {
+      if (source.name().startsWith(Copy.MOVED)) {
+        Coverage coverage = sources.coverage(source.name());
+        if (coverage.startIsIn(from) && !coverage.startIsIn(to)) {
+          return new Refusal(
+              "drops_writes",
+              "the live table holds writes that were made in another cluster, which neither the log nor version %d has. Roll back no further than the version that brought them. To go without them, publish a build that gives the source \"%s\" the offset -1, with %s"
+                  .formatted(to, source.name(), Guess.GAP.flag()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Leaves what the restored table lacks for {@code check}. */
   @Override
   public void restore(long build, long version) {
     sources.committed(build, version);

@@ -60,8 +60,11 @@ final class Swarms {
       var urgencies = new LinkedHashMap<ChunkId, Chunks.Fetch>();
       for (Catalog.Version version : catalog.versions().reversed()) {
         version.deltas().forEach(delta -> urgencies.put(delta.manifest(), Chunks.Fetch.TABLE));
-        if (version.snapshot() != null) {
-          urgencies.put(version.snapshot().manifest(), Chunks.Fetch.BACKGROUND);
+        if (version.chain() != null) {
+          version
+              .chain()
+              .manifests()
+              .forEach(id -> urgencies.putIfAbsent(id, Chunks.Fetch.BACKGROUND));
         }
       }
       urgencies.keySet().forEach(this::swarm);

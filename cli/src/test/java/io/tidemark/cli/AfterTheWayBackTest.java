@@ -1,7 +1,6 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.formats.Json;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -58,7 +56,15 @@ class AfterTheWayBackTest {
         .forEach(each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
     Long at = offsets.remove("tidemark.followed");
     Path stamp = Files.write(dir.resolve("offsets.json"), Json.bytes(offsets));
-    ok(old.run("publish", backup.resolve("rows.jsonl.zst"), "--at", at, "--at-offsets", stamp, "--wait"));
+    ok(
+        old.run(
+            "publish",
+            backup.resolve("rows.jsonl.zst"),
+            "--at",
+            at,
+            "--at-offsets",
+            stamp,
+            "--wait"));
     assertThat(old.rows()).containsExactly(WITH);
   }
 
@@ -96,7 +102,6 @@ class AfterTheWayBackTest {
   }
 
   @Test
-  
   void aRollbackDoesNotRemoveTheWriteUnasked() {
     assertThat(old.run("rollback", "--wait").err()).contains("another cluster", source);
     assertThat(old.rows()).containsExactly(WITH);

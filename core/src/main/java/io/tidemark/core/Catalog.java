@@ -119,14 +119,28 @@ public record Catalog(
   /**
    * One published table.
    *
-   * @param snapshot its newest snapshot; null once the version is only a step in a chain of deltas
+   * @param chain the way to it from nothing; null once it is out of service
    * @param deltas at most one from each earlier version
    * @param commit see {@link VersionId}
+   * @param restores the earlier version that it equals at every position; 0 if it is no rollback
    */
   public record Version(
-      long number, @Nullable Transfer snapshot, List<Transfer> deltas, Point commit) {
+      long number,
+      @Nullable VersionChain chain,
+      List<Transfer> deltas,
+      Point commit,
+      long restores) {
+    public Version(long number, @Nullable Transfer snapshot, List<Transfer> deltas, Point commit) {
+      this(number, VersionChain.ofNullable(snapshot), deltas, commit, 0);
+    }
+
     public Version(long number, @Nullable Transfer snapshot, List<Transfer> deltas) {
       this(number, snapshot, deltas, Point.NONE);
+    }
+
+    /** Null unless it has one of its own. */
+    public @Nullable Transfer snapshot() {
+      return chain != null && chain.deltas().isEmpty() ? chain.snapshot() : null;
     }
 
     public VersionId id() {
@@ -134,18 +148,18 @@ public record Catalog(
     }
 
     void write(FieldWriter out) {
-      out.uint(1, number)
-          .message(2, snapshot, Transfer::write)
-          .messages(3, deltas, Transfer::write);
-      out.message(4, commit::write);
+      out.uint(1, number);
+      VersionChain.write(chain, out, 2, 5);
+      out.messages(3, deltas, Transfer::write).message(4, commit::write).uint(6, restores);
     }
 
     static Version read(FieldReader in) {
       return new Version(
           in.uint(1),
-          in.optionalMessage(2, Transfer::read),
+          VersionChain.read(in, 2, 5),
           in.messages(3, Transfer::read),
-          in.message(4, Point::read));
+          in.message(4, Point::read),
+          in.uint(6));
     }
   }
 
@@ -288,8 +302,8 @@ public record Catalog(
   public Set<ChunkId> manifests() {
     var manifests = new HashSet<ChunkId>();
     for (Version version : versions) {
-      if (version.snapshot() != null) {
-        manifests.add(version.snapshot().manifest());
+      if (version.chain() != null) {
+        manifests.addAll(version.chain().manifests());
       }
       version.deltas().forEach(delta -> manifests.add(delta.manifest()));
     }

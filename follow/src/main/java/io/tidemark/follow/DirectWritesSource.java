@@ -1,6 +1,6 @@
 package io.tidemark.follow;
-import io.tidemark.api.write.Copy;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * A source of one record in the followed cluster, which stands for the writes with no source that
  * were made here. They reach that cluster only inside a build. With a source placed past them, its
- * log knows that it lacks something: it refuses a later build that does not hold them, and from 0.4.0 a rollback that drops them.
+ * log knows that it lacks something: it refuses a later build that does not hold them, and from
+ * 0.4.0 a rollback that drops them.
  */
 public record DirectWritesSource(Upstream upstream, Origins origins, String name) {
   /** Places it, unless that has been done. Null if there are no such writes. */

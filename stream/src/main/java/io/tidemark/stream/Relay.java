@@ -161,9 +161,9 @@ public final class Relay {
             catalog.logAfter(),
             catalog.versions().stream()
                 .filter(version -> version.number() >= catalog.live())
-                .map(Catalog.Version::snapshot)
+                .map(Catalog.Version::chain)
                 .filter(Objects::nonNull)
-                .mapToLong(Catalog.Transfer::position)
+                .mapToLong(chain -> chain.snapshot().position())
                 .min()
                 .orElse(live.head()));
     sealer.trim();

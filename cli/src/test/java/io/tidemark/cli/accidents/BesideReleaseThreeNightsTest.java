@@ -84,7 +84,9 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
   }
 
   private long restorable() throws Exception {
-    return old.origins.getFirst().get("/v1/versions").findValues("snapshot_bytes").stream().filter(bytes -> bytes.isNumber()).count();
+    return old.origins.getFirst().get("/v1/versions").findValues("snapshot_bytes").stream()
+        .filter(bytes -> bytes.isNumber())
+        .count();
   }
 
   private void goBack(ProcessCluster next) throws Exception {

@@ -15,7 +15,8 @@ public record Entrance(VersionHistory history, Gate gate) {
       judge(terms, premises);
     } else if (terms.rollbackOf() != 0) {
       long live = history.live().map(Published::number).orElse(0L);
-      require(gate.judgeRollback(history.buildBehind(live), history.buildBehind(terms.rollbackOf())));
+      require(
+          gate.judgeRollback(history.buildBehind(live), history.buildBehind(terms.rollbackOf())));
     }
     admit(terms, premises);
   }

@@ -57,6 +57,19 @@ record TimedDisk(Disk disk, Map<Thread, Long> calls) implements Disk {
   }
 
   @Override
+  public List<String> folders() throws IOException {
+    return ask(disk::folders);
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    ask(() -> {
+      disk.deleteFolder(name);
+      return name;
+    });
+  }
+
+  @Override
   public List<String> list() throws IOException {
     return ask(disk::list);
   }

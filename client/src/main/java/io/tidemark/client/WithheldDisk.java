@@ -29,6 +29,16 @@ record WithheldDisk(Disk disk, BooleanSupplier free) implements Disk {
   }
 
   @Override
+  public List<String> folders() throws IOException {
+    return ifFree().folders();
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    ifFree().deleteFolder(name);
+  }
+
+  @Override
   public List<String> list() throws IOException {
     return ifFree().list();
   }

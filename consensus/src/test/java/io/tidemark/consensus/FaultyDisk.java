@@ -44,6 +44,16 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public List<String> folders() throws IOException {
+    return disk.folders();
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    disk.deleteFolder(name);
+  }
+
+  @Override
   public List<String> list() throws IOException {
     return disk.list();
   }

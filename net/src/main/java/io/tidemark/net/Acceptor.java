@@ -70,7 +70,7 @@ final class Acceptor {
             hello.plane(),
             credentials != null,
             service != null,
-            membership.cluster(),
+            membership.on(hello.plane()).cluster(),
             hello.priority());
     if (service == null || answer.mismatch(hello) != null) {
       turnAway(channel, answer);
@@ -131,7 +131,9 @@ final class Acceptor {
   private void begin(
       Channel channel, Service service, Hello hello, Hello answer, Runnable onProved) {
     var rules = PlaneRules.of(answer.plane());
-    var link = new SocketLink(service.loop(), answer, rules.requestBytes(), membership, memory);
+    var link =
+        new SocketLink(
+            service.loop(), answer, rules.requestBytes(), membership.on(answer.plane()), memory);
     link.greetedBy(hello);
     Consumer<@Nullable Peer> open =
         peer -> {

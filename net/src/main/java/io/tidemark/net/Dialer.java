@@ -27,10 +27,9 @@ record Dialer(
   private static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE);
 
   Link connect(String address, Plane plane, Priority priority, Link.Receiver receiver) {
-    var hello =
-        new Hello(Hello.FORMAT, plane, credentials != null, true, membership.cluster(), priority);
-    var link =
-        new SocketLink(loop, hello, PlaneRules.of(plane).replyBytes(), membership, UNLIMITED);
+    Membership own = membership.on(plane);
+    var hello = new Hello(Hello.FORMAT, plane, credentials != null, true, own.cluster(), priority);
+    var link = new SocketLink(loop, hello, PlaneRules.of(plane).replyBytes(), own, UNLIMITED);
     link.receiver(receiver);
     loop.schedule(OPEN_WITHIN, link::giveUpUnlessOpen);
     CompletableFuture.completedFuture(address)

@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * A folder on the real disk. It uses no {@code FileChannel}, because interrupting any thread that
@@ -50,12 +52,23 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<String> list() throws IOException {
+    return entries(Files::isRegularFile);
+  }
+
+  @Override
+  public List<String> folders() throws IOException {
+    return entries(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS));
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    folder(name).clear();
+    delete(name);
+  }
+
+  private List<String> entries(Predicate<Path> wanted) throws IOException {
     try (var entries = Files.list(path)) {
-      return entries
-          .filter(Files::isRegularFile)
-          .map(entry -> entry.getFileName().toString())
-          .sorted()
-          .toList();
+      return entries.filter(wanted).map(entry -> entry.getFileName().toString()).sorted().toList();
     } catch (NoSuchFileException e) {
       return List.of();
     } catch (UncheckedIOException e) {

@@ -41,7 +41,6 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster, P
 
   private static final int MAX_FIELDS_BYTES = 4096;
 
-  /** Field 3 is reserved for the table's name. */
   ByteBuf encode() {
     byte[] fields = FieldWriter.toBytes(out -> out.uuid(1, cluster).constant(2, priority));
     return Unpooled.buffer(FIELDS_OFFSET + fields.length)

@@ -1,5 +1,6 @@
 package io.tidemark.net;
 
+import io.tidemark.core.io.Plane;
 import java.util.UUID;
 
 /** The cluster that a node belongs to, named by the id of its log. Safe on any thread. */
@@ -8,6 +9,11 @@ final class Membership {
   static final UUID NONE = new UUID(0, 0);
 
   private volatile UUID cluster = NONE;
+
+  /** On a shared plane each table's link has a log of its own, and the connection has none. */
+  Membership on(Plane plane) {
+    return plane.isShared() ? new Membership() : this;
+  }
 
   UUID cluster() {
     return cluster;

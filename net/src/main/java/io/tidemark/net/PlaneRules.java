@@ -28,7 +28,12 @@ record PlaneRules(
 
   /** On these a parent has its children, which may come by the thousand. */
   static boolean takesCrowds(Plane plane) {
-    return plane == Plane.STREAM || plane == Plane.HISTORY;
+    return plane.carried() == Plane.STREAM || plane.carried() == Plane.HISTORY;
+  }
+
+  /** What the kernel holds of one table's bytes, another's must wait behind. */
+  private PlaneRules shared() {
+    return new PlaneRules(callers, servers, requestBytes, replyBytes, 16 << 10);
   }
 
   static PlaneRules of(Plane plane) {
@@ -39,6 +44,8 @@ record PlaneRules(
       case BULK -> new PlaneRules(Grant.NODES, Grant.NODES, CHUNK_BYTES, CHUNK_BYTES, 64 << 10);
       case CONSENSUS, CONTROL, RAFT ->
           new PlaneRules(ORIGINS, ORIGINS, LOG_BYTES, LOG_BYTES, 256 << 10);
+      case SHARED_STREAM, SHARED_HISTORY, SHARED_BULK, SHARED_CONTROL ->
+          of(plane.carried()).shared();
     };
   }
 }

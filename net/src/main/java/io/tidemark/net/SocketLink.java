@@ -9,7 +9,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
 import java.time.Duration;
@@ -31,6 +33,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final FrameReader reader;
   private final SocketDelay delay;
   private final boolean tls;
+  private final Plane plane;
+  private final int frameLimit;
   private final UUID cluster;
   private final Membership membership;
   private final MemoryBudget.Share memory;
@@ -38,7 +42,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private @Nullable Receiver receiver;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
-  private Set<Grant> grants = Set.of();
+  private volatile Set<Grant> grants = Set.of();
   private long retireAtMillis = Long.MAX_VALUE;
   private boolean guest = true;
   private boolean failing;
@@ -46,6 +50,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private boolean closed;
   private boolean flushDue;
   private int writingBytes;
+  private long ownersBytes;
 
   SocketLink(
       NettyLoop loop, Hello own, int frameLimit, Membership membership, MemoryBudget budget) {
@@ -53,6 +58,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     this.queue = new FrameQueue(own.plane());
     this.reader = new FrameReader(own.plane(), frameLimit);
     this.tls = own.tls();
+    this.plane = own.plane();
+    this.frameLimit = frameLimit;
     this.delay = new SocketDelay(tls);
     this.cluster = own.cluster();
     this.membership = membership;
@@ -73,7 +80,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (!cluster.equals(membership.cluster())) {
       return "this node has joined a cluster since the link opened";
     }
-    return memory.resize(reader.heldBytes() + queue.heldBytes(writingBytes))
+    return memory.resize(ownersBytes + reader.heldBytes() + queue.heldBytes(writingBytes))
         ? null
         : "this node's callers hold all the memory that they may";
   }
@@ -115,6 +122,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       grants = peer.grants();
       if (Collections.disjoint(grants, roles)) {
         fail("the peer has no valid credentials as " + Grant.words(roles, "or"));
+      } else if (!plane.isShared() && !peerMayHold(TableName.DEFAULT)) {
+        fail("the peer's credentials do not cover the table default");
       } else if (System.currentTimeMillis() > retireAtMillis) {
         fail("the certificate that it was opened with expires soon");
       } else {
@@ -134,12 +143,34 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public boolean peerMayHold(TableName table) {
+    return !tls || (peer != null && peer.mayUse(table, Grant.NODES));
+  }
+
+  @Override
+  public int frameLimit() {
+    return frameLimit;
+  }
+
+  @Override
+  public void holding(long bytes) {
+    if (bytes != ownersBytes && !closed && !failing) {
+      ownersBytes = bytes;
+      afterGrowing();
+    }
+  }
+
+  @Override
   public void send(byte[] frame) {
     if (closed || failing) {
       return;
     }
     queue.add(frame);
     delay.onSent(frame.length);
+    afterGrowing();
+  }
+
+  private void afterGrowing() {
     String objection = objection();
     if (objection == null) {
       flushSoon();

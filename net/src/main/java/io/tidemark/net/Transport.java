@@ -3,12 +3,15 @@ package io.tidemark.net;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
 import io.tidemark.core.Limits;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.Priority;
+import io.tidemark.core.io.SharedEnvs;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +51,13 @@ public final class Transport implements AutoCloseable {
   private final Env bulkEnv;
   private final @Nullable Channel listener;
   private final String address;
+  private final List<LoopPool> loopPools = new CopyOnWriteArrayList<>();
+  private @Nullable SharedEnvs shared;
+
+  /** Opens a table's share of the node. */
+  public interface Tables {
+    TableScope open(TableName table);
+  }
 
   /** For a server. */
   public Transport(
@@ -120,6 +130,30 @@ public final class Transport implements AutoCloseable {
 
   public Env bulkEnv() {
     return bulkEnv;
+  }
+
+  /** The first table that is not the default one starts a thread, so a worker must not open it. */
+  public Tables tables() {
+    return table -> table.isDefault() ? TableScope.ofDefault() : shared().open(table);
+  }
+
+  /** The default table's loops may be long at a task, so the others' connections have their own. */
+  private synchronized SharedEnvs shared() {
+    if (shared == null) {
+      Env env = newEnv("shared");
+      var keeper = (NettyLoop) env.loop();
+      var timers = new SharedTimers(keeper);
+      var urgent = new LoopPool(keeper, timers, Urgency.LIVE.threads("tidemark-table-"));
+      var slow =
+          bulk == Urgency.LIVE
+              ? urgent
+              : new LoopPool(keeper, timers, bulk.threads("tidemark-table-bulk-"));
+      loopPools.addAll(List.of(urgent, slow));
+      shared =
+          new SharedEnvs(
+              env, bulkEnv, like -> (like.loop().equals(bulkEnv.loop()) ? slow : urgent).newLoop());
+    }
+    return shared;
   }
 
   /**
@@ -244,7 +278,8 @@ public final class Transport implements AutoCloseable {
 
   /** Whether its loops have ended, some time after {@link #close}. */
   public boolean loopsHaveEnded() {
-    return loops.stream().allMatch(NettyLoop::hasEnded);
+    return loops.stream().allMatch(NettyLoop::hasEnded)
+        && loopPools.stream().allMatch(LoopPool::isStill);
   }
 
   /** Whether its workers have ended too, so that nothing of it touches the disk any more. */
@@ -259,6 +294,7 @@ public final class Transport implements AutoCloseable {
       listener.close();
     }
     loops.forEach(NettyLoop::close);
+    loopPools.forEach(LoopPool::close);
     pools.forEach(ForkJoinPool::shutdown);
     try {
       if (listener instanceof UnixChannel socket && loopsHaveEnded()) {

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -268,7 +269,8 @@ class TransportTest {
   void nodesOfTwoClustersMeetOnlyAsGuestsAndALinkEndsWhenItsNodeJoinsAnother() throws Exception {
     var ours = UUID.randomUUID();
     server.streamEnv().network().belongTo(ours);
-    for (Plane plane : Plane.values()) {
+    // On a shared plane each table has its own log: see SharedLinksTest.
+    for (Plane plane : EnumSet.range(Plane.STREAM, Plane.CONSENSUS)) {
       answerWith(server.streamEnv(), plane, frame -> frame);
       client.bulkEnv().network().belongTo(ours);
       var before = new Inbox();

@@ -140,7 +140,11 @@ class TlsTest {
   }
 
   private static List<Plane> planes(Transport from, Transport to) {
-    return Arrays.stream(Plane.values()).filter(plane -> dial(from, to, plane).served()).toList();
+    List<Plane> served =
+        Arrays.stream(Plane.values()).filter(plane -> dial(from, to, plane).served()).toList();
+    assertThat(Plane.values())
+        .allMatch(plane -> served.contains(plane) == served.contains(plane.carried()));
+    return served.stream().filter(plane -> !plane.isShared()).toList();
   }
 
   private HttpServer web(Credentials credentials) throws IOException {
@@ -171,7 +175,7 @@ class TlsTest {
   @Test
   void eachRoleMayCallAndServeOnlyItsPlanes() throws Exception {
     Transport origin = node(as(Grant.ORIGIN));
-    List<Plane> all = List.of(Plane.values());
+    List<Plane> all = Arrays.stream(Plane.values()).filter(plane -> !plane.isShared()).toList();
     List<Plane> tree = List.of(Plane.STREAM, Plane.HISTORY, Plane.BULK);
     var calls = Map.of(Grant.ORIGIN, all, Grant.RELAY, tree, Grant.SUBSCRIBER, tree);
     var serves =

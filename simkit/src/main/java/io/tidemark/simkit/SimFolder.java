@@ -32,6 +32,23 @@ class SimFolder implements Disk {
   }
 
   @Override
+  public List<String> folders() throws IOException {
+    volume.use(0);
+    return volume.files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .map(path -> path.substring(prefix.length()))
+        .filter(name -> name.contains("/"))
+        .map(name -> name.substring(0, name.indexOf('/')))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    folder(name).clear();
+  }
+
+  @Override
   public boolean exists(String name) throws IOException {
     volume.use(0);
     return volume.files.containsKey(prefix + name);

@@ -32,6 +32,16 @@ public class TappedDisk implements Disk {
   }
 
   @Override
+  public List<String> folders() throws IOException {
+    return disk.folders();
+  }
+
+  @Override
+  public void deleteFolder(String name) throws IOException {
+    disk.deleteFolder(name);
+  }
+
+  @Override
   public List<String> list() throws IOException {
     return disk.list();
   }

@@ -60,6 +60,22 @@ public interface Disk {
   /** The names of the files here, sorted. */
   List<String> list() throws IOException;
 
+  /** The names of the folders here, sorted. */
+  List<String> folders() throws IOException;
+
+  /** Deletes a folder inside this one with all that it holds, if it is there. */
+  void deleteFolder(String name) throws IOException;
+
+  /** Deletes all that this folder holds. */
+  default void clear() throws IOException {
+    for (String file : list()) {
+      deleteInSteps(file);
+    }
+    for (String folder : folders()) {
+      deleteFolder(folder);
+    }
+  }
+
   boolean exists(String name) throws IOException;
 
   /** Opens a file, creating it if it is missing. */

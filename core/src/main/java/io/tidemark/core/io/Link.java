@@ -2,6 +2,7 @@ package io.tidemark.core.io;
 
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 
 /**
  * One connection: whole, checksummed frames, in order, until it closes. A frozen or cut-off peer
@@ -55,6 +56,19 @@ public interface Link {
   default boolean isGuest() {
     return false;
   }
+
+  /** Whether the peer's credentials let it have this table. Always true without TLS. */
+  default boolean peerMayHold(TableName table) {
+    return true;
+  }
+
+  /** The largest frame that the peer may send. */
+  default int frameLimit() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** States the memory that the owner holds for the peer. A link that holds too much is closed. */
+  default void holding(long bytes) {}
 
   /** Closes after a brief try at sending what is queued. No callback follows. */
   void close();

@@ -18,5 +18,25 @@ public enum Plane {
   /** Between origins only: the fleet's status and the replication of chunks. */
   CONTROL,
   /** Between origins only: forwarded proposals, and the time. */
-  CONSENSUS
+  CONSENSUS,
+  // Each of these carries the links of every table but the default one: see SharedConnection.
+  SHARED_STREAM,
+  SHARED_HISTORY,
+  SHARED_BULK,
+  SHARED_CONTROL;
+
+  /** The plane whose links this one carries, which is itself unless it is shared. */
+  public Plane carried() {
+    return switch (this) {
+      case SHARED_STREAM -> STREAM;
+      case SHARED_HISTORY -> HISTORY;
+      case SHARED_BULK -> BULK;
+      case SHARED_CONTROL -> CONTROL;
+      case STREAM, HISTORY, BULK, RAFT, CONTROL, CONSENSUS -> this;
+    };
+  }
+
+  public boolean isShared() {
+    return carried() != this;
+  }
 }

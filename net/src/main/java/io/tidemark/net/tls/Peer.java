@@ -1,5 +1,6 @@
 package io.tidemark.net.tls;
 
+import io.tidemark.core.TableName;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -80,6 +81,11 @@ public final class Peer {
     long now = System.currentTimeMillis();
     long expiry = nextEndMillis(now);
     return expiry - (long) (random.nextDouble(0.1) * (expiry - now));
+  }
+
+  /** Whether it holds one of these roles for this table. */
+  public boolean mayUse(TableName table, Set<Grant> roles) {
+    return holdsAny(roles);
   }
 
   public boolean holdsAny(Set<Grant> roles) {

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,6 +33,19 @@ public final class ApiException extends RuntimeException {
   /** Tells the caller to try another node, or this one later. */
   public static ApiException unavailable(String message) {
     return new ApiException(503, "unavailable", message);
+  }
+
+  public static ApiException noSuchTable(TableName table) {
+    return new ApiException(
+        404,
+        "no_such_table",
+        "this cluster has no table %s: `tidemark table list` shows those that it has"
+            .formatted(table));
+  }
+
+  public static ApiException notGranted(TableName table) {
+    return new ApiException(
+        403, "forbidden", "these credentials do not allow this for the table " + table);
   }
 
   /** Adds a field to the error's JSON. */

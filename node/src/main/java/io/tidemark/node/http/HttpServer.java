@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.api.write.LineMessage;
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -17,13 +18,21 @@ import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP port. It answers 503 until {@link #start}, so that a route that is not there yet is
  * never taken for a refusal. A path's segment may be a parameter, as in {@code /v1/cuts/{name}}.
+ *
+ * <p>Its own routes are those of the default table. {@link #table} and {@link #wholeNode} give
+ * views of the same port with routes of their own.
  */
 public final class HttpServer implements AutoCloseable {
   private final Routes routes = new Routes();
@@ -39,6 +48,11 @@ public final class HttpServer implements AutoCloseable {
   private final Address address;
   private volatile boolean started;
   private volatile Consumer<Request> precondition = _ -> {};
+  private volatile Consumer<TableName> onUnknownTable = _ -> {};
+  private final Map<TableName, HttpServer> tables = new ConcurrentHashMap<>();
+  private final List<OpenLines> openLines = new CopyOnWriteArrayList<>();
+  private final HttpServer port;
+  private final HttpServer wholeNode;
 
   /** Plain HTTP on a free loopback port. */
   public HttpServer() throws IOException {
@@ -54,6 +68,7 @@ public final class HttpServer implements AutoCloseable {
     this.memory = new MemoryBudget(limits.memoryBytes());
     this.guard =
         new BrowserGuard(credentials == null && listen.isLoopback() ? listen.host() : null);
+    this.port = this;
     this.loops = Sockets.loops("http", threads);
     try {
       Channel listener = Sockets.listen(listen, loops, limits.connections(), this::accepted);
@@ -62,6 +77,50 @@ public final class HttpServer implements AutoCloseable {
       Sockets.stop(loops);
       throw e;
     }
+    this.wholeNode = new HttpServer(this);
+  }
+
+  private HttpServer(HttpServer port) {
+    this.port = port;
+    credentials = port.credentials;
+    limits = port.limits;
+    memory = port.memory;
+    guard = port.guard;
+    loops = port.loops;
+    address = port.address;
+    wholeNode = this;
+  }
+
+  /** The routes that {@code ?table=NAME} reaches. Closing a named table's view removes them. */
+  public HttpServer table(TableName name) {
+    return name.isDefault() ? port : port.tables.computeIfAbsent(name, _ -> new HttpServer(port));
+  }
+
+  /** The same on a port that is running, where no caller may find half of the routes. */
+  public HttpServer table(TableName name, Consumer<HttpServer> addRoutes) {
+    HttpServer view = name.isDefault() ? port : new HttpServer(port);
+    addRoutes.accept(view);
+    port.tables.put(name, view);
+    return view;
+  }
+
+  /** The routes that answer whichever table a request names. They check its grant themselves. */
+  public HttpServer wholeNode() {
+    return port.wholeNode;
+  }
+
+  /** Runs for a table that has no view. It may throw its own refusal, or wait for the view. */
+  public void onUnknownTable(Consumer<TableName> handler) {
+    port.onUnknownTable = handler;
+  }
+
+  private HttpServer existing(TableName name) {
+    if (name.isDefault()) {
+      return this;
+    } else if (!tables.containsKey(name)) {
+      onUnknownTable.accept(name);
+    }
+    return Optional.ofNullable(tables.get(name)).orElseThrow(() -> ApiException.noSuchTable(name));
   }
 
   public void get(String path, Permission permission, Handler handler) {
@@ -80,6 +139,7 @@ public final class HttpServer implements AutoCloseable {
   public OpenLines lines(Permission permission, LineService service) {
     var lines = new OpenLines(service, limits, memory);
     get(LineMessage.PATH, permission, lines::accept);
+    openLines.add(lines);
     return lines;
   }
 
@@ -132,25 +192,49 @@ public final class HttpServer implements AutoCloseable {
       if (!started) {
         throw ApiException.unavailable("this node is starting: try again shortly");
       }
-      Routes.Route route = routes.find(request);
-      if (credentials != null && tls != null && route.permission() != Permission.OPEN) {
-        if (peer == null) {
-          peer = new Peer(credentials, tls.engine().getSession());
-        }
-        if (peer.lapsed()) {
-          throw Request.lapsed();
-        }
-        authorize(peer.grants(), route.permission().holders());
-        Peer caller = peer;
-        request.admittedWhile(() -> caller.holdsAny(route.permission().holders()));
+      boolean ofNode = wholeNode.routes.hasPathOf(request);
+      TableName table;
+      try {
+        table = request.table();
+      } catch (IllegalArgumentException malformedQuery) {
+        // An unknown path is named first.
+        (ofNode ? wholeNode : port).routes.find(request);
+        throw malformedQuery;
       }
-      precondition.accept(request);
+      if (!ofNode && !table.isDefault()) {
+        // Whoever has no grant for a table does not learn whether it exists.
+        admit(request, Permission.OBSERVE, table);
+      }
+      HttpServer view = ofNode ? wholeNode : existing(table);
+      Routes.Route route = view.routes.find(request);
+      admit(request, route.permission(), ofNode ? null : table);
+      (table.isDefault() ? port : view).precondition.accept(request);
       Response response = route.handler().handle(request);
       // A read may have waited long for its rows. What has had an effect must still say so.
       if (route.permission() == Permission.READ && response.stream() == null) {
         request.requireAdmitted();
       }
       return response;
+    }
+
+    private void admit(Request request, Permission permission, @Nullable TableName table) {
+      if (credentials == null || tls == null || permission == Permission.OPEN) {
+        return;
+      }
+      if (peer == null) {
+        peer = new Peer(credentials, tls.engine().getSession());
+      }
+      Peer caller = peer;
+      if (caller.lapsed()) {
+        throw Request.lapsed();
+      }
+      Set<Grant> roles = permission.holders();
+      authorize(caller.grants(), roles);
+      if (table != null && !caller.mayUse(table, roles)) {
+        throw ApiException.notGranted(table);
+      }
+      request.grantedTables(each -> caller.mayUse(each, roles));
+      request.admittedWhile(() -> caller.holdsAny(roles));
     }
   }
 
@@ -169,6 +253,11 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
-    Sockets.stop(loops);
+    if (equals(port)) {
+      Sockets.stop(loops);
+    } else {
+      port.tables.values().remove(this);
+      openLines.forEach(OpenLines::hangUp);
+    }
   }
 }

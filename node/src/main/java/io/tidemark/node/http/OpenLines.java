@@ -8,7 +8,7 @@ import io.tidemark.api.write.LineMessage;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.http.HttpConnection;
 import io.tidemark.net.http.WebSockets;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
@@ -17,7 +17,7 @@ public final class OpenLines {
   private final LineService service;
   private final HttpLimits limits;
   private final MemoryBudget memory;
-  private final Set<ServedLine> open = ConcurrentHashMap.newKeySet();
+  private final Map<ServedLine, Channel> open = new ConcurrentHashMap<>();
 
   OpenLines(LineService service, HttpLimits limits, MemoryBudget memory) {
     this.service = service;
@@ -27,7 +27,11 @@ public final class OpenLines {
 
   /** Tells every caller the node's standing. */
   public void announce() {
-    open.forEach(ServedLine::announce);
+    open.keySet().forEach(ServedLine::announce);
+  }
+
+  void hangUp() {
+    open.values().forEach(Channel::close);
   }
 
   /** Answers the request for a line, and takes its connection. */
@@ -59,7 +63,7 @@ public final class OpenLines {
           .handshake(channel, whole);
       var line = new ServedLine(channel, service, limits, memory, admitted);
       channel.pipeline().remove(connection).addLast(WebSockets.sharedFlushes(), line);
-      open.add(line);
+      open.put(line, channel);
       channel.closeFuture().addListener(_ -> open.remove(line));
     } catch (RuntimeException malformedOrClosed) {
       channel.close();

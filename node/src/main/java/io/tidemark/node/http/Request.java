@@ -3,6 +3,8 @@ package io.tidemark.node.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.TableName;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A request whose body has not been read yet. */
@@ -21,6 +24,7 @@ public final class Request {
   private final BooleanSupplier connected;
   private Map<String, String> pathParameters = Map.of();
   private BooleanSupplier admitted = () -> true;
+  private Predicate<TableName> granted = _ -> true;
 
   Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
     this.head = head;
@@ -75,6 +79,28 @@ public final class Request {
   /** Whether the caller's certificate still has the role that its route needs. */
   BooleanSupplier admitted() {
     return admitted;
+  }
+
+  void grantedTables(Predicate<TableName> test) {
+    granted = test;
+  }
+
+  /** Whether the caller may do with this table what its route does. */
+  public boolean mayUse(TableName table) {
+    return granted.test(table);
+  }
+
+  /** The table that the query names, or else the default one. */
+  public TableName table() {
+    List<String> names = target.parameters().getOrDefault("table", List.of());
+    try {
+      if (names.size() > 1) {
+        throw new IllegalArgumentException("a request can name only one table");
+      }
+      return names.isEmpty() ? TableName.DEFAULT : new TableName(names.getFirst());
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(400, "bad_table", Failures.describe(e));
+    }
   }
 
   /** The segment that matched {@code {name}} in the route's path. */

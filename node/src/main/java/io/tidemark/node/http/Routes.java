@@ -25,6 +25,11 @@ final class Routes {
     routes.add(new Route(method, segments, permission, handler));
   }
 
+  boolean hasPathOf(Request request) {
+    List<String> path = List.of(request.rawPath().split("/"));
+    return routes.stream().anyMatch(route -> match(route.segments(), path) != null);
+  }
+
   /** The first route that fits, with its parameters put in the request. */
   Route find(Request request) {
     List<String> path = List.of(request.rawPath().split("/"));

@@ -1,0 +1,51 @@
+package io.tidemark.core.io;
+
+import io.tidemark.core.TableName;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Gives each of a node's tables a {@link TableScope}. The default table runs on the node's own
+ * loops and connections. All the others share one connection for each peer and plane. Safe on any
+ * thread.
+ */
+public final class SharedEnvs {
+  private final Map<Plane, SharedPlane> planes = new EnumMap<>(Plane.class);
+  private final Map<TableName, TableScope> open = new ConcurrentHashMap<>();
+  private final Function<Env, Loop> newLoop;
+
+  /** With everything on the loops that are there, as in a simulation. */
+  public SharedEnvs(Env env) {
+    this(env, env, Env::loop);
+  }
+
+  /**
+   * Starts to listen.
+   *
+   * @param urgent runs the shared connections, except those that {@code bulk} runs
+   * @param newLoop makes a table's own loop, as urgent as that of the given world
+   */
+  public SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop) {
+    this.newLoop = newLoop;
+    for (Plane plane : Plane.values()) {
+      if (plane.isShared()) {
+        Env env = plane == Plane.SHARED_BULK ? bulk : urgent;
+        planes.put(plane.carried(), new SharedPlane(env, plane, open));
+      }
+    }
+  }
+
+  /** Throws {@link IllegalStateException} if a scope of that name has yet to be closed. */
+  public TableScope open(TableName table) {
+    if (table.isDefault()) {
+      return TableScope.ofDefault();
+    }
+    var scope = new TableScope(table, planes, newLoop, closed -> open.remove(table, closed));
+    if (open.putIfAbsent(table, scope) != null) {
+      throw new IllegalStateException("the table " + table + " is open already");
+    }
+    return scope;
+  }
+}

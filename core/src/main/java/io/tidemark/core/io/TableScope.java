@@ -1,0 +1,208 @@
+package io.tidemark.core.io;
+
+import io.tidemark.core.TableName;
+import io.tidemark.core.Validity;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's share of a node: its loops, its tasks and its links, which all end together. Safe on
+ * any thread.
+ */
+public final class TableScope {
+  private final TableName name;
+  private final Map<Plane, SharedPlane> planes;
+  private final Function<Env, Loop> newLoop;
+  private final Consumer<TableScope> onClose;
+  private final Map<Plane, Listener> listeners = new ConcurrentHashMap<>();
+  private final Set<TableLink> links = new LinkedHashSet<>();
+
+  /** The tasks that are running, and one more until it is closed. */
+  private final AtomicInteger running = new AtomicInteger(1);
+
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile @Nullable UUID logId;
+
+  /** Who takes a plane's incoming links, and on which loop. */
+  record Listener(Loop loop, Function<Link, Link.Receiver> acceptor) {}
+
+  TableScope(
+      TableName name,
+      Map<Plane, SharedPlane> planes,
+      Function<Env, Loop> newLoop,
+      Consumer<TableScope> onClose) {
+    this.name = name;
+    this.planes = planes;
+    this.newLoop = newLoop;
+    this.onClose = onClose;
+  }
+
+  /** That of the default table, which has the node's own worlds and ends only with the node. */
+  public static TableScope ofDefault() {
+    return new TableScope(TableName.DEFAULT, Map.of(), Env::loop, _ -> {});
+  }
+
+  public TableName name() {
+    return name;
+  }
+
+  /**
+   * A world for this table with a new loop, and with the clock and workers of one of the node's.
+   */
+  public Env env(Env like) {
+    if (name.isDefault()) {
+      return like;
+    }
+    var loop = new ScopedLoop(newLoop.apply(like));
+    return new Env(
+        like.clock(),
+        loop,
+        task -> like.workers().execute(scoped(task)),
+        task -> like.computers().execute(scoped(task)),
+        new ScopedNetwork(loop, like.network()),
+        plane(Plane.STREAM).newRandom());
+  }
+
+  /** Ends its links. No task starts after this, and the future completes once none is running. */
+  public CompletableFuture<Void> close() {
+    if (closed.compareAndSet(false, true)) {
+      onClose.accept(this);
+      failLinks("the peer no longer serves the table " + name);
+      leave();
+    }
+    return ended;
+  }
+
+  private Runnable scoped(Runnable task) {
+    return () -> {
+      running.incrementAndGet();
+      try {
+        if (!closed.get()) {
+          task.run();
+        }
+      } finally {
+        leave();
+      }
+    };
+  }
+
+  private void leave() {
+    if (running.decrementAndGet() == 0) {
+      ended.complete(null);
+    }
+  }
+
+  /** The log that the table belongs to; null until it has learned that. */
+  @Nullable UUID logId() {
+    return logId;
+  }
+
+  @Nullable Listener listener(Plane plane) {
+    return listeners.get(plane);
+  }
+
+  /** False if the scope has closed, or joined another log than the link's. */
+  synchronized boolean adopt(TableLink link) {
+    return !closed.get() && Objects.equals(logId, link.logId()) && links.add(link);
+  }
+
+  synchronized void forget(TableLink link) {
+    links.remove(link);
+  }
+
+  private synchronized void failLinks(String reason) {
+    List.copyOf(links).forEach(link -> link.fail(reason));
+  }
+
+  private synchronized void join(UUID id) {
+    if (!id.equals(logId)) {
+      logId = id;
+      failLinks("the table has joined a log since the link opened");
+    }
+  }
+
+  private SharedPlane plane(Plane plane) {
+    return Objects.requireNonNull(planes.get(plane), "this plane is the whole node's");
+  }
+
+  private final class ScopedLoop implements Loop {
+    private final Loop loop;
+
+    ScopedLoop(Loop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(scoped(task));
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      return loop.schedule(delay, scoped(task));
+    }
+
+    @Override
+    public Timer afterInput(Runnable task) {
+      return loop.afterInput(scoped(task));
+    }
+
+    @Override
+    public void sawError(Error error) {
+      loop.sawError(error);
+    }
+  }
+
+  private final class ScopedNetwork implements Network {
+    private final Loop loop;
+    private final Network node;
+
+    ScopedNetwork(Loop loop, Network node) {
+      this.loop = loop;
+      this.node = node;
+    }
+
+    @Override
+    public Link connect(String address, Plane plane, Link.Receiver receiver) {
+      return connect(address, plane, Priority.USUAL, receiver);
+    }
+
+    @Override
+    public Link connect(String address, Plane plane, Priority priority, Link.Receiver receiver) {
+      return plane(plane).connect(TableScope.this, loop, address, priority, receiver);
+    }
+
+    @Override
+    public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {
+      listeners.put(plane, new Listener(loop, acceptor));
+    }
+
+    @Override
+    public void belongTo(UUID id) {
+      join(id);
+    }
+
+    @Override
+    public @Nullable Validity certificate() {
+      return node.certificate();
+    }
+
+    @Override
+    public @Nullable String credentialsProblem() {
+      return node.credentialsProblem();
+    }
+  }
+}

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The origin has the bookmarks that release 0.3.0 left in released/make-loads-86c4e4f4.py. */
@@ -120,13 +119,31 @@ class ReleaseThreeLoadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its note names the file, but a writer can only look up a bookmark by its name",
-      withExceptions = AssertionError.class)
   void soIsOneThatHasNot() throws IOException {
     followedAs("host");
-    follow(origin, 3, "renamed");
+    assertThat(follow(origin, 3, "renamed")).contains("up to line 3", "--resume");
     assertThat(origin.head()).isZero();
+
+    Path grown = Files.writeString(file("feed", 5), "bad\n", APPEND);
+    assertThat(origin.run("write", "--follow", grown, "--name", "renamed", "--resume").err())
+        .contains("line 6");
+    assertThat(origin.head()).isEqualTo(2);
+  }
+
+  @Test
+  void aFileThatWasFollowedUnderANameIsNotLoadedUnasked() throws IOException {
+    followedAs("host");
+    assertThat(origin.run("write", file("feed", 3), "--name", "load").err())
+        .contains("up to line 3");
+    assertThat(origin.head()).isZero();
+  }
+
+  @Test
+  void anotherFileOwesNothingToThatFollower() throws IOException {
+    followedAs("host");
+    Path other = Files.writeString(file("second", 4), "bad\n", APPEND);
+    assertThat(origin.run("write", "--follow", other, "--name", "b").err()).contains("line 5");
+    assertThat(origin.head()).isEqualTo(4);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,7 +59,8 @@ class NamedLoadRaceTest {
           return CompletableFuture.completedFuture(origin.http().call(call));
         };
     var bookmarks =
-        new Bookmarks(name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each));
+        new Bookmarks(
+            name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
     try (var input = new Spool()) {
       input.fill(new ByteArrayInputStream(ADD.repeat(lines).getBytes(UTF_8)));
       new NamedLoad(input, null, bookmarks, choice, _ -> {}).save();

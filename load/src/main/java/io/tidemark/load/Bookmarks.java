@@ -4,24 +4,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Opens the bookmarks of one {@code --name}. Their names are stored, and must not change.
  *
  * @param name empty if none was given
+ * @param earlierFollowers asks for {@link Bookmark#EARLIER_FOLLOWERS_PATH}
  */
-public record Bookmarks(String name, Function<String, BookmarkClient> clients) {
+public record Bookmarks(
+    String name,
+    Function<String, BookmarkClient> clients,
+    Supplier<List<Cursors.Bookmark>> earlierFollowers) {
   BookmarkClient open(String bookmark) {
     return clients.apply(bookmark);
   }
 
   Bookmarks unnamed() {
-    return new Bookmarks("", clients);
+    return new Bookmarks("", clients, earlierFollowers);
   }
 
   List<Bookmarks> andUnnamed() {

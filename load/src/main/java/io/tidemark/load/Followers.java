@@ -1,6 +1,7 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.core.Cursors;
 import io.tidemark.transfer.Failure;
 import java.io.EOFException;
 import java.io.IOException;
@@ -112,6 +113,11 @@ record Followers(LogFolder folder, Bookmarks bookmarks) {
     }
     for (BookmarkClient pointer : pointers()) {
       pointer.target().filter(name -> name.startsWith(Bookmark.OF_FILE)).ifPresent(names::add);
+    }
+    for (Cursors.Bookmark earlier : bookmarks.earlierFollowers().get()) {
+      if (hasLinesOf(TailState.fromNote(Bookmark.lastSure(earlier.note())), true)) {
+        names.add(earlier.name());
+      }
     }
     return names;
   }

@@ -20,6 +20,9 @@ public record Bookmark(
   public static final String FINISHED = "";
   public static final int NOTE_BYTES = 1024;
 
+  /** Lists those of which {@link #isOfEarlierFollower} holds. A writer may ask. */
+  public static final String EARLIER_FOLLOWERS_PATH = "/v1/bookmarks/earlier-followers";
+
   /** Starts the name of a followed file's. */
   public static final String OF_FILE = "follow/";
 
@@ -40,6 +43,11 @@ public record Bookmark(
 
   public static boolean isLoaded(String name, String note) {
     return name.startsWith(OF_LOAD) && note.endsWith(LOADED);
+  }
+
+  /** Whether a release up to 0.3.0 noted this of a file. Those left no way to look up its name. */
+  public static boolean isOfEarlierFollower(String name, String note) {
+    return name.startsWith(OF_FILE) && lastSure(note).matches("[12] .*");
   }
 
   /** The note without {@link #UNSURE}. */

@@ -1,11 +1,14 @@
 package io.tidemark.cli.write;
 
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.formats.Json;
@@ -21,6 +24,7 @@ import io.tidemark.load.Sender;
 import io.tidemark.load.Spool;
 import io.tidemark.load.UnnamedLoad;
 import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -205,7 +209,14 @@ public final class WriteCommand extends Action {
   private Bookmarks bookmarks(Origins origins, String under) {
     WriteSender sender =
         WriteSender.loyal(origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
-    return new Bookmarks(under, each -> new BookmarkClient(sender, timeout(), each, erased));
+    Call earlier = Call.get(Bookmark.EARLIER_FOLLOWERS_PATH).retryFor(timeout());
+    return new Bookmarks(
+        under,
+        each -> new BookmarkClient(sender, timeout(), each, erased),
+        () ->
+            Replies.as(LogCursors.class, Replies.tree(origins.call(earlier)))
+                .cursors()
+                .bookmarks());
   }
 
   private Writer writer() {

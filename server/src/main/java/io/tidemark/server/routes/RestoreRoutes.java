@@ -2,6 +2,7 @@ package io.tidemark.server.routes;
 
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
@@ -48,6 +49,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   public void register(HttpServer http) {
     http.get("/v1/cursors", Permission.PUBLISH, this::cursors);
     http.get("/v1/runs", Permission.PUBLISH, this::runs);
+    http.get(Bookmark.EARLIER_FOLLOWERS_PATH, Permission.WRITE, _ -> earlierFollowers());
     http.get("/v1/seed", Permission.OBSERVE, _ -> describe());
     http.post("/v1/seed", Permission.ADMIN, this::startRestore);
     http.post(
@@ -90,6 +92,17 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     UUID logId = sync();
     var answer = new LogCursors(logId, member.bookmarks(request.queryFlag("finished")));
     return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+  }
+
+  private Response earlierFollowers() {
+    UUID logId = sync();
+    Cursors all = member.bookmarks(false);
+    List<Cursors.Bookmark> earlier =
+        all.bookmarks().stream()
+            .filter(each -> Bookmark.isOfEarlierFollower(each.name(), each.note()))
+            .toList();
+    return Response.json(
+        new LogCursors(logId, new Cursors(all.position(), List.of(), List.of(), earlier)));
   }
 
   /** About what these cursors take once they have their fingerprints. */

@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The factories throw {@link IllegalArgumentException} past the limits on keys, names and rows.
  *
- * @param tags the tags to put or set; for the other operations the names, with empty values
+ * @param tags the tags to put or set; for the other operations the names, with empty values. The
+ *     deadline of an increment's tag applies only if it creates the tag
  * @param by what an increment adds, otherwise 0
+ * @param time the Unix second of its write, or 0 while it has none. Tags that have expired by then
+ *     count as absent. It belongs to the write, so a change's encoding and equality leave it out
  */
-public record Change(Op op, byte[] key, Tags tags, long by) {
+public record Change(Op op, byte[] key, Tags tags, long by, long time) {
   /** What a change does. */
   public enum Op {
     PUT,
@@ -54,6 +57,35 @@ public record Change(Op op, byte[] key, Tags tags, long by) {
     if (op.isListed() && tags.encoded().length > 0) {
       throw new IllegalArgumentException("an erasure names no tags");
     }
+  }
+
+  public Change(Op op, byte[] key, Tags tags, long by) {
+    this(op, key, tags, by, 0);
+  }
+
+  /** The same change, as part of a write that was saved at this Unix second. */
+  public Change at(long writeTime) {
+    return writeTime == time ? this : new Change(op, key, tags, by, writeTime);
+  }
+
+  /** Drops a row's tags that have expired by the horizon, and the row if those were its last. */
+  public static Change sweep(byte[] key, long horizon) {
+    return new Change(Op.REMOVE_TAGS, key, Tags.EMPTY, 0, horizon);
+  }
+
+  /**
+   * Whether it also drops the expired tags that it does not name. Every change that can leave a row
+   * with no live tag does so, which tells a row that was emptied from one that expired.
+   */
+  public boolean sweeps() {
+    return time > 0
+        && (op == Op.REMOVE_TAGS
+            || (op == Op.SET_TAGS && tags.encoded().length == 0)
+            || earliestDeadline() <= time);
+  }
+
+  public long earliestDeadline() {
+    return Deadlines.earliest(tags.encoded(), 0, tags.encoded().length);
   }
 
   /** Replaces the row. */

@@ -14,6 +14,7 @@ public record Digest(long high, long low) {
   // With seeds of their own, so that no name, text and number can stand in for one another.
   private static final Hasher64 TEXTS = Hashing.xxh3_64(1);
   private static final Hasher64 NUMBERS = Hashing.xxh3_64(2);
+  private static final Hasher64 DEADLINES = Hashing.xxh3_64(3);
 
   /**
    * The hash of one canonical row, which is its key behind the key's length and then its {@link
@@ -43,7 +44,7 @@ public record Digest(long high, long low) {
     long low = (long) end - from;
     for (var tag = new TagCursor().reset(tags, from, end - from); tag.next(); ) {
       long name = ofName(tags, tag.nameOffset(), tag.nameLength());
-      long value = ofValue(tags, tag.valueOffset(), tag.valueLength());
+      long value = ofValue(tags, tag.valueOffset(), tag.valueLength(), tag.deadline());
       high += Math.unsignedMultiplyHigh(name, value) + carry(low, name * value);
       low += name * value;
     }
@@ -62,7 +63,18 @@ public record Digest(long high, long low) {
         : ofNumber(number);
   }
 
-  /** Of a number as {@link Numerals#parse} gives it. No two have the same hash. */
+  /** Of a value together with its deadline, which may be {@link Deadlines#NEVER}. */
+  public static long ofValue(byte[] value, int offset, int length, long deadline) {
+    if (deadline == Deadlines.NEVER) {
+      return ofValue(value, offset, length);
+    }
+    long number = TimedNumbers.parse(value, offset, length, deadline);
+    return number == Numerals.NONE
+        ? DEADLINES.hashLongLongToLong(ofValue(value, offset, length), deadline)
+        : ofNumber(number);
+  }
+
+  /** Of a number as {@link TimedNumbers#parse} gives it. No two have the same hash. */
   public static long ofNumber(long number) {
     return NUMBERS.hashLongToLong(number);
   }

@@ -128,7 +128,13 @@ public final class HeldRow {
     Tags.check(out.array(), start, out.length() - start);
     for (int tag = 0; tag < scratch.count; tag++) {
       long number = scratch.numbers[tag];
-      require(number == Numerals.NONE || Math.abs(number >> 4) < TOO_LARGE, "a number is too long");
+      if (TimedNumbers.isTimed(number)) {
+        require(
+            number == scratch.parse(tag, scratch.starts[tag + 1]), "a deadline is out of range");
+      } else {
+        require(
+            number == Numerals.NONE || Math.abs(number >> 4) < TOO_LARGE, "a number is too long");
+      }
     }
     return out;
   }

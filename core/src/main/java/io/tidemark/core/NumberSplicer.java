@@ -36,7 +36,7 @@ final class NumberSplicer {
   private final TagList old = new TagList();
   private final TagCursor tag = new TagCursor();
   private final Touched[] touched = new Touched[MAX_TAGS];
-  private final byte[] printed = new byte[Numerals.ROOM_BYTES];
+  private final byte[] printed = new byte[Deadlines.BYTES + 1 + Numerals.ROOM_BYTES];
   private int count;
   private int grownBytes;
 
@@ -85,8 +85,8 @@ final class NumberSplicer {
       }
       named.after =
           switch (op) {
-            case SET_TAGS -> Numerals.parse(tags, tag.valueOffset(), tag.valueLength());
-            case INCREMENT -> sum(named.after == ABSENT ? 0 : named.after, change.by());
+            case SET_TAGS -> tag.number();
+            case INCREMENT -> incremented(named.after, change);
             default -> ABSENT;
           };
       if (named.after == Numerals.NONE) {
@@ -96,10 +96,19 @@ final class NumberSplicer {
     return true;
   }
 
+  private long incremented(long number, Change change) {
+    long deadline = TimedNumbers.deadline(number);
+    return number == ABSENT || deadline <= change.time()
+        ? TimedNumbers.of(sum(0, change.by()), tag.deadline())
+        : TimedNumbers.of(sum(TimedNumbers.numeral(number), change.by()), deadline);
+  }
+
   /** Terms that overflow together leave a sum that is far out of range. */
   private static long sum(long counter, long by) {
     long sum = (counter >> 4) + by;
-    return (counter & 15) == 0 && -MAX_COUNT <= sum && sum <= MAX_COUNT ? sum << 4 : Numerals.NONE;
+    return counter != Numerals.NONE && (counter & 15) == 0 && -MAX_COUNT <= sum && sum <= MAX_COUNT
+        ? sum << 4
+        : Numerals.NONE;
   }
 
   /** The entry for the name at the cursor. */
@@ -194,8 +203,7 @@ final class NumberSplicer {
         ? 0
         : RowLayout.prefixBytes(named.nameLength)
             + named.nameLength
-            + 1
-            + Numerals.print(number >> 4, (int) number & 15, printed, 0);
+            + TimedNumbers.print(number, printed, 0);
   }
 
   /** What the last splice did to the sum of the row's tags. */

@@ -26,7 +26,9 @@ final class PackedTags {
   /** Each holds an id above its {@link #columnBits}. */
   int[] fields = {};
 
-  /** Numbers as {@link Numerals#parse} gives them, and codes that are {@linkplain #isText text}. */
+  /**
+   * Numbers as {@link TimedNumbers#parse} gives them, and codes that are {@linkplain #isText text}.
+   */
   long[] values = {};
 
   /** Where the names with id 0 start, and the text ends. */
@@ -36,6 +38,7 @@ final class PackedTags {
   int codesEnd;
 
   private int lengthBits;
+  private boolean timed;
 
   private long widths;
 
@@ -48,6 +51,7 @@ final class PackedTags {
     require(RowLayout.form(header) >= RowLayout.NUMBERS_ONLY, "unknown form of row");
     require(RowLayout.canonicalBytes(header) <= RowLayout.MAX_BYTES, "a packed row is too long");
     require(RowLayout.idBits(header) <= NameTable.ID_BITS, "ids are too wide");
+    timed = (header & RowLayout.TIMED) != 0;
     count = RowLayout.tags(header);
     columnBits = RowLayout.columnBits(header);
     if (fields.length <= count) {
@@ -71,7 +75,9 @@ final class PackedTags {
       int format = ofColumn(formats, column);
       boolean text = column == 0 && RowLayout.form(header) == RowLayout.WITH_TEXT;
       require(ofColumn(own, column) <= MAX_CODE_BITS, "a column is too wide");
-      require(text || (format & 15) <= Numerals.MAX_SCALE, "too many digits after a point");
+      require(
+          text || (format & 15) <= (timed ? TimedNumbers.DECIMAL : Numerals.MAX_SCALE),
+          "too many digits after a point");
       bases[column] = text ? TEXT : RowLayout.base(word(row, at), format) << 4 | (format & 15);
       at += format >>> 4 & 7;
     }
@@ -118,6 +124,17 @@ final class PackedTags {
 
   static boolean isText(long value) {
     return ((int) value & 15) == TEXT;
+  }
+
+  boolean hasDeadline(long text) {
+    return timed && (text >>> 4 & mask(lengthBits)) == RowLayout.TIMED_TEXT;
+  }
+
+  /** The end of the deadline and value that {@link #start} here. */
+  int timedEnd(byte[] row, int start) {
+    int end = start + Integer.BYTES + nameBytes(row, start + Integer.BYTES);
+    require(end <= escapes, "text is out of place");
+    return end;
   }
 
   static boolean inNibbles(long text) {

@@ -27,6 +27,12 @@ public final class RowDraft {
   private int tagsBytes;
   private boolean exists;
 
+  /** The tags underneath that have expired by this time are removed. */
+  private long sweptTo;
+
+  /** No edit has an earlier deadline. */
+  private long earliestEdited = Deadlines.NEVER;
+
   RowDraft(byte[] array, int from, int to, boolean exists) {
     this.base = new TagIndex(array, from, to);
     this.tagsBytes = to - from;
@@ -61,6 +67,10 @@ public final class RowDraft {
     if (undo != null) {
       undo.push(restorer());
     }
+    boolean sweeps = change.sweeps();
+    if (sweeps) {
+      sweep(change.time(), undo);
+    }
     Outcome outcome = Outcome.APPLIED;
     switch (change.op()) {
       case PUT -> replace(change.tags().encoded());
@@ -77,7 +87,36 @@ public final class RowDraft {
           case REMOVE_TAGS, UNERASE -> exists;
           case PUT, SET_TAGS, INCREMENT -> true;
         };
+    if (sweeps) {
+      sweep(change.time(), undo);
+    }
     return tagsBytes > before && tagsBytes > Limits.ROW_BYTES ? Outcome.ROW_TOO_LARGE : outcome;
+  }
+
+  /** Removes what has expired. A row that loses its last tag that way is absent. */
+  private void sweep(long time, @Nullable Deque<Runnable> undo) {
+    int before = tagsBytes;
+    if (earliestEdited <= time) {
+      earliestEdited = Deadlines.NEVER;
+      for (var entry : edits.entrySet()) {
+        Value value = entry.getValue().value;
+        if (value != null && value.deadline <= time) {
+          set(entry.getKey(), entry.getValue(), null, undo);
+        } else if (value != null) {
+          earliestEdited = Math.min(earliestEdited, value.deadline);
+        }
+      }
+    }
+    if (sweptTo < time && base.earliestDeadline() <= time) {
+      sweptTo = time;
+      for (var tag = new TagCursor().reset(base.array, base.from, base.to - base.from);
+          tag.next(); ) {
+        if (tag.deadline() <= time && !edits.containsKey(tag.name())) {
+          set(tag.name(), unedited(tag), null, undo);
+        }
+      }
+    }
+    exists &= tagsBytes > 0 || before == 0;
   }
 
   private Runnable restorer() {
@@ -85,11 +124,15 @@ public final class RowDraft {
     NavigableMap<byte[], Edit> oldEdits = edits;
     int oldBytes = tagsBytes;
     boolean existed = exists;
+    long oldSweptTo = sweptTo;
+    long oldEarliest = earliestEdited;
     return () -> {
       base = oldBase;
       edits = oldEdits;
       tagsBytes = oldBytes;
       exists = existed;
+      sweptTo = oldSweptTo;
+      earliestEdited = oldEarliest;
     };
   }
 
@@ -97,6 +140,7 @@ public final class RowDraft {
     base = new TagIndex(tags, 0, tags.length);
     edits = noEdits();
     tagsBytes = tags.length;
+    sweptTo = 0;
   }
 
   private Outcome edit(Change change, TagCursor given, @Nullable Deque<Runnable> undo) {
@@ -105,21 +149,30 @@ public final class RowDraft {
     Outcome outcome = Outcome.APPLIED;
     Value value = change.op() == Change.Op.SET_TAGS ? new Value(given) : null;
     if (change.op() == Change.Op.INCREMENT) {
-      Long counter = old.value == null ? Long.valueOf(0) : old.value.number();
+      Value live = old.value == null || old.value.deadline <= change.time() ? null : old.value;
+      long deadline = live == null ? given.deadline() : live.deadline;
+      Long counter = live == null ? Long.valueOf(0) : live.number();
       outcome = counter == null ? Outcome.NOT_A_NUMBER : outcome;
       try {
-        value = new Value(Math.addExact(counter == null ? 0 : counter, change.by()));
+        value = new Value(Math.addExact(counter == null ? 0 : counter, change.by()), deadline);
       } catch (ArithmeticException e) {
         outcome = Outcome.OVERFLOW;
-        value = new Value(change.by() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+        value = new Value(change.by() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE, deadline);
       }
     }
+    set(name, old, value, undo);
+    return outcome;
+  }
+
+  private void set(byte[] name, Edit old, @Nullable Value value, @Nullable Deque<Runnable> undo) {
     edits.put(name, new Edit(old.start, old.end, value));
+    if (value != null) {
+      earliestEdited = Math.min(earliestEdited, value.deadline);
+    }
     tagsBytes += bytes(name, value) - bytes(name, old.value);
     if (undo != null) {
       undo.push(() -> edits.put(name, old));
     }
-    return outcome;
   }
 
   private Edit find(byte[] name) {
@@ -128,13 +181,19 @@ public final class RowDraft {
       return edit;
     }
     TagCursor tag = base.find(name);
-    return tag == null
-        ? new Edit(base.start(), base.start(), null)
-        : new Edit(tag.start(), tag.valueOffset() + tag.valueLength(), new Value(tag));
+    return tag == null ? new Edit(base.start(), base.start(), null) : unedited(tag);
+  }
+
+  private static Edit unedited(TagCursor tag) {
+    return new Edit(tag.start(), tag.valueOffset() + tag.valueLength(), new Value(tag));
   }
 
   private static int bytes(byte[] name, @Nullable Value value) {
-    return value == null ? 0 : withPrefix(name.length) + withPrefix(value.length);
+    return value == null
+        ? 0
+        : withPrefix(name.length)
+            + withPrefix(value.length)
+            + (value.deadline == Deadlines.NEVER ? 0 : Deadlines.BYTES);
   }
 
   private static int withPrefix(int length) {
@@ -180,7 +239,8 @@ public final class RowDraft {
       Edit edit = entry.getValue();
       out.raw(base.array, copied, edit.start - copied);
       if (edit.value != null) {
-        out.bytes(entry.getKey()).bytes(edit.value.array, edit.value.offset, edit.value.length);
+        Deadlines.append(out.bytes(entry.getKey()), edit.value.deadline)
+            .bytes(edit.value.array, edit.value.offset, edit.value.length);
       }
       copied = edit.end;
     }
@@ -191,6 +251,7 @@ public final class RowDraft {
   private static final class Value {
     final int offset;
     final int length;
+    final long deadline;
     byte[] array;
     private boolean parsed;
     private @Nullable Long number;
@@ -199,9 +260,11 @@ public final class RowDraft {
       array = tag.array();
       offset = tag.valueOffset();
       length = tag.valueLength();
+      deadline = tag.deadline();
     }
 
-    Value(long counter) {
+    Value(long counter, long deadline) {
+      this.deadline = deadline;
       array = Long.toString(counter).getBytes(ISO_8859_1);
       offset = 0;
       length = array.length;

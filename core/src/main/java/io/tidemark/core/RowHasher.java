@@ -72,6 +72,12 @@ public final class RowHasher {
   }
 
   private long ofText(byte[] row, long text) {
+    if (tags.hasDeadline(text)) {
+      int start = tags.start(text);
+      int value = start + Integer.BYTES + (row[start + Integer.BYTES] >= 0 ? 1 : 2);
+      return Digest.ofValue(
+          row, value, tags.timedEnd(row, start) - value, Deadlines.read(row, start));
+    }
     int length = tags.length(text);
     if (!PackedTags.inNibbles(text)) {
       return Digest.ofValue(row, tags.start(text), length);

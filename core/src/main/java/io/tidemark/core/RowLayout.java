@@ -13,7 +13,7 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * header   7 bytes: form 2 bits, columns - 1 (3), bits of an id (5), tags (13),
- *          canonical length (15), length of the escapes (15), {@link #PATCHED} (1)
+ *          canonical length (15), length of the escapes (15), {@link #PATCHED} (1), {@link #TIMED} (1)
  * widths   a byte for each column: the bits of its codes
  * formats  a byte for each column: digits after the point (4 bits), bytes of its base (4)
  * bases    for each column, its least number, zigzagged
@@ -26,6 +26,10 @@ import java.nio.ByteOrder;
  * <p>With {@link #WITH_TEXT}, column 0 is text. From the lowest bit, its codes say whether the
  * value is in {@linkplain Numerals nibbles}, its length, and how far before the escapes it starts.
  * Its format holds the number of bits before that distance.
+ *
+ * <p>A tag with a deadline is a {@linkplain TimedNumbers number} if its value is empty or small.
+ * Otherwise it is text whose code says "no characters, in nibbles". What starts there is the
+ * deadline's four bytes, and then the value behind its length.
  */
 public final class RowLayout {
   public static final int PLAIN = 0;
@@ -47,6 +51,12 @@ public final class RowLayout {
 
   /** Marks a row whose columns were chosen for earlier values: an equal row may differ in bytes. */
   public static final long PATCHED = 1L << 53;
+
+  /** Marks a row in which a tag may have a deadline. */
+  public static final long TIMED = 1L << 54;
+
+  /** What the code of some text has below its distance, if the tag has a deadline. */
+  public static final int TIMED_TEXT = 1;
 
   static final int MAX_TAGS = (1 << 13) - 1;
 

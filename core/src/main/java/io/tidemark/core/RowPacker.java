@@ -19,12 +19,13 @@ public final class RowPacker {
 
   private static final int TEXT = 0;
   private static final int NIBBLES = -1;
+  private static final int TIMED_TEXT = -2;
 
   private final TagList own = new TagList();
   private TagList tags = own;
   private final TagCursor cursor = new TagCursor();
 
-  /** For each tag, its number's column counted from 1, or TEXT or NIBBLES. */
+  /** For each tag, its number's column counted from 1, or TEXT, NIBBLES or TIMED_TEXT. */
   private byte[] places = {};
 
   private final byte[] columnOfKind = new byte[64];
@@ -35,6 +36,7 @@ public final class RowPacker {
   private final long[] most = new long[RowLayout.MAX_COLUMNS];
   private int numberColumns;
   private int textBytes;
+  private boolean timed;
 
   /**
    * Appends a row in its compact encoding.
@@ -114,16 +116,14 @@ public final class RowPacker {
           at = earlier.starts[old + 1] + shift;
           // A number that found no column before may find one now.
           tags.numbers[count] =
-              earlier.numbers[old] != Numerals.NONE
-                  ? earlier.numbers[old]
-                  : Numerals.parse(row, tags.valueOffset(count), at - tags.valueOffset(count));
+              earlier.numbers[old] != Numerals.NONE ? earlier.numbers[old] : tags.parse(count, at);
         }
       }
       if (cursor.reset(row, at, end - at).next()) {
         tags.reserve(count + 1);
         tags.starts[count] = at;
         tags.ids[count] = ids.of(row, cursor.nameOffset(), cursor.nameLength());
-        tags.numbers[count++] = Numerals.parse(row, cursor.valueOffset(), cursor.valueLength());
+        tags.numbers[count++] = cursor.number();
         at = cursor.valueOffset() + cursor.valueLength();
         while (earlier != null
             && old < oldCount
@@ -150,13 +150,19 @@ public final class RowPacker {
     Arrays.fill(columnOfKind, (byte) TEXT);
     numberColumns = 0;
     textBytes = 0;
+    timed = false;
     counts[TEXT] = 0;
     int longest = 0;
     for (int tag = 0; tag < tags.count; tag++) {
       long number = tags.numbers[tag];
       int place = number == Numerals.NONE ? TEXT : columnFor(number);
       counts[place]++;
-      if (place == TEXT) {
+      if (place == TEXT && tags.deadline(tag) != Deadlines.NEVER) {
+        place = TIMED_TEXT;
+        timed = true;
+        textBytes += timedBytes(tag);
+        longest = Math.max(longest, 1);
+      } else if (place == TEXT) {
         int value = tags.valueOffset(tag);
         int length = tags.starts[tag + 1] - value;
         place = Numerals.fitsNibbles(tags.row, value, length) ? NIBBLES : TEXT;
@@ -180,12 +186,18 @@ public final class RowPacker {
     }
   }
 
+  /** The size of a tag's deadline, and of its value behind its length. */
+  private int timedBytes(int tag) {
+    return tags.starts[tag + 1] - tags.nameEnd(tag) - Deadlines.MARK_BYTES;
+  }
+
   private int columnFor(long number) {
     int kind = kind(number);
     if (columnOfKind[kind] == TEXT && numberColumns < RowLayout.MAX_COLUMNS - 1) {
       int column = ++numberColumns;
       columnOfKind[kind] = (byte) column;
       scales[column] = (int) number & 15;
+      timed |= TimedNumbers.isTimed(number);
       counts[column] = 0;
       least[column] = Long.MAX_VALUE;
       most[column] = Long.MIN_VALUE;
@@ -212,7 +224,7 @@ public final class RowPacker {
             canonicalBytes);
     byte[] to = out.reserve(room(header));
     int at = out.length();
-    putWord(to, at, header);
+    putWord(to, at, timed ? header | RowLayout.TIMED : header);
     at += RowLayout.HEADER_BYTES;
     int bases = at + 2 * columns;
     int codeBits = 0;
@@ -262,6 +274,9 @@ public final class RowPacker {
       int place = places[tag];
       if (place > TEXT) {
         bits.add((tags.numbers[tag] >> 4) - least[place], widths[place]);
+      } else if (place == TIMED_TEXT) {
+        distance += timedBytes(tag);
+        bits.add(distance << scales[TEXT] | RowLayout.TIMED_TEXT, widths[TEXT]);
       } else {
         int length = tags.starts[tag + 1] - tags.valueOffset(tag);
         distance += place == NIBBLES ? (length + 1) / 2 : length;
@@ -273,7 +288,11 @@ public final class RowPacker {
   private void writeText(byte[] to, int end) {
     int at = end;
     for (int tag = 0; tag < tags.count; tag++) {
-      if (places[tag] <= TEXT) {
+      if (places[tag] == TIMED_TEXT) {
+        int bytes = timedBytes(tag);
+        at -= bytes;
+        System.arraycopy(tags.row, tags.starts[tag + 1] - bytes, to, at, bytes);
+      } else if (places[tag] <= TEXT) {
         int value = tags.valueOffset(tag);
         int length = tags.starts[tag + 1] - value;
         if (places[tag] == NIBBLES) {

@@ -81,7 +81,7 @@ final class RowPatch {
     return RowLayout.base(word, ofColumn(formats, column));
   }
 
-  /** A tag's value as {@link Numerals#parse} gives it, or NONE if it is kept as text. */
+  /** A tag's value as {@link TimedNumbers#parse} gives it, or NONE if it is kept as text. */
   long number(int place) {
     int bit = place * RowLayout.fieldBits(header);
     int column = (int) Bits.read(row, fields, bit, RowLayout.columnBits(header));
@@ -135,7 +135,7 @@ final class RowPatch {
     long next =
         RowLayout.header(
             form, RowLayout.columns(header), fieldBits - columnBits, tags, canonicalBytes, 0);
-    RowLayout.putWord(to, start, next | RowLayout.PATCHED);
+    RowLayout.putWord(to, start, next | RowLayout.PATCHED | (header & RowLayout.TIMED));
     int lead = fields - from;
     System.arraycopy(
         row,

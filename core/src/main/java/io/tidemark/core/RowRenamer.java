@@ -59,7 +59,9 @@ final class RowRenamer {
     byte[] to = out.reserve(end - from + 3 * count + RowLayout.SLACK_BYTES);
     System.arraycopy(row, from, to, start, lead);
     RowLayout.putWord(
-        to, start, header | (was & (RowLayout.PATCHED | ~mask(8 * RowLayout.HEADER_BYTES))));
+        to,
+        start,
+        header | (was & (RowLayout.PATCHED | RowLayout.TIMED | ~mask(8 * RowLayout.HEADER_BYTES))));
     int at = writeFields(to, start + lead, count, RowLayout.fieldBits(header));
     out.length(at).raw(row, values, valueBytes);
     if (escapes.length() > 0) {

@@ -8,7 +8,8 @@ import java.util.TreeSet;
 /**
  * Applies changes to a packed row without spelling it out. Only the tags that they name become
  * canonical, as a little row for a {@link RowDraft}; the others stay ids and numbers. The commonest
- * changes take a {@link NumberSplicer}'s shorter way. Belongs to one thread.
+ * changes take a {@link NumberSplicer}'s shorter way. So the changes must {@linkplain Change#sweeps
+ * sweep} nothing. Belongs to one thread.
  */
 public final class RowSplicer {
   private final RowUnpacker unpacker = new RowUnpacker();
@@ -128,14 +129,11 @@ public final class RowSplicer {
   private void spell(byte[] name, int place, long number) {
     before.bytes(name);
     if (number == Numerals.NONE) {
-      int value = old.valueOffset(place);
-      before.bytes(old.row, value, old.starts[place + 1] - value);
+      int value = old.nameEnd(place);
+      before.raw(old.row, value, old.starts[place + 1] - value);
     } else {
-      int at = before.length();
-      byte[] to = before.reserve(1 + Numerals.ROOM_BYTES);
-      int end = Numerals.print(number >> 4, (int) number & 15, to, at + 1);
-      to[at] = (byte) (end - at - 1);
-      before.length(end);
+      byte[] to = before.reserve(Deadlines.BYTES + 1 + Numerals.ROOM_BYTES);
+      before.length(TimedNumbers.print(number, to, before.length()));
     }
   }
 
@@ -188,8 +186,7 @@ public final class RowSplicer {
       if (more && tag.compareName(name, 0, name.length) == 0) {
         next.starts[next.count] = nextText.length();
         next.ids[next.count] = id != 0 ? id : ids.of(name, 0, name.length);
-        next.numbers[next.count++] =
-            Numerals.parse(tag.array(), tag.valueOffset(), tag.valueLength());
+        next.numbers[next.count++] = tag.number();
         tag.copyTo(nextText);
         more = tag.next();
       }

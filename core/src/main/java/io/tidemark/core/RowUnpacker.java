@@ -183,11 +183,17 @@ public final class RowUnpacker {
   private int putValue(byte[] row, long value, byte[] to, int at) {
     return PackedTags.isText(value)
         ? putText(row, value, to, at)
-        : Numerals.printValue(value, to, at);
+        : TimedNumbers.print(value, to, at);
   }
 
   private int putText(byte[] row, long text, byte[] to, int offset) {
     int start = tags.start(text);
+    if (tags.hasDeadline(text)) {
+      int value = start + Integer.BYTES;
+      int bytes = tags.timedEnd(row, start) - value;
+      copy(row, value, to, Deadlines.put(to, offset, Deadlines.read(row, start)), bytes);
+      return offset + Deadlines.BYTES + bytes;
+    }
     int length = tags.length(text);
     int at = offset;
     if (length >= 0x80) {

@@ -11,6 +11,7 @@ public final class TagCursor {
   private int nameLength;
   private int valueOffset;
   private int end;
+  private long deadline = Deadlines.NEVER;
 
   /** Moves to just before the first tag in the range. */
   public TagCursor reset(byte[] tags, int offset, int length) {
@@ -30,10 +31,21 @@ public final class TagCursor {
     nameLength = length();
     nameOffset = end;
     end += nameLength;
+    deadline =
+        limit - end > Deadlines.BYTES && Deadlines.markedAt(array, end)
+            ? readDeadline()
+            : Deadlines.NEVER;
     int valueLength = length();
     valueOffset = end;
     end += valueLength;
     return true;
+  }
+
+  private long readDeadline() {
+    long read = Deadlines.read(array, end + Deadlines.MARK_BYTES);
+    Decoder.require(read != 0, "a deadline of 0");
+    end += Deadlines.BYTES;
+    return read;
   }
 
   /** Nearly every length is one byte. */
@@ -79,8 +91,10 @@ public final class TagCursor {
     return nameLength - length;
   }
 
+  /** Whether both the values and the deadlines are equal. */
   public boolean sameValue(TagCursor other) {
-    return Arrays.equals(array, valueOffset, end, other.array, other.valueOffset, other.end);
+    return deadline == other.deadline
+        && Arrays.equals(array, valueOffset, end, other.array, other.valueOffset, other.end);
   }
 
   /** Appends this tag, encoded. */
@@ -111,6 +125,16 @@ public final class TagCursor {
 
   public int valueLength() {
     return end - valueOffset;
+  }
+
+  /** The Unix second from which the tag is gone, or {@link Deadlines#NEVER}. */
+  public long deadline() {
+    return deadline;
+  }
+
+  /** The value and deadline as {@link TimedNumbers#parse} gives them. */
+  long number() {
+    return TimedNumbers.parse(array, valueOffset, valueLength(), deadline);
   }
 
   public byte[] name() {

@@ -16,6 +16,9 @@ final class TagIndex {
   private int count;
   private int walked;
 
+  /** 0 until it is asked for. */
+  private long earliestDeadline;
+
   TagIndex(byte[] array, int from, int to) {
     this.array = array;
     this.from = from;
@@ -32,6 +35,13 @@ final class TagIndex {
       order = walk(name);
     }
     return order == 0 ? tag : null;
+  }
+
+  long earliestDeadline() {
+    if (earliestDeadline == 0) {
+      earliestDeadline = Deadlines.earliest(array, from, to);
+    }
+    return earliestDeadline;
   }
 
   int start() {

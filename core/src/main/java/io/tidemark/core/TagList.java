@@ -14,7 +14,7 @@ public final class TagList {
 
   int[] ids = {};
 
-  /** As {@link Numerals#parse} gives them. */
+  /** As {@link TimedNumbers#parse} gives them. */
   long[] numbers = {};
 
   void reserve(int tags) {
@@ -39,13 +39,27 @@ public final class TagList {
     return after(starts[tag]);
   }
 
-  /** Where the name ends, and the value's length starts. */
+  /** Where the name ends, and the deadline or the value's length starts. */
   int nameEnd(int tag) {
     return nameOffset(tag) + nameLength(tag);
   }
 
   int valueOffset(int tag) {
-    return after(nameEnd(tag));
+    int at = nameEnd(tag);
+    return after(Deadlines.markedAt(row, at) ? at + Deadlines.BYTES : at);
+  }
+
+  long deadline(int tag) {
+    int at = nameEnd(tag);
+    return Deadlines.markedAt(row, at)
+        ? Deadlines.read(row, at + Deadlines.MARK_BYTES)
+        : Deadlines.NEVER;
+  }
+
+  /** Works out the number of the tag that ends here, from its text. */
+  long parse(int tag, int end) {
+    int value = valueOffset(tag);
+    return TimedNumbers.parse(row, value, end - value, deadline(tag));
   }
 
   // No length in a row that can be packed takes more than two bytes.

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names and values in their canonical encoding: each name and then its value behind its length,
- * sorted by name as unsigned bytes, with no name twice. Equal tags have equal bytes.
+ * sorted by name as unsigned bytes, with no name twice. A tag may have a {@linkplain Deadlines
+ * deadline}. Equal tags have equal bytes.
  */
 public final class Tags {
   public static final Tags EMPTY = new Tags(new byte[0]);
@@ -70,6 +71,32 @@ public final class Tags {
     return map;
   }
 
+  /** The Unix second from which each tag is gone, for the tags that have a deadline. */
+  public Map<String, Long> deadlines() {
+    var map = new LinkedHashMap<String, Long>();
+    for (var tag = cursor(); tag.next(); ) {
+      if (tag.deadline() != Deadlines.NEVER) {
+        map.put(new String(tag.name(), UTF_8), tag.deadline());
+      }
+    }
+    return map;
+  }
+
+  /**
+   * The same names and values, all gone from this Unix second on.
+   *
+   * @throws IllegalArgumentException if it is not positive, or past the year 2106
+   */
+  public Tags withDeadline(long deadline) {
+    Deadlines.check(deadline);
+    var out = new Encoder();
+    for (var tag = cursor(); tag.next(); ) {
+      out.bytes(encoded, tag.nameOffset(), tag.nameLength());
+      Deadlines.append(out, deadline).bytes(encoded, tag.valueOffset(), tag.valueLength());
+    }
+    return new Tags(out.toBytes());
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Tags tags && Arrays.equals(encoded, tags.encoded);
@@ -89,6 +116,7 @@ public final class Tags {
   /** Collects tags in any order. A later value for a name replaces an earlier one. */
   public static final class Builder {
     private final TreeMap<byte[], byte[]> tags = new TreeMap<>(Arrays::compareUnsigned);
+    private final TreeMap<byte[], Long> deadlines = new TreeMap<>(Arrays::compareUnsigned);
 
     /**
      * Adds a tag.
@@ -98,12 +126,27 @@ public final class Tags {
     public Builder put(byte[] name, byte[] value) {
       Limits.check("a tag name", name.length, Limits.TAG_NAME_BYTES);
       tags.put(name, value);
+      deadlines.remove(name);
+      return this;
+    }
+
+    /**
+     * Adds a tag that is gone from this Unix second on, or {@link Deadlines#NEVER}.
+     *
+     * @throws IllegalArgumentException also if the deadline is not positive, or past the year 2106
+     */
+    public Builder put(byte[] name, byte[] value, long deadline) {
+      Deadlines.check(deadline);
+      put(name, value);
+      deadlines.put(name, deadline);
       return this;
     }
 
     public Tags build() {
       var out = new Encoder();
-      tags.forEach((name, value) -> out.bytes(name).bytes(value));
+      tags.forEach((name, value) ->
+          Deadlines.append(out.bytes(name), deadlines.getOrDefault(name, Deadlines.NEVER))
+              .bytes(value));
       return new Tags(out.toBytes());
     }
   }

@@ -107,6 +107,13 @@ final class Block {
     return address + RowLayout.prefixBytes(length) + length;
   }
 
+  /** A copy of an image's key. */
+  static byte[] key(long image) {
+    var key = new byte[shortLength(body(image))];
+    read(tags(image) - key.length, key, 0, key.length);
+    return key;
+  }
+
   /** Where an image's tags start. */
   static long tags(long image) {
     return skipShort(body(image));

@@ -85,7 +85,7 @@ final class Edits {
         Index.find(shard.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
     long servedSlot =
         Index.find(live.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
-    if (!Slot.live(partialSlot) || !Slot.live(servedSlot)) {
+    if (!Slot.live(servedSlot)) {
       return;
     }
     int keyBytes = edit.tagsOffset() - edit.rowOffset();
@@ -116,6 +116,10 @@ final class Edits {
       moreRemoved = order >= 0 ? removed.next() : moreRemoved;
     }
     merged.raw(servedRow.array(), copied, servedRow.length() - copied);
+    // Expiry may have taken the partial row, but not the tags that it lacked.
+    if (!Slot.live(partialSlot) && merged.length() == keyBytes) {
+      return;
+    }
     engine.requireRoomToStage(merged.length());
     engine.rows.put(shard, keyHash, partialSlot, merged.array(), merged.length());
   }

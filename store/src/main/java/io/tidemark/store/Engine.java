@@ -24,6 +24,7 @@ final class Engine {
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
   final Pauses pauses;
+  final ViewClock viewClock;
   final Prefetch prefetch;
   final Reclaimer reclaimer;
   final Renewal renewal;
@@ -65,12 +66,13 @@ final class Engine {
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
     allocator = new Allocator(capBytes);
     pauses = new Pauses(clock);
+    viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     reclaimer = new Reclaimer(allocator, pins, clock);
     renewal = new Renewal(allocator, reclaimer, dictionary);
     drafting = new Drafting(allocator, reclaimer);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
-    rows = new RowWriter(shards, drafting, dictionary);
+    rows = new RowWriter(shards, drafting, dictionary, viewClock);
     upkeep = new Upkeep(allocator, reclaimer, shards);
     Allocator memory = allocator;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());

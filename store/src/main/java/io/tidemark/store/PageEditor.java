@@ -76,7 +76,8 @@ final class PageEditor {
       Tags own = Tags.fromEncoded(Arrays.copyOfRange(tag.array(), start, tag.start()));
       RowDraft draft = touched.computeIfAbsent(place, this::open).draft;
       tagsBytes -= draft.tagsBytes();
-      Outcome outcome = draft.apply(new Change(change.op(), change.key(), own, change.by()), null);
+      Outcome outcome =
+          draft.apply(new Change(change.op(), change.key(), own, change.by(), change.time()), null);
       tagsBytes += draft.tagsBytes();
       amiss |= change.op() == Change.Op.INCREMENT && outcome != Outcome.APPLIED;
     }

@@ -12,8 +12,9 @@ import java.lang.invoke.VarHandle;
  * The layout of a row whose tags are too many to pack as one: a list of pages, in name order.
  *
  * <p>After the key and the form, from the next whole word, its image holds the canonical size of
- * the tags and then each page's address. Each of these words carries a check. A page is a block of
- * its own: the key's hash, the page's first name behind its length, then its tags as in any row.
+ * the tags and then each page's address, plus one if it may hold a deadline. Each of these words
+ * carries a check. A page is a block of its own: the key's hash, the page's first name behind its
+ * length, then its tags as in any row.
  *
  * <p>A page belongs to one newest image, and to the older ones that passed it on. Methods throw
  * {@link io.tidemark.core.MalformedException} on damage.
@@ -59,18 +60,28 @@ final class Pages {
 
   /** A page whose body has not been checked. */
   static long block(long list, int number) {
-    long page = read(entry(list, number)) & (Space.BYTES - 1);
+    long page = read(entry(list, number)) & (Space.BYTES - Long.BYTES);
     Decoder.require(
         Block.sound(page, Block.shard(page)) && Block.previous(page) == Block.PAGE,
         "a page is damaged");
     return page;
   }
 
+  /** Whether a page may hold a deadline. */
+  static boolean timed(long list, int number) {
+    return (read(entry(list, number)) & 1) != 0;
+  }
+
+  /** Points an entry at a copy of its page. */
+  static void repoint(long entry, long copy) {
+    write(entry, copy | (Block.word(entry) & 1));
+  }
+
   /** The address of the image's entry for this page, or 0. */
   static long entryOf(long image, long page) {
     if (paged(image)) {
       for (long at = entry(list(Block.tags(image)), 0); at < Block.end(image); at += Long.BYTES) {
-        if (Block.word(at) == checked(page)) {
+        if (Block.word(at) == checked(page | (Block.word(at) & 1))) {
           return at;
         }
       }
@@ -79,7 +90,8 @@ final class Pages {
   }
 
   static void addEntry(Encoder entries, long page) {
-    entries.i64(Long.reverseBytes(checked(page)));
+    boolean timed = TagFinder.timed(tags(page), Block.end(page));
+    entries.i64(Long.reverseBytes(checked(timed ? page | 1 : page)));
   }
 
   private static long checked(long value) {

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row as a view shows it, read in place. Text stands for its UTF-8 bytes.
+ * A row as a view shows it, read in place, without the tags that have expired by the view's time.
+ * Text stands for its UTF-8 bytes.
  *
  * <p>It belongs to its view's thread. Once the view is closed or expired, every method throws
  * {@link ViewExpiredException}; on damaged memory, {@link DivergedException}.
@@ -141,6 +143,26 @@ public final class Row {
         : TagValue.toDouble(value.digits, value.scale);
   }
 
+  /** The Unix second from which a tag is gone, {@link Deadlines#NEVER}, or {@link #ABSENT}. */
+  public long deadline(TagName name) {
+    return deadlineOf(find(name));
+  }
+
+  /** As {@link #deadline(TagName)}. */
+  public long deadline(byte[] name) {
+    return deadlineOf(find(name));
+  }
+
+  /** As {@link #deadline(TagName)}. */
+  public long deadline(String name) {
+    return Utf8.isText(name) ? deadline(name.getBytes(UTF_8)) : ABSENT;
+  }
+
+  private long deadlineOf(@Nullable TagValue value) {
+    validView();
+    return value == null ? ABSENT : value.deadline;
+  }
+
   private @Nullable TagValue parsed(TagName name) {
     TagValue value = find(name);
     if (value != null) {
@@ -160,14 +182,20 @@ public final class Row {
     } catch (MalformedException e) {
       throw damaged();
     }
-    validView();
+    matcher.hideExpired(validView());
     return matcher.count();
   }
 
   /** The size of the encoded tags, as {@link Tags} has them. */
   public int tagsLength() {
-    validView();
+    TableView owner = validView();
     try {
+      if (TagFinder.timed(body + tagsOffset, body + length)
+          && owner.finder().anyExpired(body + tagsOffset, body + length, owner.time())) {
+        TableView.WholeTags live = unpack(owner);
+        owner.giveBack(live);
+        return live.buffer().length();
+      }
       int size = ImageReader.canonicalBytes(body + tagsOffset, body + length);
       validView();
       return size;
@@ -239,6 +267,9 @@ public final class Row {
     Encoder buffer = tags.buffer().length(0);
     try {
       tags.reader().readTags(body + tagsOffset, body + length, buffer, null);
+      if (TagFinder.timed(body + tagsOffset, body + length)) {
+        buffer.length(Deadlines.sweep(buffer.array(), 0, buffer.length(), owner.time()));
+      }
     } catch (MalformedException e) {
       throw damaged();
     }
@@ -268,7 +299,10 @@ public final class Row {
   /** Callers validate once they have read the value. */
   private @Nullable TagValue find(TableView owner, int id, byte[] name) {
     TagFinder finder = owner.finder();
-    return finder.find(body + tagsOffset, body + length, id, name) ? finder.value : null;
+    return finder.find(body + tagsOffset, body + length, id, name)
+            && (finder.value.deadline == Deadlines.NEVER || finder.value.deadline > owner.time())
+        ? finder.value
+        : null;
   }
 
   private DivergedException damaged() {

@@ -15,6 +15,8 @@ final class RowWriter {
   private final ShardWriter shards;
   private final RowEditor editor = new RowEditor();
   private final RowSplicer splicer = new RowSplicer();
+  private final TagFinder finder = new TagFinder();
+  private final ViewClock viewClock;
   private final Dictionary dictionary;
   private final ImageReader reader;
   private final ImagePacker packer;
@@ -23,8 +25,9 @@ final class RowWriter {
   private final TagList loadedParts = new TagList();
   private final Encoder packed = new Encoder(0);
 
-  RowWriter(ShardWriter shards, Drafting drafting, Dictionary dictionary) {
+  RowWriter(ShardWriter shards, Drafting drafting, Dictionary dictionary, ViewClock viewClock) {
     this.shards = shards;
+    this.viewClock = viewClock;
     this.dictionary = dictionary;
     reader = new ImageReader(dictionary);
     packer = new ImagePacker(dictionary);
@@ -38,19 +41,21 @@ final class RowWriter {
    * @param sharer a twin that holds the same image, and is to get the same new one
    */
   Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
+    viewClock.atLeast(row.changes.getLast().time());
     try {
       long previous = shard.find(row.keyHash, row.key);
       if (previous != 0 && !shards.genuine(previous, shard.number)) {
         throw Block.damaged(shard.number);
       }
       long image = Slot.address(previous);
-      if (Slot.live(previous) && Pages.paged(image) && pages.draft(row, image)) {
+      boolean inPart = Slot.live(previous) && !sweepsAny(row, image);
+      if (inPart && Pages.paged(image) && pages.draft(row, image)) {
         boolean inherits = sharer != null || !ShardWriter.sharedWithTwin(shard, previous);
         long slot = pages.write(row, previous, inherits);
         return new Draft(
             shard, sharer, previous, slot, inherits, pages.difference(), pages.anomalies());
       }
-      if (Slot.live(previous) && splice(row, image)) {
+      if (inPart && splice(row, image)) {
         long slot =
             shards.newImage(row.keyHash, previous, true, packed.array(), 0, packed.length());
         var difference = new Totals(splicer.difference(row.key), 0, splicer.grownBytes());
@@ -69,6 +74,23 @@ final class RowWriter {
       markDamaged(shard, sharer);
       return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0);
     }
+  }
+
+  /** Whether a change may drop expired tags, for which it needs the whole row. */
+  private boolean sweepsAny(RowChanges row, long image) {
+    long horizon = 0;
+    for (Change change : row.changes) {
+      horizon = change.sweeps() ? Math.max(horizon, change.time()) : horizon;
+    }
+    if (horizon == 0) {
+      return false;
+    }
+    for (Change change : row.changes) {
+      if (change.earliestDeadline() <= horizon) {
+        return true;
+      }
+    }
+    return finder.anyExpired(Block.tags(image), Block.end(image), horizon);
   }
 
   /** Leaves the changed row in {@code editor}, and returns how many changes went amiss. */

@@ -304,7 +304,7 @@ final class ShardWriter {
     for (long slot : Index.slotsOfHash(shard.index(), Pages.keyHash(page))) {
       long entry = genuine(slot, shard.number) ? Pages.entryOf(Slot.address(slot), page) : 0;
       if (entry != 0) {
-        Pages.write(entry, copyOf(page));
+        Pages.repoint(entry, copyOf(page));
         reclaimer.retire(page);
         return true;
       }

@@ -180,6 +180,14 @@ public final class Stage {
   }
 
   /**
+   * As {@link Table#sweep}, for the stage alone: a sweep in its place among the replayed changes.
+   */
+  public void sweep(int shard, long horizon) {
+    engine.viewClock.atLeast(horizon);
+    replay(Sweep.changes(shards[shard], horizon), position);
+  }
+
+  /**
    * Merges about {@code budget} of a delta's edits, if the stage is level with the table.
    *
    * @return whether more could be merged at once

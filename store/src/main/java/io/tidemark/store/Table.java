@@ -261,6 +261,24 @@ public final class Table implements AutoCloseable {
     engine.reclaim(2 * rows.size() + 16);
   }
 
+  /**
+   * Drops a shard's tags that have expired by the horizon, and the rows whose last tags they were.
+   * It is otherwise like {@link #apply}, and keeps the position. No later change may have an
+   * earlier time.
+   */
+  public void sweep(int shard, long horizon) {
+    engine.viewClock.atLeast(horizon);
+    apply(Sweep.changes(shards[shard], horizon), position);
+  }
+
+  /**
+   * Has the {@linkplain TableView#time time of views} count on from a Unix time, which held at this
+   * reading of the table's clock. Until then it is that of the latest change or sweep.
+   */
+  public void setTime(long unixMillis, long atNanos) {
+    engine.viewClock.set(unixMillis, atNanos);
+  }
+
   /** Notes that the served state was the head at this time. Later states inherit it. */
   public void freshAsOf(long nanos) {
     engine.pauses.earliest(nanos); // A step that it sees now does not count against later ticks.

@@ -1,6 +1,8 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Encoder;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class TableView implements AutoCloseable {
 
   /** Counts openings and closings, so that a row can tell whether its own opening still lasts. */
   private long opening;
+
+  /** Its {@link #time}, or -1 until that is needed: most views never read the clock. */
+  private long time = -1;
 
   private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
@@ -64,10 +69,28 @@ public final class TableView implements AutoCloseable {
           state = newest;
         }
         step = newestStep;
+        time = -1;
         return this;
       }
       Pins.unpin(place, newestStep);
     }
+  }
+
+  /** As {@link #open}, with this {@link #time} in place of the clock's. */
+  public TableView openAt(long seconds) {
+    open().time = Math.max(0, seconds);
+    return this;
+  }
+
+  /**
+   * The Unix second by which it hides expired tags and rows. That is fixed when it is first needed,
+   * and is no earlier than that of any view before, or of any change that it shows.
+   */
+  public long time() {
+    if (time < 0) {
+      time = engine.viewClock.seconds();
+    }
+    return time;
   }
 
   @Override
@@ -152,13 +175,22 @@ public final class TableView implements AutoCloseable {
       if (slot != 0 && Block.born(Slot.address(slot)) > step) {
         slot = imageAt(step, slot, shard);
       }
-      return Slot.live(slot) ? Slot.address(slot) : 0;
+      return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+    } catch (MalformedException e) {
+      suspect(shard);
+      throw Block.damaged(shard);
     } catch (DivergedException e) {
       suspect(shard);
       throw e;
     } finally {
       requireValid(opening);
     }
+  }
+
+  private boolean hasExpired(long image, int keyLength) {
+    long tags = Block.body(image) + RowLayout.prefixBytes(keyLength) + keyLength;
+    long end = Block.end(image);
+    return TagFinder.mayExpire(tags, end) && !finder().anyLive(tags, end, time());
   }
 
   /** Walks back from a row's newest image to the one that a step saw. */

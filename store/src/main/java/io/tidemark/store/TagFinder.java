@@ -5,10 +5,12 @@ import static io.tidemark.core.RowLayout.mask;
 import static io.tidemark.core.RowLayout.ofColumn;
 import static io.tidemark.core.RowLayout.prefixBytes;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
 import io.tidemark.core.Numerals;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.TimedNumbers;
 import java.util.BitSet;
 
 /**
@@ -132,15 +134,130 @@ final class TagFinder {
     int format = ofColumn(formats, column);
     int scale = format & 15;
     long code = bitsAt(codes, codeBit) & mask(ofColumn(widths, column));
+    value.deadline = Deadlines.NEVER;
     if (column == 0 && RowLayout.form(header) == RowLayout.WITH_TEXT) {
-      long text = escapes - (code >>> scale);
-      require(text >= codes && text <= escapes, "text is out of place");
-      value.text(text, (int) (code & mask(scale)) >>> 1, (code & 1) != 0);
-    } else {
-      require(scale <= Numerals.MAX_SCALE, "too many digits after a point");
-      long base = Block.near(start, RowLayout.baseOffset(header, formats, column));
-      value.number(RowLayout.base(base, format) + code, scale);
+      takeText(escapes - (code >>> scale), (int) (code & mask(scale)));
+      return;
     }
+    long base = Block.near(start, RowLayout.baseOffset(header, formats, column));
+    value.number(RowLayout.base(base, format) + code, scale);
+    if (scale > Numerals.MAX_SCALE) {
+      takeTimed(value.digits << 4 | scale);
+    }
+  }
+
+  private void takeText(long text, int shape) {
+    require(text >= codes && text <= escapes, "text is out of place");
+    if (shape == RowLayout.TIMED_TEXT && (header & RowLayout.TIMED) != 0) {
+      value.deadline = Block.word(text) & Deadlines.LATEST;
+      takeValue(text + Integer.BYTES, escapes);
+    } else {
+      value.text(text, shape >>> 1, (shape & 1) != 0);
+    }
+  }
+
+  private void takeTimed(long number) {
+    value.deadline = TimedNumbers.deadline(number);
+    if (value.scale == TimedNumbers.EMPTY) {
+      value.text(start, 0, false);
+    } else {
+      long numeral = TimedNumbers.numeral(number);
+      value.number(numeral >> 4, (int) numeral & 15);
+    }
+  }
+
+  /** Whether any of an image's or a page's tags may have a deadline. */
+  static boolean timed(long tags, long end) {
+    if (tags >= end) {
+      return false;
+    }
+    long header = Block.word(tags);
+    if (RowLayout.form(header) == RowLayout.PAGED) {
+      long list = Pages.list(tags);
+      for (int number = 0; number < Pages.count(list, end); number++) {
+        if (Pages.timed(list, number)) {
+          return true;
+        }
+      }
+      return false;
+    }
+    return RowLayout.form(header) == RowLayout.PLAIN
+        ? anyPlain(tags + 1, end, 0, Deadlines.LATEST)
+        : (header & RowLayout.TIMED) != 0;
+  }
+
+  /** False if a glance shows that an image's row cannot expire. */
+  static boolean mayExpire(long tags, long end) {
+    long header = Block.word(tags);
+    return tags < end
+        && switch (RowLayout.form(header)) {
+          case RowLayout.PLAIN ->
+              Deadlines.inWord(Block.word(Block.skipShort(tags + 1))) != Deadlines.NEVER;
+          case RowLayout.PAGED -> Pages.timed(Pages.list(tags), 0);
+          default -> (header & RowLayout.TIMED) != 0;
+        };
+  }
+
+  boolean anyExpired(long tags, long end, long time) {
+    return any(tags, end, 0, time);
+  }
+
+  boolean anyLive(long tags, long end, long time) {
+    return any(tags, end, time, Deadlines.NEVER);
+  }
+
+  /** Whether some tag's deadline is after one time, and no later than another. */
+  private boolean any(long tags, long end, long after, long through) {
+    if (!Pages.paged(tags, end)) {
+      return anyInPage(tags, end, after, through);
+    }
+    long list = Pages.list(tags);
+    for (int number = 0; number < Pages.count(list, end); number++) {
+      long page = Pages.timed(list, number) ? Pages.page(list, number) : 0;
+      if (page == 0
+          ? through == Deadlines.NEVER
+          : anyInPage(Pages.tags(page), Block.end(page), after, through)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyInPage(long tags, long end, long after, long through) {
+    if (!open(tags, end)) {
+      return anyPlain(tags + 1, end, after, through);
+    }
+    if ((header & RowLayout.TIMED) == 0) {
+      return through == Deadlines.NEVER;
+    }
+    int fieldBits = RowLayout.fieldBits(header);
+    int columnMask = (int) mask(RowLayout.columnBits(header));
+    for (int tag = 0, codeBit = 0; tag < RowLayout.tags(header); tag++) {
+      int column = (int) bitsAt(fields, tag * fieldBits) & columnMask;
+      take(column, codeBit);
+      if (after < value.deadline && value.deadline <= through) {
+        return true;
+      }
+      codeBit += ofColumn(widths, column);
+    }
+    return false;
+  }
+
+  private static boolean anyPlain(long from, long end, long after, long through) {
+    for (long at = from; at < end; ) {
+      at = skipPlain(at, end);
+      long deadline = Deadlines.inWord(Block.word(at));
+      if (after < deadline && deadline <= through) {
+        return true;
+      }
+      at = skipPlain(deadline == Deadlines.NEVER ? at : at + Deadlines.BYTES, end);
+    }
+    return false;
+  }
+
+  private static long skipPlain(long at, long end) {
+    int length = lengthAt(at, end);
+    return at + prefixBytes(length) + length;
   }
 
   private boolean findPlain(long from, long end, byte[] name) {
@@ -155,8 +272,14 @@ final class TagFinder {
     return false;
   }
 
-  /** Takes the value whose length is at this address, and returns its end. */
+  /** Takes what follows a canonical tag's name, and returns its end. */
   private long takePlain(long at, long end) {
+    value.deadline = Deadlines.inWord(Block.word(at));
+    return takeValue(value.deadline == Deadlines.NEVER ? at : at + Deadlines.BYTES, end);
+  }
+
+  /** Takes the value whose length is at this address, and returns its end. */
+  private long takeValue(long at, long end) {
     int length = lengthAt(at, end);
     long text = at + prefixBytes(length);
     value.text(text, length, false);

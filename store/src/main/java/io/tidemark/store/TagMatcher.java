@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
 import io.tidemark.core.NameTable;
 import java.util.Arrays;
@@ -41,6 +42,8 @@ public final class TagMatcher {
   private final int[] found;
   private final long[] digits;
   private final byte[] scales;
+  private final long[] deadlines;
+  private boolean timed;
   private int count;
 
   private TagMatcher(List<TagName> list) {
@@ -67,6 +70,7 @@ public final class TagMatcher {
     ids = new int[names.length];
     found = new int[names.length];
     digits = new long[names.length];
+    deadlines = new long[names.length];
     scales = new byte[names.length];
     Arrays.fill(scales, MISSING);
   }
@@ -109,7 +113,27 @@ public final class TagMatcher {
     return scales[index] >= 0 ? TagValue.toDouble(digits[index], scales[index]) : otherwise;
   }
 
+  /** As {@link Row#deadline}, for the name at this index. */
+  public long deadline(int index) {
+    return has(index) ? deadlines[index] : Row.ABSENT;
+  }
+
+  /** Forgets the names found that have expired by the view's time. */
+  void hideExpired(TableView view) {
+    if (!timed) {
+      return;
+    }
+    long time = view.time();
+    for (int which = count - 1; which >= 0; which--) {
+      if (deadlines[found[which]] <= time) {
+        scales[found[which]] = MISSING;
+        found[which] = found[--count];
+      }
+    }
+  }
+
   void clear() {
+    timed = false;
     while (count > 0) {
       scales[found[--count]] = MISSING;
     }
@@ -184,6 +208,8 @@ public final class TagMatcher {
       value.parse();
       found[count++] = index;
       digits[index] = value.digits;
+      deadlines[index] = value.deadline;
+      timed |= value.deadline != Deadlines.NEVER;
       scales[index] = (byte) value.scale;
     }
   }

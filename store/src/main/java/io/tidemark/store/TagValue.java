@@ -15,6 +15,8 @@ final class TagValue {
   /** How many of the digits come after the point. */
   int scale;
 
+  long deadline;
+
   private long address;
   private int length;
   private boolean nibbles;

@@ -46,7 +46,7 @@ class CompactRowTest {
   private static final int UNSAMPLED_BYTES = 192 << 10;
 
   private final SplittableRandom random = new SplittableRandom(Seed.fresh());
-  private final RandomRows rows = new RandomRows(random);
+  private final RandomRows rows = new RandomRows(random).withDeadlines();
   private final Table table = Fixtures.emptyTable(Fixtures.SETTINGS, new Fixtures.ManualClock());
   private final RowPacker packer = new RowPacker();
 
@@ -147,11 +147,13 @@ class CompactRowTest {
     var out = new Encoder();
     out.bytes(in.bytes());
     var tags = new ArrayList<byte[][]>();
-    while (in.offset() < row.length) {
-      tags.add(new byte[][] {in.bytes(), in.bytes()});
+    for (var tag = new TagCursor().reset(row, in.offset(), in.remaining()); tag.next(); ) {
+      var whole = new Encoder();
+      tag.copyTo(whole);
+      tags.add(new byte[][] {tag.name(), whole.toBytes()});
     }
     tags.sort((a, b) -> Arrays.compareUnsigned(a[0], b[0]));
-    tags.forEach(tag -> out.bytes(tag[0]).bytes(tag[1]));
+    tags.forEach(tag -> out.raw(tag[1]));
     assertThat(out.toBytes()).hasSameSizeAs(row);
     return out.toBytes();
   }

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Tags;
@@ -22,8 +23,15 @@ final class RandomRows {
 
   private final SplittableRandom random;
 
+  private boolean timed;
+
   RandomRows(SplittableRandom random) {
     this.random = random;
+  }
+
+  RandomRows withDeadlines() {
+    timed = true;
+    return this;
   }
 
   byte[] bytes(int length) {
@@ -62,10 +70,15 @@ final class RandomRows {
     var tags = new Tags.Builder();
     int kinds = random.nextInt(1, 9);
     int firstKind = random.nextInt(8);
+    int timedPercent = timed && random.nextInt(3) == 0 ? random.nextInt(120) : 0;
     for (int i = random.nextInt(1 << random.nextInt(random.nextInt(20) == 0 ? 12 : 7));
         i > 0;
         i--) {
-      tags.put(name(), value((firstKind + random.nextInt(kinds)) % 8));
+      long deadline =
+          timed && random.nextInt(100) < timedPercent
+              ? 1 + (random.nextLong(Deadlines.LATEST) >> random.nextInt(32))
+              : Deadlines.NEVER;
+      tags.put(name(), value((firstKind + random.nextInt(kinds)) % 8), deadline);
     }
     if (random.nextInt(100) == 0) {
       tags.put(name(), bytes(random.nextInt(16_000, 17_000)));

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
@@ -16,16 +17,34 @@ public final class RowDelta {
     add(entries, EncodedRow.of(oldRow, 0, oldRow.length), EncodedRow.of(newRow, 0, newRow.length));
   }
 
+  /**
+   * Where the tag starts with which the row would expire, or -1. An edit always sets that one: a
+   * subscriber replays the log on the edit's tags alone, and so learns whether the row has expired.
+   */
+  private int lastToExpire(EncodedRow row) {
+    long latest = 0;
+    int start = -1;
+    for (after.reset(row.array(), row.tagsOffset(), row.tagsLength());
+        latest != Deadlines.NEVER && after.next(); ) {
+      if (after.deadline() > latest) {
+        latest = after.deadline();
+        start = after.start();
+      }
+    }
+    return latest == Deadlines.NEVER ? -1 : start;
+  }
+
   void add(Encoder entries, EncodedRow old, EncodedRow row) {
     set.length(0).raw(row.array(), row.offset(), row.tagsOffset() - row.offset());
     removed.length(0);
+    int lastToExpire = lastToExpire(row);
     boolean moreOld = before.reset(old.array(), old.tagsOffset(), old.tagsLength()).next();
     boolean moreNew = after.reset(row.array(), row.tagsOffset(), row.tagsLength()).next();
     while (moreOld || moreNew) {
       int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
       if (order < 0) {
         removed.bytes(before.array(), before.nameOffset(), before.nameLength()).varint(0);
-      } else if (order > 0 || !before.sameValue(after)) {
+      } else if (order > 0 || !before.sameValue(after) || after.start() == lastToExpire) {
         after.copyTo(set);
       }
       moreOld = order <= 0 ? before.next() : moreOld;

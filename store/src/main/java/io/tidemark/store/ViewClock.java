@@ -1,0 +1,35 @@
+package io.tidemark.store;
+
+import io.tidemark.core.io.Clock;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The time by which views hide expired tags. It never falls. Any thread may read it. */
+final class ViewClock {
+  private static final long UNSET = Long.MIN_VALUE;
+
+  private final Clock clock;
+  private final AtomicLong highestSeconds = new AtomicLong();
+
+  /** By how much Unix time leads the monotonic clock. */
+  private volatile long leadMillis = UNSET;
+
+  ViewClock(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Counts on from a Unix time, which held at this reading of the monotonic clock. */
+  void set(long unixMillis, long atNanos) {
+    leadMillis = unixMillis - Math.floorDiv(atNanos, 1_000_000);
+  }
+
+  /** Raises it to this time, and returns the time that it then has. */
+  long atLeast(long seconds) {
+    long highest = highestSeconds.get();
+    return seconds <= highest ? highest : highestSeconds.accumulateAndGet(seconds, Math::max);
+  }
+
+  long seconds() {
+    long lead = leadMillis;
+    return atLeast(lead == UNSET ? 0 : (clock.nanos() / 1_000_000 + lead) / 1000);
+  }
+}

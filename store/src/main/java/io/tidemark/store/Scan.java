@@ -136,6 +136,37 @@ public final class Scan implements AutoCloseable {
     return new HeldChunk(firstShard, endShard, rows);
   }
 
+  /**
+   * The rows that these keys have, as {@link #hold} gives them, but checked by their seals alone.
+   * Their shards must not have been read.
+   */
+  public List<HeldRow> find(Iterable<byte[]> keys) {
+    var rows = new ArrayList<HeldRow>();
+    var reader = new ImageReader(engine.dictionary);
+    try {
+      for (byte[] key : keys) {
+        requireOpen();
+        long hash = Shards.hash(key, 0, key.length);
+        int shard = Shards.of(hash);
+        Table.require(progress.get(shard) == UNREAD, "a shard is scanned twice");
+        if (refused.get(shard)) {
+          throw distrusted(shard);
+        }
+        long slot = Index.find(indexes[shard], hash, key, 0, key.length);
+        if (slot != 0 && !Slot.tombstone(slot)) {
+          rows.add(reader.hold(Slot.address(slot)));
+        }
+      }
+    } finally {
+      requireOpen();
+    }
+    return rows;
+  }
+
+  private static DivergedException distrusted(int shard) {
+    return new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");
+  }
+
   private void pass(int firstShard, int endShard, IntPredicate readsSoundly) {
     for (int shard = firstShard; shard < endShard; shard++) {
       requireOpen();
@@ -143,7 +174,7 @@ public final class Scan implements AutoCloseable {
       boolean sound = !refused.get(shard) && readsSoundly.test(shard);
       requireOpen();
       if (!sound) {
-        throw new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");
+        throw distrusted(shard);
       }
       progress.set(shard, PASSED);
       furthest.accumulateAndGet(shard + 1, Math::max);

@@ -29,7 +29,7 @@ class ReleasedNightsTest {
       byte[] bytes = Files.readAllBytes(open);
       Files.write(open, Arrays.copyOf(bytes, Released.usedBytes(bytes) - 5));
     }
-    try (var cluster = new ProcessCluster(dir, folders.size()).start()) {
+    try (var cluster = ReleasedSite.origins(dir, folders.size()).start()) {
       requireFacts(cluster, facts);
       assertThat(cluster.write("later", 1, "b", "new")).isEqualTo(200);
 

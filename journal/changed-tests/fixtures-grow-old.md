@@ -13,3 +13,5 @@ to drop both, which they do about five seconds after they start. The export race
 | Why it is as strict | Every assertion is unchanged. The origins now keep what they kept when the folders were new |
 
 To look for others of the kind, the tests that open released folders were run with the wall clock 1,000 days ahead (libfaketime), and a pause of 8 s after each start.
+Two more would have failed from 2027-02-06 on. Each publishes with a stamp of its release, whose cut lasts 30 days, and such a stamp is rightly refused once its cut has gone.
+Their origins now run with the wall clock set back to the day of the folders. No assertion changed.

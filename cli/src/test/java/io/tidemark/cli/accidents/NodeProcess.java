@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.awaitility.core.ConditionFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,6 +30,7 @@ final class NodeProcess implements AutoCloseable {
   final int port;
   final List<String> jvmFlags = new ArrayList<>(List.of("-Xms64m", "-Xmx512m"));
   final List<String> args = new ArrayList<>();
+  final Map<String, String> environment = new HashMap<>();
   Class<?> main = Main.class;
 
   /** Classes that take the place of this build's; null for none. */
@@ -53,8 +56,10 @@ final class NodeProcess implements AutoCloseable {
       command.set(path, classesFirst + ":" + command.get(path));
     }
     command.addAll(args);
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     process =
-        new ProcessBuilder(command)
+        builder
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(dir + ".log").toFile()))
             .start();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class ReleaseThreeNightsTest extends ReleaseThreeSite {
   @Test
   void everyNodeGoesOnWithItsStampsAndBookmarks() throws Exception {
-    try (var cluster = origins(dir, 3).start()) {
+    try (var cluster = originsBackThen().start()) {
       requireWhole(cluster, "primary");
       NodeProcess relay = cluster.relay("relay").start().awaitReady();
       var bidders = new LinkedHashMap<String, NodeProcess>();

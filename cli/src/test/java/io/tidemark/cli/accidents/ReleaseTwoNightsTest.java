@@ -30,7 +30,7 @@ class ReleaseTwoNightsTest extends ReleasedSite {
 
   @Test
   void theOriginsASubscriberAStampAndABookmarkGoOn() throws Exception {
-    try (var cluster = origins(dir, 3).start()) {
+    try (var cluster = originsBackThen().start()) {
       NodeProcess bidder = cluster.subscriber("bidder", "bidder").start().awaitReady();
       for (NodeProcess origin : cluster.origins) {
         JsonNode status = origin.get("/v1/status");

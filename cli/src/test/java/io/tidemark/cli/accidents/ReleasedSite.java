@@ -14,8 +14,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +47,30 @@ abstract class ReleasedSite {
   static ProcessCluster origins(Path folder, int members) throws IOException {
     var cluster = new ProcessCluster(folder, members);
     cluster.origins.forEach(origin -> origin.args.addAll(List.of("--log-retention", "36500d")));
+    return cluster;
+  }
+
+  /** The site's origins, with their wall clocks set back to when its cut was still held. */
+  ProcessCluster originsBackThen() throws IOException {
+    Instant made = Files.getLastModifiedTime(dir.resolve("facts.json")).toInstant();
+    Path library;
+    try (var folders = Files.list(Path.of("/usr/lib"))) {
+      library =
+          folders
+              .map(folder -> folder.resolve("faketime/libfaketimeMT.so.1"))
+              .filter(Files::exists)
+              .findAny()
+              .orElseGet(() -> Assumptions.abort("libfaketime is not installed"));
+    }
+    var clock =
+        Map.of(
+            "LD_PRELOAD", library.toString(),
+            "FAKETIME", "%+d".formatted(Duration.between(Instant.now(), made).toSeconds()),
+            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+            "NO_FAKE_STAT", "1");
+    ProcessCluster cluster = origins(dir, 3);
+    cluster.origins.forEach(origin -> origin.environment.putAll(clock));
     return cluster;
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.Pipeline;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
+import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +53,10 @@ public final class Writer implements AutoCloseable {
   private final Thread atExit;
 
   private Writer(Builder builder) {
-    origins = new Origins(builder.origins, builder.credentials).onlyLog(builder.logId);
+    origins =
+        new Origins(builder.origins, builder.credentials)
+            .table(builder.table)
+            .onlyLog(builder.logId);
     pipeline =
         new Pipeline(
             WriteSender.loyal(origins, builder.loading),
@@ -130,6 +134,7 @@ public final class Writer implements AutoCloseable {
   public static final class Builder {
     private List<String> origins = List.of();
     private @Nullable Credentials credentials;
+    private TableName table = TableName.DEFAULT;
     private @Nullable UUID logId;
     private Duration timeout = WriteSender.DEFAULT_TIMEOUT;
     private Duration loading = WriteSender.DEFAULT_LOADING;
@@ -141,6 +146,15 @@ public final class Writer implements AutoCloseable {
     /** The origins' HTTP addresses. Give all three, so that the writer can leave a dead one. */
     public Builder origins(List<String> urls) {
       origins = List.copyOf(urls);
+      return this;
+    }
+
+    /**
+     * The table to write to, in place of {@code default}. Each table needs a writer of its own,
+     * with its own queue and connection, so that one table's large writes hold up no other's.
+     */
+    public Builder table(String name) {
+      table = new TableName(name);
       return this;
     }
 

@@ -1,7 +1,9 @@
 package io.tidemark.cli.node;
 
 import io.tidemark.cli.Action;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Access;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.NodeNames;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Parameters;
       "Examples:",
       "  tidemark credentials --out pki                  an authority, and a folder for each role",
       "  tidemark credentials --out pki etl=publish+write",
+      "  tidemark credentials --out pki bidders=subscriber:users,spend+write:spend",
       "  tidemark credentials --out pki --host origin-1.example.com origin-1=origin",
       "  tidemark credentials --out pki bid-17=subscriber bid-18=subscriber",
       "  tidemark credentials --out pki --shared europe=relay",
@@ -79,19 +83,30 @@ public final class CredentialsCommand extends Action {
   @Option(names = "--shared", description = "Make each good for a node of any name.")
   boolean shared;
 
-  @Parameters(paramLabel = "[NAME=]ROLE[+ROLE]", description = "Default: one for each role.")
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "Limit each role that names no tables to this one. Repeatable.")
+  List<String> tables = new ArrayList<>();
+
+  @Parameters(
+      paramLabel = "[NAME=]ROLE[+ROLE]",
+      description = "ROLE:TABLE,TABLE limits a role to those tables. Default: one for each role.")
   List<String> wanted = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
-    var holders = new LinkedHashMap<String, Set<Grant>>();
+    var holders = new LinkedHashMap<String, Access>();
     for (String entry :
         wanted.isEmpty() ? Arrays.stream(Grant.values()).map(Grant::word).toList() : wanted) {
       String[] parts = entry.split("=", 2);
+      if (parts.length == 1 && (entry.contains(":") || isGiven("--table"))) {
+        throw usage("credentials for some tables need a name, as in bidders=read:users");
+      }
       if (!parts[0].matches("\\w[\\w.+-]{0,63}") || parts[0].equals("ca")) {
         throw usage("'" + parts[0] + "' cannot name a folder of credentials");
       }
-      holders.put(parts[0], grants(parts[parts.length - 1]));
+      holders.put(parts[0], access(parts[parts.length - 1]));
     }
     if (tied && (wanted.isEmpty() || !wanted.stream().allMatch(entry -> entry.contains("=")))) {
       throw usage("--tied needs a name for each, as in bid-17=subscriber");
@@ -110,12 +125,10 @@ public final class CredentialsCommand extends Action {
       for (var holder : holders.entrySet()) {
         String name = holder.getKey();
         Path folder = out.resolve(name);
-        if (tied || (!shared && tiedByDefault(folder, name, holder.getValue()))) {
+        if (tied || (!shared && tiedByDefault(folder, name, holder.getValue().roles()))) {
           tiedNames.add(name);
-          authority.issueTied(folder, name, holder.getValue(), names, validFor);
-        } else {
-          authority.issue(folder, name, holder.getValue(), names, validFor);
         }
+        authority.issue(folder, name, holder.getValue(), tiedNames.contains(name), names, validFor);
         folders.put(name, folder.toString());
       }
       if (!tiedNames.isEmpty()) {
@@ -157,20 +170,37 @@ public final class CredentialsCommand extends Action {
     }
   }
 
-  private Set<Grant> grants(String words) {
-    var grants = new TreeSet<Grant>();
-    for (String word : words.split("\\+", -1)) {
-      grants.add(
-          Arrays.stream(Grant.values())
-              .filter(grant -> grant.word().equals(word))
-              .findAny()
-              .orElseThrow(() ->
-                  usage(
-                      "'"
-                          + word
-                          + "' is not one of the roles "
-                          + Grant.words(Set.of(Grant.values()), "and"))));
+  private Access access(String words) {
+    var everywhere = new TreeSet<Grant>();
+    var limited = new TreeMap<Grant, Set<TableName>>();
+    try {
+      for (String word : words.split("\\+", -1)) {
+        String[] parts = word.split(":", 2);
+        // TIDEMARK_TABLE aims other commands, and must not limit a renewal unseen.
+        List<String> names =
+            parts.length == 2
+                ? List.of(parts[1].split(",", -1))
+                : isGiven("--table") ? List.of(String.join(",", tables).split(",", -1)) : List.of();
+        if (names.isEmpty()) {
+          everywhere.add(role(parts[0]));
+        }
+        for (String name : names) {
+          limited.computeIfAbsent(role(parts[0]), _ -> new TreeSet<>()).add(new TableName(name));
+        }
+      }
+      return new Access(everywhere, limited);
+    } catch (IllegalArgumentException e) {
+      throw usage(String.valueOf(e.getMessage()));
     }
-    return grants;
+  }
+
+  private Grant role(String word) {
+    return Arrays.stream(Grant.values())
+        .filter(grant -> grant.word().equals(word))
+        .findAny()
+        .orElseThrow(() ->
+            usage(
+                "'%s' is not one of the roles %s"
+                    .formatted(word, Grant.words(Set.of(Grant.values()), "and"))));
   }
 }

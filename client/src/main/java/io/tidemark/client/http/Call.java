@@ -2,6 +2,7 @@ package io.tidemark.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.TableName;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,6 +48,10 @@ public record Call(
     String pair = name + "=" + URLEncoder.encode(value.toString(), UTF_8);
     String longer = target + (target.contains("?") ? "&" : "?") + pair;
     return new Call(method, longer, contentType, bytes, patience, retryFor, headers);
+  }
+
+  Call at(TableName table) {
+    return new Call(method, table.qualify(target), contentType, bytes, patience, retryFor, headers);
   }
 
   public Call json(byte[] body) {

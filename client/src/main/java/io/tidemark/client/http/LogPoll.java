@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.core.TableName;
 import io.tidemark.net.http.HttpCaller;
 import java.io.IOException;
 import java.net.URI;
@@ -30,13 +31,13 @@ final class LogPoll {
    *
    * @throws UnavailableException if they differ, and no log has a majority
    */
-  static @Nullable UUID choose(HttpCaller caller, List<URI> urls) {
+  static @Nullable UUID choose(HttpCaller caller, List<URI> urls, TableName table) {
     var votes = new LinkedBlockingQueue<Vote>();
     for (URI server : urls) {
       Thread.startVirtualThread(() -> {
         UUID log = null;
         try {
-          log = ask(caller, server);
+          log = ask(caller, server, table);
         } finally {
           votes.add(new Vote(server, log));
         }
@@ -66,8 +67,8 @@ final class LogPoll {
     return named.values().stream().findAny().orElse(null);
   }
 
-  private static @Nullable UUID ask(HttpCaller caller, URI server) {
-    try (Reply reply = Exchange.send(caller, server, QUESTION, false)) {
+  private static @Nullable UUID ask(HttpCaller caller, URI server, TableName table) {
+    try (Reply reply = Exchange.send(caller, server, QUESTION.at(table), false)) {
       String text = new String(reply.body().readNBytes(64), US_ASCII);
       return reply.status() == 200 ? UUID.fromString(text.strip()) : null;
     } catch (IOException | RuntimeException e) {

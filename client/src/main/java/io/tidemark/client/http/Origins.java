@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.core.TableName;
 import io.tidemark.net.SocketFailures;
 import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.tls.Credentials;
@@ -45,6 +46,7 @@ public final class Origins implements AutoCloseable {
   private volatile URI preferred;
   private volatile Map<String, String> logHeader = Map.of();
   private volatile boolean choosesLog;
+  private volatile TableName table = TableName.DEFAULT;
 
   @FunctionalInterface
   private interface Reader<T> {
@@ -77,6 +79,16 @@ public final class Origins implements AutoCloseable {
       throw new IllegalArgumentException("the URL of an origin is needed");
     }
     return parsed;
+  }
+
+  /** Aims every call at this table. It is said before the first. */
+  public Origins table(TableName name) {
+    table = name;
+    return this;
+  }
+
+  public TableName table() {
+    return table;
   }
 
   /** Has every later call refused by an origin of another log, unless this is null. */
@@ -158,7 +170,7 @@ public final class Origins implements AutoCloseable {
     Exception last = null;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       if (choosesLog && logHeader.isEmpty()) {
-        Optional.ofNullable(LogPoll.choose(caller, urls)).ifPresent(this::onlyLog);
+        Optional.ofNullable(LogPoll.choose(caller, urls, table)).ifPresent(this::onlyLog);
       }
       long askedMillis = 0;
       boolean hopeless = true;
@@ -177,7 +189,7 @@ public final class Origins implements AutoCloseable {
               Exchange.send(
                   caller,
                   server,
-                  call.headers(logHeader),
+                  call.at(table).headers(logHeader),
                   only == null && urls.size() + learned.size() > 1);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
@@ -235,7 +247,7 @@ public final class Origins implements AutoCloseable {
   public static boolean isPassing(RefusedException error) {
     return error.status() >= 500
         || error.status() == 408
-        || error.status() == 421
+        || (error.status() == 421 && !error.code().equals("not_held"))
         || error.status() == 429;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.net.tls;
 
+import io.tidemark.core.TableName;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -121,6 +122,20 @@ public final class Credentials {
     return problem;
   }
 
+  /** Whether its own certificate gives one of these roles for the table. */
+  public boolean mayUse(TableName table, Set<Grant> roles) {
+    return current().access().covers(table, roles);
+  }
+
+  /** Refuses a table of which others would give this node nothing. */
+  public void requireTable(Role role, TableName table) throws IOException {
+    if (!mayUse(table, Set.of(Grant.of(role)))) {
+      throw new IOException(
+          "the credentials in %s do not make this node a %s of the table %s"
+              .formatted(folder, role.word(), table));
+    }
+  }
+
   /** Refuses, now and at each reload, what others would not accept from a node in this role. */
   public synchronized void requireRole(Role role) throws IOException {
     checkRole(current(), role);
@@ -134,10 +149,10 @@ public final class Credentials {
   }
 
   private void checkRole(Identity offered, Role role) throws IOException {
-    if (!offered.grants().contains(Grant.of(role))) {
+    if (!offered.access().roles().contains(Grant.of(role))) {
       throw new IOException(
           "the credentials in %s have the role %s, but this node needs %s"
-              .formatted(folder, Grant.words(offered.grants(), "and"), role.word()));
+              .formatted(folder, Grant.words(offered.access().roles(), "and"), role.word()));
     } else if (!offered.mayServe()) {
       throw new IOException(
           "the certificate in %s lacks the extended key usage serverAuth, which a node needs"

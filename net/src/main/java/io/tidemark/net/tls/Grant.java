@@ -3,7 +3,6 @@ package io.tidemark.net.tls;
 import io.tidemark.core.Role;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -37,16 +36,11 @@ public enum Grant {
     return "urn:tidemark:role:" + word();
   }
 
-  /** The roles that a certificate claims. Whether to believe it is not judged here. */
+  /**
+   * The roles that a certificate claims for any table. Whether to believe it is not judged here.
+   */
   public static Set<Grant> in(X509Certificate certificate) throws CertificateParsingException {
-    var grants = EnumSet.noneOf(Grant.class);
-    List<String> uris = Pem.uris(certificate);
-    for (Grant grant : values()) {
-      if (uris.contains(grant.uri())) {
-        grants.add(grant);
-      }
-    }
-    return grants;
+    return Access.in(certificate).roles();
   }
 
   /** The roles in words, such as "origin or relay". */

@@ -27,7 +27,7 @@ import javax.net.ssl.X509TrustManager;
 record Identity(
     List<X509Certificate> chain,
     PrivateKey key,
-    Set<Grant> grants,
+    Access access,
     NodeNames names,
     X509TrustManager authorities,
     Validity validity,
@@ -53,7 +53,7 @@ record Identity(
         new Identity(
             chain,
             Pem.keyOf(own, keyPem),
-            Grant.in(own),
+            Access.in(own),
             NodeNames.in(own),
             (X509TrustManager) factory.getTrustManagers()[0],
             firstToEnd(chain, trusted),

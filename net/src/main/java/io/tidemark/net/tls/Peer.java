@@ -21,6 +21,7 @@ public final class Peer {
   private final X509Certificate[] chain;
   private @Nullable Identity judgedBy;
   private Set<Grant> grants = Set.of();
+  private Access access = Access.NONE;
   private NodeNames names = NodeNames.ANY;
   private long judgedUntilMillis;
 
@@ -46,6 +47,7 @@ public final class Peer {
       judgedUntilMillis = nextEndMillis(now);
       try {
         grants = current.verify(chain);
+        access = Access.in(chain[0]);
         names = NodeNames.in(chain[0]);
       } catch (CertificateException e) {
         grants = Set.of();
@@ -84,8 +86,13 @@ public final class Peer {
   }
 
   /** Whether it holds one of these roles for this table. */
-  public boolean mayUse(TableName table, Set<Grant> roles) {
-    return holdsAny(roles);
+  public synchronized boolean mayUse(TableName table, Set<Grant> roles) {
+    return holdsAny(roles) && access.covers(table, roles);
+  }
+
+  /** Whether it holds one of these roles with no limit to tables. */
+  public synchronized boolean holdsEverywhere(Set<Grant> roles) {
+    return holdsAny(roles) && !Collections.disjoint(access.everywhere(), roles);
   }
 
   public boolean holdsAny(Set<Grant> roles) {

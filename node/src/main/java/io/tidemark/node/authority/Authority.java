@@ -1,6 +1,7 @@
 package io.tidemark.node.authority;
 
 import io.netty.util.NetUtil;
+import io.tidemark.net.tls.Access;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.NodeNames;
@@ -98,22 +99,23 @@ public final class Authority {
   public Path issue(
       Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
       throws IOException, GeneralSecurityException {
-    return write(folder, name, grants.stream().map(Grant::uri), hosts, validFor);
+    return issue(folder, name, Access.of(grants), /* tied= */ false, hosts, validFor);
   }
 
   /** As {@link #issue}, but among nodes the certificate is good for this name alone. */
   public Path issueTied(
       Path folder, String name, Set<Grant> grants, List<String> hosts, Duration validFor)
       throws IOException, GeneralSecurityException {
-    var uris = Stream.concat(grants.stream().map(Grant::uri), Stream.of(NodeNames.uri(name)));
-    return write(folder, name, uris, hosts, validFor);
+    return issue(folder, name, Access.of(grants), /* tied= */ true, hosts, validFor);
   }
 
-  private Path write(
-      Path folder, String name, Stream<String> uris, List<String> hosts, Duration validFor)
+  /** Either of those, with roles that may be limited to tables. */
+  public Path issue(
+      Path folder, String name, Access access, boolean tied, List<String> hosts, Duration validFor)
       throws IOException, GeneralSecurityException {
     var names = new ArrayList<GeneralName>();
-    uris.forEach(uri -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, uri)));
+    Stream.concat(access.uris(), tied ? Stream.of(NodeNames.uri(name)) : Stream.empty())
+        .forEach(uri -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, uri)));
     for (String host : hosts) {
       boolean address = NetUtil.createByteArrayFromIpAddressString(host) != null;
       names.add(new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host));

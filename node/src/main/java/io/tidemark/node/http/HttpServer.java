@@ -233,6 +233,10 @@ public final class HttpServer implements AutoCloseable {
       if (table != null && !caller.mayUse(table, roles)) {
         throw ApiException.notGranted(table);
       }
+      if (table == null && permission == Permission.ADMIN && !caller.holdsEverywhere(roles)) {
+        throw new ApiException(
+            403, "forbidden", "these credentials are limited to some tables, and this needs all");
+      }
       request.grantedTables(each -> caller.mayUse(each, roles));
       request.admittedWhile(() -> caller.holdsAny(roles));
     }

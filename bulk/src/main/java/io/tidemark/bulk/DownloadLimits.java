@@ -23,7 +23,7 @@ final class DownloadLimits {
   DownloadLimits(Clock clock, BulkSettings settings, BulkThrottle backoff) {
     this.clock = clock;
     this.backoff = backoff;
-    this.budget = new Pace(settings.budgetBytesPerSecond(), Swarms.TICK.multipliedBy(2));
+    this.budget = settings.budget().fetching();
     this.mostMemoryBytes = settings.memoryBytes();
   }
 

@@ -93,7 +93,7 @@ final class Uploader {
   Uploader(SwarmHost site) {
     this.site = site;
     this.window = new RequestWindow(site.self.role() == Role.ORIGIN ? ORIGIN_HORIZON : HORIZON, 4);
-    this.budget = new Pace(site.settings.budgetBytesPerSecond(), Swarms.TICK.multipliedBy(2));
+    this.budget = site.settings.budget().sending();
   }
 
   void onRequest(Neighbour from, Holdings holdings, Message.Request request) {

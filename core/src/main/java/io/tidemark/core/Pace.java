@@ -2,7 +2,7 @@ package io.tidemark.core;
 
 import java.time.Duration;
 
-/** Spreads spending out to a steady rate, with a burst after a pause. */
+/** Spreads spending out to a steady rate, with a burst after a pause. Safe on any thread. */
 public final class Pace {
   private final double nanosPerUnit;
   private final long burstNanos;
@@ -15,11 +15,11 @@ public final class Pace {
   }
 
   /** How long until more may be spent. */
-  public long waitNanos(long now) {
+  public synchronized long waitNanos(long now) {
     return Math.max(paidUpAt, now) - now;
   }
 
-  public void spend(long units, long now) {
+  public synchronized void spend(long units, long now) {
     paidUpAt = Math.max(paidUpAt, now - burstNanos) + (long) (units * nanosPerUnit);
   }
 }

@@ -15,11 +15,17 @@ final class Pacer {
 
   private final Env env;
   private final double cores;
-  private final AtomicLong paidUpAtNanos = new AtomicLong();
+  private final AtomicLong paidUpAtNanos;
   private volatile boolean lifted;
 
   /** With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
+    this(env, cores, new AtomicLong());
+  }
+
+  /** Pacers that are given one account have the cores between them. */
+  Pacer(Env env, double cores, AtomicLong paidUpAtNanos) {
+    this.paidUpAtNanos = paidUpAtNanos;
     this.env = env;
     this.cores = cores;
   }

@@ -13,14 +13,28 @@ import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A whole subscriber, short of real sockets: what the library and the simulator both run. */
 public final class Subscription {
-  /** The settings of each part. */
+  /**
+   * The settings of each part.
+   *
+   * @param stagingAccount what background work has spent; a host's tables share one
+   */
   public record Settings(
-      TableSettings table, BulkSettings bulk, StreamSettings stream, ReplicaSettings replica) {}
+      TableSettings table,
+      BulkSettings bulk,
+      StreamSettings stream,
+      ReplicaSettings replica,
+      AtomicLong stagingAccount) {
+    public Settings(
+        TableSettings table, BulkSettings bulk, StreamSettings stream, ReplicaSettings replica) {
+      this(table, bulk, stream, replica, new AtomicLong());
+    }
+  }
 
   private final Bulk bulk;
   private final Follower follower;
@@ -51,7 +65,7 @@ public final class Subscription {
       @Nullable Predecessor former) {
     var target = new Target.ByRollout(self.name(), former);
     var table = new Table(settings.table(), streamEnv.clock());
-    var budget = new Pacer(streamEnv, settings.replica().stagingCores());
+    var budget = new Pacer(streamEnv, settings.replica().stagingCores(), settings.stagingAccount());
     var errands = new Errands();
     Env env = errands.counted(streamEnv);
     bulk =

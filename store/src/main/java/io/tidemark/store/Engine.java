@@ -45,7 +45,7 @@ final class Engine {
   /** Whether the stage brings back rows that were dropped, and which may have filled the cap. */
   boolean stageRestores;
 
-  private final long capBytes;
+  private final TableSettings settings;
   private final long viewLifetimeNanos;
 
   /** Its collection frees a table that was never closed. Views and scans hold the engine for it. */
@@ -62,9 +62,9 @@ final class Engine {
   volatile @Nullable Runnable freeShared;
 
   Engine(TableSettings settings, Clock clock) {
-    capBytes = settings.memoryCapBytes();
+    this.settings = settings;
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
-    allocator = new Allocator(capBytes);
+    allocator = new Allocator(settings.memoryCapBytes());
     pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
@@ -88,16 +88,25 @@ final class Engine {
     return allocator.residentBytes() + dictionary.memoryBytes();
   }
 
+  private void claimShare() {
+    SharedCap.Share share = settings.share();
+    if (share != null) {
+      share.take(takenBytes() + (freeShared == null ? 0 : sharedBytes));
+    }
+  }
+
   int reclaim(int budget) {
-    return reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
+    int left = reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
+    claimShare();
+    return left;
   }
 
   /** Makes room for a change's block, at the expense of scans if it must. */
   void requireRoomToApply(int blockBytes) {
     LongSupplier growth = () -> allocator.growthFor(blockBytes);
-    if (!makeRoom(growth, capBytes)) {
+    if (!makeRoom(growth, settings.capBytes())) {
       reclaimer.expireScans();
-      require(growth, capBytes);
+      require(growth, settings.capBytes());
     }
   }
 
@@ -114,20 +123,22 @@ final class Engine {
   private long stageLimit() {
     if (stageRestores) {
       // Loaded rows lie a little differently from those that changes made.
-      return capBytes + Math.min(SLACK_BYTES, Long.MAX_VALUE - capBytes);
+      return settings.capBytes() + Math.min(SLACK_BYTES, Long.MAX_VALUE - settings.capBytes());
     }
-    return capBytes - (stageLeavesRoom ? capBytes / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
+    return settings.capBytes()
+        - (stageLeavesRoom ? settings.capBytes() / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }
 
   private void require(LongSupplier growth, long limit) {
     if (!makeRoom(growth, limit)) {
       throw new TableFullException(
           "the table takes %d bytes, and %d more would not fit under its memory cap of %d"
-              .formatted(takenBytes(), growth.getAsLong(), capBytes));
+              .formatted(takenBytes(), growth.getAsLong(), settings.capBytes()));
     }
   }
 
   private boolean makeRoom(LongSupplier growth, long limit) {
+    claimShare();
     Runnable free = freeShared;
     if (free != null && takenBytes() + growth.getAsLong() + sharedBytes > limit) {
       free.run();

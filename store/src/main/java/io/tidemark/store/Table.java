@@ -164,8 +164,8 @@ public final class Table implements AutoCloseable {
         other == null
             ? 0
             : Math.max((double) other.rows() / rows(), (double) other.rowBytes() / rowBytes());
-    return Footprint.leastMemoryBytes(snapshot) <= settings.memoryCapBytes()
-        || growth * engine.takenBytes() <= settings.memoryCapBytes();
+    return Footprint.leastMemoryBytes(snapshot) <= settings.capBytes()
+        || growth * engine.takenBytes() <= settings.capBytes();
   }
 
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */

@@ -1,14 +1,17 @@
 package io.tidemark.store;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The limits of one table.
  *
  * @param memoryCapBytes the memory past which changes and staged rows are refused
  * @param viewLifetime how long a view may keep replaced rows from being freed before it expires
+ * @param share lowers the cap by what the process's other tables have claimed; null if it has none
  */
-public record TableSettings(long memoryCapBytes, Duration viewLifetime) {
+public record TableSettings(
+    long memoryCapBytes, Duration viewLifetime, SharedCap.@Nullable Share share) {
   /** What a process needs beside its table and its host's heap: see "Sizing" in the manual. */
   private static final long PROCESS_BYTES = 400_000_000;
 
@@ -16,6 +19,10 @@ public record TableSettings(long memoryCapBytes, Duration viewLifetime) {
     if (memoryCapBytes <= 0 || !viewLifetime.isPositive()) {
       throw new IllegalArgumentException("the memory cap and the view lifetime must be positive");
     }
+  }
+
+  public TableSettings(long memoryCapBytes, Duration viewLifetime) {
+    this(memoryCapBytes, viewLifetime, null);
   }
 
   /** For a table in a host, whose heap may grow to its limit. */
@@ -38,16 +45,25 @@ public record TableSettings(long memoryCapBytes, Duration viewLifetime) {
     return Math.max(containerBytes - PROCESS_BYTES, capBesideHeap(containerBytes, heapBytes));
   }
 
+  /** The cap as of now. */
+  long capBytes() {
+    return share == null ? memoryCapBytes : Math.min(memoryCapBytes, share.capBytes());
+  }
+
   /** Errs towards no: a tenth is left for changes. */
   boolean holds(long bytes) {
-    return bytes <= memoryCapBytes / 10 * 9;
+    return bytes <= capBytes() / 10 * 9;
   }
 
   public TableSettings withMemoryCapBytes(long bytes) {
-    return new TableSettings(bytes, viewLifetime);
+    return new TableSettings(bytes, viewLifetime, share);
   }
 
   public TableSettings withViewLifetime(Duration lifetime) {
-    return new TableSettings(memoryCapBytes, lifetime);
+    return new TableSettings(memoryCapBytes, lifetime, share);
+  }
+
+  public TableSettings withShare(SharedCap.Share part) {
+    return new TableSettings(memoryCapBytes, viewLifetime, part);
   }
 }

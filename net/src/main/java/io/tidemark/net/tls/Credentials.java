@@ -1,6 +1,5 @@
 package io.tidemark.net.tls;
 
-import io.tidemark.core.TableName;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -12,6 +11,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -86,7 +86,18 @@ Epochs say at once whether the delta's position is shared. Nothing says that a c
 A noted step on the way may be to a version that is still live. It used to wait for an agreed digest, which never comes for a table that is held behind the origins,
 so it is trusted as it is with no origin in reach.
 
-Log on the host's disk that lies after the gap and after the fork is not joined to the origins'. The stream reads one history at a time.
+That left out log on the host's disk that lies after the gap and after the fork. It was listed as a way to lose a version. Stories showed more: eight of nine failed,
+and a host with no lost version at all dropped its lost writes in the same way. The stream hung up on every parent of the other history, so nobody could fill the gap
+until the old log had been set aside.
+
+| Option | Outcome |
+|---|---|
+| Read the log that was set aside wherever it has a batch | Every reader would face two logs, and the new history's first tick would delete the old one under it |
+| Fill the gap as far as the two catalogs' epochs are shared | A subscriber saves its catalog up to 10 s late, so its log can be of an epoch that the catalog lacks |
+| **Fill a gap if the other history has the same hash chain at its end** | Chosen. One question proves that all before it is shared. The restart then goes on as if there had been no gap |
+
+A second find came from letting the host start 45 s before it could reach an origin. It served version 1 as a last resort, and from then on nothing held it at the fork.
+Rebuilding now ends when all that the disk held has been served, and not at the first read.
 
 ## What stayed
 

@@ -104,9 +104,9 @@ final class Planner {
   }
 
   /**
-   * How far a table that is not served yet may follow the log. It stops where a link of its chain
-   * can be checked, and until the route is chosen, where any link could be. On its way to a lost
-   * version it stops where the histories part.
+   * How far the table may follow the log. One that is not served yet stops where a link of its
+   * chain can be checked, and until the route is chosen, where any link could be. Any table that is
+   * on its way to a lost version stops where the histories part.
    */
   long followThrough() {
     Catalog catalog = parts.feed().catalog();
@@ -114,7 +114,7 @@ final class Planner {
       return Long.MAX_VALUE;
     }
     OptionalLong shared = salvage.followThrough(catalog);
-    if (shared.isPresent() || parts.feed().upstream() == null) {
+    if (shared.isPresent() || admission.serving() || parts.feed().upstream() == null) {
       return shared.orElse(Long.MAX_VALUE);
     }
     Staging current = staging;

@@ -45,7 +45,7 @@ final class Rebuilding {
     notedAtNanos = now;
   }
 
-  /** There was nothing on the disk, or the table has been served. */
+  /** There was nothing on the disk, or all that it held has been served. */
   void end() {
     over = true;
     errands.stopCounting();

@@ -14,6 +14,7 @@ import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.Follower;
+import io.tidemark.stream.tree.FormerLogReader;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -115,18 +116,42 @@ public final class Replica {
             target,
             errands,
             parts -> new Checkpoints(parts, disk, feed::keepLogAfter, feed::syncLog));
-    feed.keepFormerLog(replica::readsFormerLog, replica.parts.served()::freshAsOfNanos);
+    feed.keepFormerLogFor(replica.new OwnLogReader());
     return replica;
   }
 
-  private boolean readsFormerLog() {
+  private final class OwnLogReader implements FormerLogReader {
+    @Override
+    public boolean isReading() {
+      noteProgress();
+      Staging staging = planner.staging();
+      boolean restoring = staging != null && staging.step().kind() == Step.Kind.CHECKPOINT;
+      return rebuilding.underWay()
+          || restoring
+          || (!readiness.ready()
+              && !parts.integrity().diverged()
+              && parts.served().replayingOwnLog());
+    }
+
+    @Override
+    public long needsAfter() {
+      if (!sound() || parts.served().block() != Served.Block.NONE) {
+        return Long.MAX_VALUE;
+      }
+      Step next = keeper.lastServed().nextStep();
+      return Math.min(table.position(), next == null ? Long.MAX_VALUE : next.transfer().position());
+    }
+
+    @Override
+    public long provenAsOfNanos() {
+      return parts.served().freshAsOfNanos();
+    }
+  }
+
+  private void noteProgress() {
     Staging staging = planner.staging();
-    boolean restoring = staging != null && staging.step().kind() == Step.Kind.CHECKPOINT;
-    return rebuilding.underWay()
-        || restoring
-        || (!readiness.ready()
-            && !parts.integrity().diverged()
-            && parts.served().replayingOwnLog());
+    long slices = staging == null ? 0 : staging.slices();
+    rebuilding.note((table.loaded() ? table.position() : 0) + slices);
   }
 
   private void start(Optional<Step> checkpoint) {
@@ -184,15 +209,18 @@ public final class Replica {
     if (catalog != null) {
       planner.plan(catalog, target);
     }
-    Staging staging = planner.staging();
-    rebuilding.note(
-        (table.loaded() ? table.position() : 0) + (staging == null ? 0 : staging.slices()));
+    noteProgress();
     readiness.update(planner.switching(), catalog == null ? 0 : target.wanted(catalog));
-    if (readiness.ready()) {
+    // A host that serves less than its disk holds, for want of a source, may rebuild the rest
+    // later.
+    if (readiness.ready()
+        && table.position() >= parts.feed().restoredHead()
+        && keeper.lastServed().nextStep() == null) {
       rebuilding.end();
     }
     // There are reads to protect only from then on, and none while they are refused. An adoption
     // applies the log for a table that stands still, and applying the log is never held back.
+    Staging staging = planner.staging();
     boolean adopting = staging != null && staging.adopting();
     parts.budget().lift(!readiness.ready() || parts.integrity().diverged() || adopting);
     judgeVersion(!planner.switching());
@@ -210,7 +238,7 @@ public final class Replica {
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
     Staging staging = planner.staging();
-    long through = readiness.ready() ? Long.MAX_VALUE : planner.followThrough();
+    long through = planner.followThrough();
     List<Change> changes =
         parts.served().follow(through, staging == null ? () -> {} : staging::onApplied);
     if (!changes.isEmpty() && ready()) {

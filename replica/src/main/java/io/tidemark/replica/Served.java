@@ -113,6 +113,10 @@ final class Served {
     if (!onOfferedLog()) {
       return applied;
     }
+    if (unconfirmedThrough >= 0 && unconfirmedThrough < feed.restoredHead()) {
+      // A gap may have been filled.
+      unconfirmedThrough = Math.min(feed.restoredHead(), feed.heldThrough(unconfirmedThrough));
+    }
     if ((!lost() || replayingOwnLog())
         && cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);

@@ -40,6 +40,11 @@ public interface Feed {
     return after;
   }
 
+  /** Where the log ends that an earlier process left on the disk; 0 if none is being read. */
+  default long restoredHead() {
+    return 0;
+  }
+
   /** Lets the newest log after this position leave this node's disk, while that holds more. */
   default void shedLogAfter(long position, long keptBytes) {}
 

@@ -10,13 +10,12 @@ import io.tidemark.stream.history.History;
 import io.tidemark.stream.history.HistoryServer;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
+import io.tidemark.stream.tree.FormerLogReader;
 import io.tidemark.stream.tree.Uplink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,16 +95,14 @@ public final class Follower extends LocalFeed {
         });
   }
 
-  /**
-   * Guards a log that the origins have lost, of which this may be the last copy. Both are asked on
-   * the loop.
-   *
-   * @param reading while this holds, the log is not given up for one that has replaced it
-   * @param provenAsOfNanos when the reader's table was last known to be of the origins' history.
-   *     The former log stays on the disk until that is later than its replacement
-   */
-  public void keepFormerLog(BooleanSupplier reading, LongSupplier provenAsOfNanos) {
-    uplink.keepFormerLog(reading, provenAsOfNanos);
+  /** Guards a log that the origins have lost, of which this may be the last copy. */
+  public void keepFormerLogFor(FormerLogReader reader) {
+    uplink.keepFormerLogFor(reader);
+  }
+
+  @Override
+  public long restoredHead() {
+    return uplink.restoredHead();
   }
 
   @Override

@@ -82,6 +82,11 @@ public final class History {
 
   private @Nullable Node lastToAnswer;
 
+  /** A node of another history, and the position through which it has the same log. */
+  private @Nullable Node sharer;
+
+  private long sharedThrough;
+
   /** The source of the large batch that is being fetched, and when it was asked for a slice. */
   private @Nullable Node flowSource;
 
@@ -175,12 +180,41 @@ public final class History {
     return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));
   }
 
+  /**
+   * Tells whether a node of another history has the same log through a position after which this
+   * one holds a batch. If so, it becomes the source of that part.
+   */
+  public CompletableFuture<Boolean> shareWith(Node other, long position) {
+    int askedIn = era;
+    var last = new HistoryRequest.Log(position - 1, position, false, 0, false);
+    return ask(() -> List.of(other), _ -> last)
+        .thenCombine(
+            readDisk(position),
+            (reply, own) -> {
+              Batch theirs =
+                  switch (reply.answer()) {
+                    case HistoryResponse.Log(List<Batch> batches) -> batches.getFirst();
+                    case HistoryResponse.Sliced(Slice slice) -> slice.piece();
+                    default -> null;
+                  };
+              boolean same =
+                  era == askedIn
+                      && theirs != null
+                      && theirs.chain() == own.getFirst().chainBefore();
+              if (same) {
+                sharer = other;
+                sharedThrough = position;
+              }
+              return same;
+            });
+  }
+
   /** Asks upstream for a version's shard digests, once for all who ask meanwhile. */
   public CompletableFuture<ShardDigests> shardDigests(long version) {
     CompletableFuture<ShardDigests> fetch = digestFetches.get(version);
     if (fetch == null) {
       fetch =
-          ask(_ -> new HistoryRequest.Digests(version))
+          ask(this::bestFirst, _ -> new HistoryRequest.Digests(version))
               .thenApply(reply -> ((HistoryResponse.Digests) reply.answer()).digests());
       digestFetches.put(version, fetch);
       return fetch.whenComplete((_, _) -> digestFetches.remove(version));
@@ -194,6 +228,7 @@ public final class History {
   public void forget() {
     era++;
     dropped = 0;
+    sharer = null;
     cache.clear();
     unfinished.clear();
     diskReads.clear();
@@ -324,13 +359,22 @@ public final class History {
     if (offset > 0 && mayFlow && steadyFlowSource() == null) {
       flowsFrom(bestFirst().stream().findFirst().orElse(null));
     }
-    return ask(node ->
-        new HistoryRequest.Log(
-            after,
-            through,
-            takesSealed && offset == 0,
-            offset,
-            mayFlow && bestFirst().indexOf(node) == 0));
+    Node other = sharer;
+    if (other != null && through <= sharedThrough) {
+      // A sealed stretch of its log could reach past the fork.
+      return ask(
+          () -> Stream.concat(Stream.of(other), bestFirst().stream()).toList(),
+          _ -> new HistoryRequest.Log(after, through, false, offset, mayFlow));
+    }
+    return ask(
+        this::bestFirst,
+        node ->
+            new HistoryRequest.Log(
+                after,
+                through,
+                takesSealed && offset == 0,
+                offset,
+                mayFlow && bestFirst().indexOf(node) == 0));
   }
 
   /** Asks for slice after slice, and gives their batch as if it had come in one answer. */
@@ -413,12 +457,12 @@ public final class History {
   }
 
   private CompletableFuture<HistoryFetch.Reply> ask(
-      Function<Node, HistoryRequest.Question> question) {
+      Supplier<List<Node>> nodes, Function<Node, HistoryRequest.Question> question) {
     Catalog catalog = live.catalog();
     UUID logId = catalog == null ? null : catalog.logId();
     return HistoryFetch.run(
             env,
-            this::bestFirst,
+            nodes,
             (node, then) -> connections.ask(node, logId, question.apply(node), then),
             connections)
         .thenApply(reply -> {

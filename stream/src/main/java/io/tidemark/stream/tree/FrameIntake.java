@@ -51,7 +51,7 @@ final class FrameIntake {
     Window window = live.window();
     List<Batch> fresh = Batches.after(frame.batches(), window.head());
     if (isForeign(parent, frame, fresh)) {
-      lineage.onForeign(parent.catalog(), parent.tickNanos());
+      lineage.onForeign(parent);
       return false;
     }
     lineage.onCatalog(parent.catalog());
@@ -83,7 +83,7 @@ final class FrameIntake {
       return true;
     }
     if (!followsHead(fresh.getFirst())) {
-      lineage.onForeign(parent.catalog(), parent.tickNanos());
+      lineage.onForeign(parent);
       return false;
     }
     append(fresh);

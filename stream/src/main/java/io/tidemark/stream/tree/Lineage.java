@@ -11,11 +11,10 @@ import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.Stretches.Stretch;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +56,7 @@ final class Lineage {
   private final CatalogFile file;
   private final Directory directory;
   private final Listener listener;
+  private final GapFill gapFill;
   private final int mostLookupDoublings;
 
   /** The directory's last answer, if this node could not take it as its catalog. */
@@ -71,8 +71,8 @@ final class Lineage {
   private long catalogNanos;
 
   private volatile @Nullable String problem;
-  private volatile BooleanSupplier stillNeeded = () -> false;
-  private volatile @Nullable LongSupplier provenAsOfNanos;
+  private volatile @Nullable FormerLogReader reader;
+  private long restoredHead;
   private boolean aside;
   private long asideSinceNanos;
   private int era;
@@ -93,6 +93,7 @@ final class Lineage {
     this.file = file;
     this.directory = directory;
     this.listener = listener;
+    this.gapFill = new GapFill(env.clock(), history);
     this.mostLookupDoublings = role == Role.RELAY ? 1 : 4;
   }
 
@@ -108,6 +109,7 @@ final class Lineage {
               .<Void>handle((last, failure) -> {
                 if (failure == null) {
                   last.ifPresent(batch -> live.window().jump(batch.through(), batch.chain()));
+                  restoredHead = live.head();
                 } else {
                   log.become(catalog.get().logId().toString(), false);
                 }
@@ -122,9 +124,29 @@ final class Lineage {
     return problem;
   }
 
-  void keepFormer(BooleanSupplier needed, LongSupplier proven) {
-    stillNeeded = needed;
-    provenAsOfNanos = proven;
+  void keepFormerFor(FormerLogReader formerReader) {
+    reader = formerReader;
+  }
+
+  /** Where the log ends that an earlier process left; 0 once that has been given up. */
+  long restoredHead() {
+    return restoredHead;
+  }
+
+  private boolean isBeingRead() {
+    FormerLogReader former = reader;
+    return former != null && former.isReading();
+  }
+
+  /** Whether the reader is short of a gap that a history with this catalog and head may fill. */
+  private boolean awaitsGap(Catalog theirs, long theirHead) {
+    FormerLogReader former = reader;
+    Stretch gap = former == null ? null : log.held().firstGap(former.needsAfter(), restoredHead);
+    return gap != null
+        && isOfThisLog(theirs)
+        && gap.after() >= theirs.logAfter()
+        && gap.through() <= theirHead
+        && gapFill.awaits(gap);
   }
 
   /** Leaves the log and the catalog on the disk as they are, and reads no more of them. */
@@ -133,13 +155,14 @@ final class Lineage {
     // Readers take these from memory, so nothing else would bring them to the disk.
     log.add(live.window().newest(Long.MAX_VALUE));
     aside = true;
+    restoredHead = 0;
     asideSinceNanos = env.clock().nanos();
     era++;
     history.forget();
   }
 
   private void giveUp(Catalog catalog) {
-    if (provenAsOfNanos == null) {
+    if (reader == null) {
       forgetHeld(catalog);
     } else {
       setAside();
@@ -162,8 +185,8 @@ final class Lineage {
   }
 
   private void resumeDiskIfDue() {
-    LongSupplier proven = provenAsOfNanos;
-    if (aside && proven != null && proven.getAsLong() > asideSinceNanos) {
+    FormerLogReader former = reader;
+    if (aside && former != null && former.provenAsOfNanos() > asideSinceNanos) {
       giveUpFormer();
     }
   }
@@ -220,10 +243,16 @@ final class Lineage {
   }
 
   /** Called when a parent turns out to follow another log, or another history of this one. */
-  void onForeign(Catalog theirs, long tickNanos) {
+  void onForeign(Parent parent) {
+    Catalog theirs = parent.catalog();
+    Tick tick = parent.tick();
+    long tickNanos = parent.tickNanos();
     boolean named = hint != null && hint.logId().equals(theirs.logId());
     boolean yields = isOfThisLog(theirs) ? tickNanos - live.newestTickNanos() > FRESH_NANOS : named;
-    if (yields && isFresh(tickNanos) && !stillNeeded.getAsBoolean()) {
+    boolean replaced = yields && isFresh(tickNanos);
+    if (replaced && tick != null && awaitsGap(theirs, tick.position())) {
+      gapFill.offer(parent.node);
+    } else if (replaced && !isBeingRead()) {
       LOG.warn(
           "the log was replaced or went back: forgetting log {} at position {}, following log {}",
           Objects.requireNonNull(live.catalog()).logId(),
@@ -258,7 +287,8 @@ final class Lineage {
                   ? batches.getFirst().after() != position
                       || batches.getFirst().chainBefore() != chain
                   : Failures.cause(failure) instanceof InsideBatchException;
-          if (forked ? stillNeeded.getAsBoolean() : failure != null) {
+          Catalog followed = Objects.requireNonNull(live.catalog());
+          if (forked ? isBeingRead() || awaitsGap(followed, live.head()) : failure != null) {
             env.loop()
                 .schedule(
                     env.jitter(SEAM_RETRY),
@@ -269,7 +299,7 @@ final class Lineage {
                     });
           } else if (forked) {
             LOG.warn("the log through position {} is of another history: forgetting it", position);
-            giveUp(Objects.requireNonNull(live.catalog()));
+            giveUp(followed);
           }
         });
   }

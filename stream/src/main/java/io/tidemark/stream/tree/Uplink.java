@@ -20,9 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -133,8 +131,13 @@ public final class Uplink {
   }
 
   /** See {@link Lineage}. Safe on any thread. */
-  public void keepFormerLog(BooleanSupplier reading, LongSupplier provenAsOfNanos) {
-    lineage.keepFormer(reading, provenAsOfNanos);
+  public void keepFormerLogFor(FormerLogReader reader) {
+    lineage.keepFormerFor(reader);
+  }
+
+  /** As {@link io.tidemark.stream.Feed#restoredHead}. */
+  public long restoredHead() {
+    return lineage.restoredHead();
   }
 
   /** Reads no more of what the disk holds. */

@@ -94,7 +94,7 @@ final class Supervisor implements AutoCloseable {
   private @Nullable Incarnation stopped;
   private @Nullable Predecessor predecessor;
   private long replacedNanos;
-  private Stall stall = new Stall();
+  private Stall stall;
   private @Nullable CompletableFuture<?> lookup;
   private long startedNanos = System.nanoTime();
   private long nextStartNanos;
@@ -104,6 +104,7 @@ final class Supervisor implements AutoCloseable {
     this.options = options;
     this.audience = audience;
     directory = new HttpDirectory(options.origins(), options.relays(), options.credentials());
+    stall = new Stall(directory::lookup);
     folder = new FileDisk(options.directory());
     Observer observer = audience.observer(() -> true);
     shown = new Incarnation(options, directory, folder, new Fuse(this::wake), observer, null, null);
@@ -289,7 +290,7 @@ final class Supervisor implements AutoCloseable {
     if (nowNanos - nextStartNanos < 0 || (former.isReady() && !sourceAnswers(nowNanos))) {
       return;
     }
-    stall = new Stall();
+    stall = new Stall(directory::lookup);
     startedNanos = nowNanos;
     var fuse = new Fuse(this::wake);
     Observer observer = audience.observer(() -> shown.fuse.equals(fuse));

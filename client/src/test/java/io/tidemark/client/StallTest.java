@@ -4,13 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StallTest {
-  private final Stall stall = new Stall();
+  private CompletableFuture<?> lookup = CompletableFuture.completedFuture(null);
+  private final Stall stall = new Stall(() -> lookup);
+
+  @Test
+  void anOutageCountsForNothingButAStandstillAfterItDoes() {
+    lookup = new CompletableFuture<>();
+    stall.heapRanOut(0);
+    int stalled =
+        firstStalledSecond(at -> {
+          if (at == 100) {
+            lookup.complete(null);
+          }
+          return status(State.CUT_OFF, 7);
+        });
+    assertThat(stalled).isBetween(104, 110);
+  }
 
   @Test
   void standingStillAfterTheHeapRanOutIsAStall() {

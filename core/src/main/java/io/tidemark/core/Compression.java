@@ -59,6 +59,7 @@ public final class Compression {
   }
 
   /** Unpacks over whatever {@code out} holds, and returns it. */
+  @SuppressWarnings("deprecation") // A host's Kafka client may bring zstd-jni 1.5.5-1.
   public static Encoder unpack(Decoder in, int maxBytes, Encoder out) {
     int length = in.upTo(maxBytes);
     int size = in.count();
@@ -71,7 +72,7 @@ public final class Compression {
         Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
     try {
       Decoder.require(
-          size > 0 && Zstd.getFrameContentSize(packed, start, size) == length, "wrong length");
+          size > 0 && Zstd.decompressedSize(packed, start, size) == length, "wrong length");
       byte[] raw = out.length(0).reserve(length);
       Decoder.require(
           unpacker.decompressByteArray(raw, 0, length, packed, start, size) == length,

@@ -170,7 +170,8 @@ final class OriginConnection {
             }
           }
         };
-    Thread.startVirtualThread(opening);
+    // The host's own work may hold every carrier of virtual threads.
+    Thread.ofPlatform().name("tidemark-writer-dial").daemon().start(opening);
     dial = opening;
     dialledNanos = nowNanos;
   }

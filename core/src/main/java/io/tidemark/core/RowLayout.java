@@ -168,7 +168,7 @@ public final class RowLayout {
     return (long) WORDS.get(array, offset);
   }
 
-  static void putWord(byte[] array, int offset, long word) {
+  public static void putWord(byte[] array, int offset, long word) {
     WORDS.set(array, offset, word);
   }
 }

@@ -18,6 +18,8 @@ import java.nio.ByteOrder;
  * the body's length, the shard and a check over those; and for an image or a page, the {@link Seal}
  * of its body. An image's body is a {@linkplain RowLayout compact row}, and a tombstone's is one
  * with no tags.
+ *
+ * <p>A row in {@link Buckets} has only a byte of length. Its {@link #inline} image may be given to the methods that read a row.
  */
 final class Block {
   static final int HEADER_BYTES = 32;
@@ -28,6 +30,11 @@ final class Block {
   /** Likewise, marks one of a large row's {@link Pages}. */
   static final long PAGE = -2;
 
+/** Likewise, mark the entries of a shard's {@link Buckets}, and a block in which some of them lie. */
+static final long BUCKETS = -3;
+
+static final long EXTENT = -4;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -36,7 +43,8 @@ final class Block {
 
   private Block() {}
 
-  static void writeHeader(long block, long born, long previous, int shard, int length) {
+  static void writeHeader(long block, long born, long replaced, int shard, int length) {
+long previous = shifted(replaced, -block);
     long shape = (long) length << 32 | (long) shard << 16;
     MEMORY.set(JAVA_LONG_UNALIGNED, block, born);
     MEMORY.set(JAVA_LONG_UNALIGNED, block + 8, previous);
@@ -44,7 +52,14 @@ final class Block {
         JAVA_LONG_UNALIGNED, block + 16, shape | (fold(born ^ previous ^ shape) ^ CHECK_SEED));
   }
 
-  private static int fold(long bits) {
+  private static long shifted(long previous, long bytes) {
+return Slot.hasAddress(previous) && !Slot.inline(previous) ? Slot.shifted(previous, bytes) : previous;
+}
+
+/** The image of the row in a bucket whose length is at this address. */
+static long inline(long address) { return address | Long.MIN_VALUE; }
+
+private static int fold(long bits) {
     int half = (int) (bits ^ bits >>> 32);
     return (half ^ half >>> 16) & 0xFFFF;
   }
@@ -52,7 +67,7 @@ final class Block {
   /** Whether the address has a header that passes its check. */
   private static boolean intact(long block) {
     long shape = word(block + 16);
-    return fold(born(block) ^ previous(block) ^ shape) == CHECK_SEED && shape >= 0;
+    return fold(word(block) ^ kind(block) ^ shape) == CHECK_SEED && shape >= 0;
   }
 
   /** Whether there is a header of this shard's at the address, with a body that can be read. */
@@ -62,12 +77,11 @@ final class Block {
 
   /** Whether a slot leads to a sound header that was written for the slot's hash. */
   static boolean soundImage(long slot, int shard) {
-    long block = Slot.address(slot);
-    return sound(block, shard) && isImage(block) && Slot.hash(previous(block)) == Slot.hash(slot);
+    long block = Slot.block(slot); return sound(block, shard) && isImage(block) && Slot.hash(kind(block) ^ slot) == 0 && !Slot.inline(slot);
   }
 
   static boolean isImage(long block) {
-    return (previous(block) | 1) != NOT_AN_IMAGE;
+    return !Slot.inline(kind(block));
   }
 
   /** Returns the slot's block, or throws unless it is a {@link #soundImage}. */
@@ -75,7 +89,7 @@ final class Block {
     if (!soundImage(slot, shard)) {
       throw damaged(shard);
     }
-    return Slot.address(slot);
+    return Slot.block(slot);
   }
 
   static DivergedException damaged(int shard) {
@@ -123,24 +137,25 @@ final class Block {
     return body(block) + length(block);
   }
 
-  static long born(long block) {
-    return word(block);
-  }
+  /** The step that made it. For an inline image that is unknown, and later than any. */
+static long born(long block) { return block < 0 ? Long.MAX_VALUE : word(block); }
 
-  static long previous(long block) {
-    return word(block + 8);
-  }
+/** The slot that an image replaced. It has no address if the index had none for the key. */
+static long previous(long block) { return shifted(kind(block), block); }
+
+/** What a block is, unless it {@link #isImage}. */
+static long kind(long block) { return word(block + 8); }
 
   static int shard(long block) {
     return (int) word(block + 16) >>> 16;
   }
 
   static int length(long block) {
-    return (int) (word(block + 16) >>> 32);
+    return block < 0 ? u8(block & Long.MAX_VALUE) : (int) (word(block + 16) >>> 32);
   }
 
   static long body(long block) {
-    return block + HEADER_BYTES;
+    return block < 0 ? (block & Long.MAX_VALUE) + 1 : block + HEADER_BYTES;
   }
 
   /**

@@ -82,9 +82,9 @@ final class Edits {
 
   private void merge(RowChunk.Cursor edit, long keyHash, Shard shard, Shard live) {
     long partialSlot =
-        Index.find(shard.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
+        shard.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
     long servedSlot =
-        Index.find(live.index(), keyHash, entries, edit.keyOffset(), edit.keyLength());
+        live.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
     if (!Slot.live(servedSlot)) {
       return;
     }

@@ -73,7 +73,7 @@ final class Engine {
     drafting = new Drafting(allocator, reclaimer);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
     rows = new RowWriter(shards, drafting, dictionary, viewClock);
-    upkeep = new Upkeep(allocator, reclaimer, shards);
+    upkeep = new Upkeep(this);
     Allocator memory = allocator;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
   }
@@ -115,7 +115,10 @@ final class Engine {
     require(() -> allocator.growthFor(blockBytes), stageLimit());
   }
 
-  void requireRoomToStage(long bytes) {
+  /** Makes room for a block of background work. */
+void requireRoomToTidy(int blockBytes) { require(() -> allocator.growthFor(blockBytes), settings.capBytes()); }
+
+void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
     require(() -> Math.max(bytes, allocator.growthFor(block)), stageLimit());
   }

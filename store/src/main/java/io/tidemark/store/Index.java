@@ -18,33 +18,35 @@ import java.util.List;
 final class Index {
   static final long EMPTY = 0;
 
-  private static final int CAPACITY_SHIFT = Long.SIZE - Slot.HASH_BITS;
+  
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
 
-  /** Slots are stored under this, so that zeroed memory does not pass for empty ones. */
-  private static final long MASK = 0x5A5A5A5A5A5A5A5AL;
+  
 
   private Index() {}
 
   static long of(long block, int capacity) {
-    return Slot.withImage((long) capacity << CAPACITY_SHIFT, block, false);
+    return Slot.withAddress(Slot.ofHash(capacity), block);
   }
 
   static long block(long index) {
-    return Slot.address(index);
+    return Slot.block(index);
   }
 
   static int capacity(long index) {
-    return (int) (index >>> CAPACITY_SHIFT);
+    return Slot.hash(index);
   }
 
   static long get(long index, int position) {
-    return tied((long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ MASK);
+    long stored = (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ mask(index);
+return stored == 0 ? 0 : Slot.shifted(tied(stored), block(index));
   }
 
   static void set(long index, int position, long slot) {
-    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, tied(slot) ^ MASK);
-  }
+    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, (slot == 0 ? 0 : tied(Slot.shifted(slot, -block(index)))) ^ mask(index)); }
+
+/** Slots are stored under this, so that neither zeros nor another index passes for empty ones. */
+private static long mask(long index) { return capacity(index) * Seal.MULTIPLIER; }
 
   /**
    * Mixes the rest of a slot into its hash, or takes it out again. An address that has rotted then
@@ -52,16 +54,16 @@ final class Index {
    */
   private static long tied(long slot) {
     long rest = slot & (-1L >>> Slot.HASH_BITS);
-    return slot ^ ((rest * 0x9E3779B97F4A7C15L) & (-1L << CAPACITY_SHIFT));
+    return slot ^ ((rest * Seal.MULTIPLIER) & (-1L << Slot.HASH_SHIFT));
   }
 
   /** Empties a new index. */
   static long cleared(long index) {
-    MEMORY.asSlice(Block.body(block(index)), 8L * capacity(index)).fill((byte) MASK);
+    for (int position = 0; position < capacity(index); position++) { MEMORY.set(JAVA_LONG, Block.body(block(index)) + 8L * position, mask(index)); }
     return index;
   }
 
-  private static int home(long slot, int capacity) {
+  static int home(long slot, int capacity) {
     return (int) (((long) Slot.hash(slot) * capacity) >>> Slot.HASH_BITS);
   }
 
@@ -128,7 +130,7 @@ final class Index {
       if (slot == 0) {
         return address == 0 ? position : -1;
       }
-      if (address != 0 && Slot.address(slot) == address) {
+      if (address != 0 && Slot.block(slot) == address) {
         return position;
       }
       position = position + 1 == capacity ? 0 : position + 1;
@@ -154,6 +156,6 @@ final class Index {
   }
 
   static boolean holds(long index, long slot) {
-    return positionOf(index, slot, Slot.address(slot)) >= 0;
+    return positionOf(index, slot, Slot.block(slot)) >= 0;
   }
 }

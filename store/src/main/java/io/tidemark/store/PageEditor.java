@@ -164,7 +164,7 @@ final class PageEditor {
 
   private void carry(int from, int to, boolean inherits) {
     if (inherits) {
-      Block.appendTo(entries, Pages.entry(list, from), Pages.entry(list, to));
+      Pages.carry(list, from, to, entries);
       return;
     }
     for (int number = from; number < to; number++) {

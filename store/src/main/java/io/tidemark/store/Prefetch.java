@@ -21,7 +21,7 @@ final class Prefetch {
 
   /** Keeps the compiler from dropping the reads. */
   @SuppressWarnings("UnusedVariable")
-  private long sum;
+  private static long sum;
 
   Prefetch(Allocator allocator, Dictionary dictionary) {
     this.allocator = allocator;
@@ -47,7 +47,7 @@ final class Prefetch {
       read += Index.first(found[i], hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      found[i] = Slot.address(Index.likely(found[i], hashes[i]));
+      found[i] = Slot.block(Index.likely(found[i], hashes[i]));
     }
     for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
       for (long image : found) {
@@ -60,15 +60,15 @@ final class Prefetch {
     sum = read;
   }
 
-  /** Reads the images in a range of an index's slots. The caller keeps the result. */
-  static long images(long index, int from, int end) {
+  /** Reads the images in a range of an index's slots. */
+static void images(long index, int from, int end) {
     long read = 0;
     for (int position = from; position < end; position++) {
-      long image = Slot.address(Index.get(index, position));
+      long image = Slot.block(Index.get(index, position));
       for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
         read += Block.word(image + at);
       }
     }
-    return read;
+    sum = read;
   }
 }

@@ -26,8 +26,10 @@ public final class PreparedChunk {
       int keyOffset,
       int keyLength,
       Totals totals) {
-    long findIn(Shard shard, byte[] rows) {
-      return Index.find(shard.index(), keyHash, rows, keyOffset, keyLength);
+    boolean small() { return kind == RowChunk.Kind.ROW && rowLength <= Buckets.MAX_ROW_BYTES && totals.rowBytes() <= RowLayout.MAX_BYTES; }
+
+long findIn(Shard shard, byte[] rows) {
+      return shard.find(keyHash, rows, keyOffset, keyLength);
     }
   }
 
@@ -35,6 +37,7 @@ public final class PreparedChunk {
   static final class Part {
     final List<Entry> entries = new ArrayList<>();
     Totals totals = Totals.NONE;
+int smallRows;
   }
 
   final int firstShard;
@@ -101,7 +104,8 @@ public final class PreparedChunk {
     Part part = part(shard);
     part.entries.add(
         new Entry(at.kind(), keyHash, start, rows.length() - start, key, at.keyLength(), totals));
-    part.totals = part.totals.plus(totals);
+    part.smallRows += part.entries.getLast().small() ? 1 : 0;
+part.totals = part.totals.plus(totals);
   }
 
   private Totals packAnew(PackedChunk at, long keyHash, ImagePacker packer) {

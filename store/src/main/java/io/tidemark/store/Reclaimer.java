@@ -49,7 +49,10 @@ final class Reclaimer {
     return horizon;
   }
 
-  /** Takes a block that views of this step and later ones cannot reach. */
+  /** Brings the {@link #horizon} up to date. */
+void lookAtViews() { horizon = Math.max(horizon, pins.oldest(step - 1)); }
+
+/** Takes a block that views of this step and later ones cannot reach. */
   void retire(long block) {
     allocator.retire(block);
     retiring.push(block);
@@ -106,8 +109,7 @@ final class Reclaimer {
     boolean looked = false;
     while (left > 0 && !queue.isEmpty()) {
       Retired oldest = queue.element();
-      if (oldest.step > horizon && !looked) {
-        horizon = Math.max(horizon, pins.oldest(step - 1));
+      if (oldest.step > horizon && !looked) { lookAtViews();
         looked = true;
       }
       if (oldest.step > horizon) {

@@ -33,7 +33,7 @@ public final class Row {
   private long opening;
   private long body;
   private int length;
-  private int tagsOffset;
+  private int tagsOffset; private int shard;
 
   /** Keeps the loads that fetch a row's next cache lines while its header is still on its way. */
   @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
@@ -43,7 +43,7 @@ public final class Row {
   public Row() {}
 
   @SuppressWarnings("ReferenceEquality")
-  Row point(TableView owner, long ownerOpening, long block, int keyLength) {
+  Row point(TableView owner, long ownerOpening, long block, int keyLength, int rowShard) { shard = rowShard;
     // Spares a reused row the collector's write barrier.
     if (view != owner) {
       view = owner;
@@ -306,7 +306,7 @@ public final class Row {
   }
 
   private DivergedException damaged() {
-    validView().suspect(Block.shard(body - Block.HEADER_BYTES) % Shards.COUNT);
+    validView().suspect(shard);
     return new DivergedException("the row's memory is damaged; it awaits repair");
   }
 }

@@ -44,7 +44,7 @@ final class RowWriter {
     viewClock.atLeast(row.changes.getLast().time());
     try {
       long previous = shard.find(row.keyHash, row.key);
-      if (previous != 0 && !shards.genuine(previous, shard.number)) {
+      if (Slot.indexed(previous) != 0 && !shards.genuine(previous, shard.number)) {
         throw Block.damaged(shard.number);
       }
       long image = Slot.address(previous);
@@ -186,7 +186,7 @@ final class RowWriter {
     try {
       return reader.totals(image);
     } catch (MalformedException e) {
-      throw Block.damaged(Block.shard(image));
+      throw new DivergedException("a row's memory is damaged; it awaits repair");
     }
   }
 
@@ -197,7 +197,7 @@ final class RowWriter {
 
   /** Packs a served image anew, if more of its names have ids by now. Returns its row's size. */
   int repack(Shard shard, long image) {
-    if (!Seal.holds(image, false)) {
+    if (!Seal.holds(image, Slot.ROW)) {
       return Block.length(image);
     }
     try {

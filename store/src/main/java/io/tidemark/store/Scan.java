@@ -37,7 +37,7 @@ public final class Scan implements AutoCloseable {
 
   private final State state;
   private final Totals totals;
-  private final long[] indexes = new long[Shards.COUNT];
+  private final ShardRows[] contents = new ShardRows[Shards.COUNT];
   private final long[] sizes = new long[Shards.COUNT];
   private final Digest[] digests = new Digest[Shards.COUNT];
   private final BitSet refused = new BitSet();
@@ -52,7 +52,7 @@ public final class Scan implements AutoCloseable {
     this.state = state;
     this.totals = totals;
     for (Shard shard : state.shards()) {
-      indexes[shard.number] = shard.index();
+      contents[shard.number] = shard.content();
       sizes[shard.number] = shard.rowBytes + (long) shard.rows * ENTRY_BYTES;
       digests[shard.number] = shard.digest();
       refused.set(shard.number, shard.refusesReads());
@@ -121,7 +121,7 @@ public final class Scan implements AutoCloseable {
     pass(
         firstShard,
         endShard,
-        shard -> reader.read(shard, indexes[shard], digests[shard], _ -> true, out));
+        shard -> reader.read(contents[shard], digests[shard], _ -> true, out));
     return new RowChunk(firstShard, endShard, out.toBytes());
   }
 
@@ -132,7 +132,7 @@ public final class Scan implements AutoCloseable {
   public HeldChunk hold(int firstShard, int endShard) {
     var rows = new ArrayList<HeldRow>();
     var reader = new ShardReader(engine.dictionary);
-    pass(firstShard, endShard, shard -> reader.hold(shard, indexes[shard], digests[shard], rows));
+    pass(firstShard, endShard, shard -> reader.hold(contents[shard], digests[shard], rows));
     return new HeldChunk(firstShard, endShard, rows);
   }
 
@@ -152,7 +152,7 @@ public final class Scan implements AutoCloseable {
         if (refused.get(shard)) {
           throw distrusted(shard);
         }
-        long slot = Index.find(indexes[shard], hash, key, 0, key.length);
+        long slot = contents[shard].find(hash, key, 0, key.length);
         if (slot != 0 && !Slot.tombstone(slot)) {
           rows.add(reader.hold(Slot.address(slot)));
         }
@@ -208,7 +208,7 @@ public final class Scan implements AutoCloseable {
   }
 
   boolean needsIndex(int shard, long index) {
-    return indexes[shard] == index && needs(shard);
+    return contents[shard].index() == index && needs(shard);
   }
 
   boolean finished() {

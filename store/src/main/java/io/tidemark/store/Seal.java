@@ -3,46 +3,76 @@ package io.tidemark.store;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import io.tidemark.core.RowLayout;
+
 /**
- * The last word of an image's or a page's header: a checksum of its body, and in the lowest bit
- * whether it is a tombstone. Whoever reads a row checks it first, so rot is neither served nor
- * copied into the next image. A list of pages changes in place, and has checks of its own.
+ * The last word of an image's or a page's header: a checksum of its body and of its {@linkplain
+ * Slot#kind kind}. Whoever reads a row checks it first, so rot is neither served nor copied into
+ * the next image. A list of pages changes in place, and has checks of its own.
  *
  * <p>The block's header must be sound.
  */
 final class Seal {
+  /** Odd, so that multiplying by it loses nothing. */
+  static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Undoes {@link #MULTIPLIER}. */
+  static final long INVERSE = 0xF1DE83E19937733DL;
+
   private static final int OFFSET = Block.HEADER_BYTES - Long.BYTES;
-  private static final long TOMBSTONE = 1;
+  private static final int STRIPE_BYTES = 4 * Long.BYTES;
 
   private Seal() {}
 
-  static void write(long block, boolean tombstone) {
-    MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, sum(block) | (tombstone ? TOMBSTONE : 0));
+  static void write(long block, long kind) {
+    MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, of(block, kind));
   }
 
-  static boolean holds(long block, boolean tombstone) {
-    return Block.word(block + OFFSET) == (sum(block) | (tombstone ? TOMBSTONE : 0));
+  static boolean holds(long block, long kind) {
+    return Block.near(block, OFFSET) == of(block, kind);
   }
 
   static boolean holdsFor(long slot) {
-    return holds(Slot.address(slot), Slot.tombstone(slot));
+    return holds(Slot.block(slot), Slot.kind(slot));
   }
 
-  private static long sum(long block) {
-    long end =
-        Block.isImage(block) && Pages.paged(block) ? Block.tags(block) + 1 : Block.end(block);
-    long at = Block.body(block);
-    long sum = end - at;
-    for (; at + Long.BYTES <= end; at += Long.BYTES) {
-      sum = mix(sum, Block.word(at));
-    }
-    for (; at < end; at++) {
-      sum = mix(sum, Block.u8(at));
-    }
-    return sum & ~TOMBSTONE;
+  private static long of(long block, long kind) {
+    long end = kind == Slot.PAGED ? Block.tags(block) + 1 : Block.end(block);
+    return sum(Block.body(block), end) ^ kind;
   }
 
-  private static long mix(long sum, long word) {
-    return (Long.rotateLeft(sum, 29) ^ word) * 0x9E3779B97F4A7C15L;
+  /** Four words at a time, in lanes that do not wait for each other. The last four may overlap. */
+  static long sum(long from, long end) {
+    if (end - from < STRIPE_BYTES) {
+      return sumShort(from, (int) (end - from));
+    }
+    long a = end - from;
+    long b = 1;
+    long c = 2;
+    long d = 3;
+    long last = end - STRIPE_BYTES;
+    // Not a counted loop, which the compiler would prepare for thousands of turns.
+    for (long at = from; ; at = Math.min(at + STRIPE_BYTES, last)) {
+      a = mix(a, Block.near(at, 0));
+      b = mix(b, Block.near(at, 8));
+      c = mix(c, Block.near(at, 16));
+      d = mix(d, Block.near(at, 24));
+      if (at == last) {
+        return mix(mix(a, b), mix(c, d));
+      }
+    }
+  }
+
+  private static long sumShort(long from, int length) {
+    long sum = length;
+    for (int at = 0; at < length; at += Long.BYTES) {
+      long word = Block.near(from, at);
+      sum = mix(sum, length - at < Long.BYTES ? word & RowLayout.mask(8 * (length - at)) : word);
+    }
+    return sum;
+  }
+
+  static long mix(long sum, long word) {
+    return (Long.rotateLeft(sum, 29) ^ word) * MULTIPLIER;
   }
 }

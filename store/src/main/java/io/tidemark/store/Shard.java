@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Shards;
 import io.tidemark.core.Digest;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,25 @@ final class Shard {
   final int number;
   private volatile long index = Index.EMPTY;
 
-  /** Set when its memory is found to be wrong. Only a replacement is trusted again. */
+  private volatile long buckets = Buckets.NONE;
+
+/** Set when its memory is found to be wrong. Only a replacement is trusted again. */
   private volatile boolean damaged;
 
   /** Set while the origins' digest disagrees with it. */
   private volatile boolean distrusted;
 
-  /** Slots in use: rows and tombstones. */
-  int slots;
+  /** Slots in use in the index: rows and tombstones. */
+int slots;
+
+/** Slots that have been filled since it was last repacked, and that repacking would empty. */
+int looseSlots;
+
+/** The last step that linked an image which repacking would have to look at. */
+long loosenedStep;
+
+/** The step at which a repacking became due that is still to come, or -1. */
+long dueStep = -1;
 
   int rows;
   long rowBytes;
@@ -34,7 +46,7 @@ final class Shard {
 
   /**
    * The same shard of another version, with an index of its own. Twins share the images of equal
-   * rows, and an image is retired by the last of the two to let go of it.
+   * rows, and an image is retired by the last of the two to let go of it. So are buckets.
    */
   @Nullable Shard twin;
 
@@ -56,7 +68,14 @@ final class Shard {
     list();
   }
 
-  boolean damaged() {
+  long buckets() { return buckets; }
+
+void buckets(long newBuckets) { buckets = newBuckets; list(); }
+
+/** The index is read first, as rows move from it to the buckets. */
+ShardRows content() { return new ShardRows(number, index, buckets); }
+
+boolean damaged() {
     return damaged;
   }
 
@@ -73,7 +92,7 @@ final class Shard {
   /** Moves its entry to another version's directory, or to none. */
   void listIn(@Nullable AtomicLongArray other) {
     if (directory != null) {
-      directory.setRelease(number, State.UNLISTED);
+      directory.setRelease(number, State.UNLISTED); directory.setRelease(Shards.COUNT + number, State.UNLISTED);
     }
     directory = other;
     list();
@@ -81,7 +100,7 @@ final class Shard {
 
   private void list() {
     if (directory != null) {
-      directory.setRelease(number, refusesReads() ? State.UNLISTED : index);
+      directory.setRelease(Shards.COUNT + number, buckets); directory.setRelease(number, refusesReads() ? State.UNLISTED : index);
     }
   }
 
@@ -90,8 +109,10 @@ final class Shard {
   }
 
   long find(long keyHash, byte[] key) {
-    return Index.find(index, keyHash, key, 0, key.length);
-  }
+    return find(keyHash, key, 0, key.length); }
+
+/** As {@link ShardRows#find}. */
+long find(long keyHash, byte[] key, int offset, int length) { return content().find(keyHash, key, offset, length); }
 
   void count(Totals change) {
     rows += (int) change.rows();

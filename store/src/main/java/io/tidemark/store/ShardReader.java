@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldRow;
@@ -12,14 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a whole shard out of memory and checks it on the way: for scans, and for the scrub. */
 final class ShardReader {
-  /** The images of this many slots are read ahead together. */
-  private static final int GROUP = 32;
+  
 
   private final ImageReader reader;
   private final Encoder row = new Encoder(0);
+private Digest sum = Digest.ZERO;
 
-  @SuppressWarnings("UnusedVariable")
-  private long prefetched;
+  
 
   ShardReader(Dictionary dictionary) {
     reader = new ImageReader(dictionary);
@@ -31,61 +31,31 @@ final class ShardReader {
    * @param inUse whether a block is allocated, for a caller that can tell
    * @param out gains the rows as a chunk's entries
    */
-  boolean read(int shard, long index, Digest expected, LongPredicate inUse, @Nullable Encoder out) {
+  boolean read(ShardRows shard, Digest expected, LongPredicate inUse, @Nullable Encoder out) {
     return check(
-        shard,
-        index,
-        expected,
-        inUse,
-        image -> out == null ? reader.totals(image).digest() : copy(image, out));
+        shard, expected, inUse, image -> out == null ? reader.totals(image).digest() : copy(image, out));
   }
 
   /** As {@link #read}, without spelling the rows out. */
-  boolean hold(int shard, long index, Digest expected, List<HeldRow> rows) {
+  boolean hold(ShardRows shard, Digest expected, List<HeldRow> rows) {
     return check(
-        shard,
-        index,
-        expected,
-        _ -> true,
+        shard, expected, _ -> true,
         image -> {
           rows.add(reader.hold(image));
           return rows.getLast().digest();
         });
   }
 
-  private boolean check(
-      int shard, long index, Digest expected, LongPredicate inUse, LongFunction<Digest> hashes) {
-    try {
-      return sum(shard, index, expected, inUse, hashes);
-    } catch (MalformedException e) {
-      return false;
-    }
-  }
-
-  private boolean sum(
-      int shard, long index, Digest expected, LongPredicate inUse, LongFunction<Digest> hashes) {
-    Digest sum = Digest.ZERO;
-    for (int i = 0; i < Index.capacity(index); i++) {
-      if (i % GROUP == 0) {
-        prefetched += Prefetch.images(index, i, Math.min(i + GROUP, Index.capacity(index)));
-      }
-      long slot = Index.get(index, i);
-      if (slot == 0) {
-        continue;
-      }
-      long block = Slot.address(slot);
-      if (!Block.soundImage(slot, shard)
-          || !inUse.test(block)
-          || !Seal.holdsFor(slot)
-          || Index.positionOf(index, slot, block) != i) {
-        return false;
-      }
-      if (!Slot.tombstone(slot)) {
-        sum = sum.plus(hashes.apply(block));
-      }
-    }
-    return sum.equals(expected);
-  }
+  private boolean check(ShardRows shard, Digest expected, LongPredicate inUse, LongFunction<Digest> hashes) {
+sum = Digest.ZERO;
+try {
+shard.forEach(slot -> {
+Decoder.require(Slot.inline(slot) || inUse.test(Slot.block(slot)), "an image is not in use");
+if (Slot.live(slot)) { sum = sum.plus(hashes.apply(Slot.address(slot))); }
+});
+return sum.equals(expected);
+} catch (DivergedException | MalformedException e) { return false; }
+}
 
   /** Hashes the very bytes that it hands out. */
   private Digest copy(long image, Encoder out) {

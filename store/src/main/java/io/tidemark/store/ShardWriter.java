@@ -1,5 +1,8 @@
 package io.tidemark.store;
 
+import java.util.function.LongPredicate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -20,7 +23,12 @@ final class ShardWriter {
   private static final int FULL_PERCENT = 75;
   private static final int REBUILT_PERCENT = 55;
 
-  private final Allocator allocator;
+  /** A shard is repacked once one row in this many has a slot that it could do without. */
+private static final int LOOSE_SHARE = 32;
+
+final Extents extents;
+
+private final Allocator allocator;
   private final Drafting drafting;
   private final Reclaimer reclaimer;
   private final Renewal renewal;
@@ -28,11 +36,14 @@ final class ShardWriter {
   /** Shards in which tombstones have piled up. */
   final BitSet untidy = new BitSet();
 
+/** Shards that are due for {@link Repacking}, the earliest first. */
+final Deque<Shard> toRepack = new ArrayDeque<>();
+
   ShardWriter(Allocator allocator, Drafting drafting, Reclaimer reclaimer, Renewal renewal) {
     this.allocator = allocator;
     this.drafting = drafting;
     this.reclaimer = reclaimer;
-    this.renewal = renewal;
+    this.renewal = renewal; extents = new Extents(allocator, drafting, reclaimer, renewal);
   }
 
   /** Allocates a block that is not a row's image, for the caller to fill. */
@@ -40,7 +51,8 @@ final class ShardWriter {
     return newBlock(shard, Block.NOT_AN_IMAGE, length);
   }
 
-  private long newBlock(int shard, long previous, int length) {
+  /** The same, for a block of some {@linkplain Block#kind kind}, or an image after this slot. */
+long newBlock(int shard, long previous, int length) {
     long block = drafting.allocate(Block.HEADER_BYTES + length);
     Block.writeHeader(block, reclaimer.step(), previous, shard, length);
     return block;
@@ -61,11 +73,11 @@ final class ShardWriter {
       return newList(keyHash, previous, row, offset, tags - offset, tagsBytes, entries);
     }
     long hashed = Slot.ofHash(keyHash);
-    long block = newBlock(Shards.of(keyHash), hashed | previous, length);
+    long block = newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), length);
     Block.write(Block.body(block), row, offset, length);
-    Seal.write(block, !exists);
+    long kind = exists ? Slot.ROW : Slot.TOMBSTONE; Seal.write(block, kind);
     renewal.onWritten(block);
-    return Slot.withImage(hashed, block, !exists);
+    return Slot.withAddress(hashed | kind, block);
   }
 
   /** Writes packed pages, and appends their entries for a list. */
@@ -75,7 +87,7 @@ final class ShardWriter {
       long page = newBlock(Shards.of(keyHash), Block.PAGE, Long.BYTES + bytes.length);
       MEMORY.set(JAVA_LONG, Block.body(page), keyHash);
       Block.write(Pages.firstName(page), bytes, 0, bytes.length);
-      Seal.write(page, false);
+      Seal.write(page, Slot.ROW);
       renewal.onWritten(page);
       Pages.addEntry(entries, page);
     }
@@ -91,14 +103,14 @@ final class ShardWriter {
     long hashed = Slot.ofHash(keyHash);
     int list = (int) Pages.list(length);
     long block =
-        newBlock(Shards.of(keyHash), hashed | previous, list + Long.BYTES + entries.length());
+        newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), list + Long.BYTES + entries.length());
     long body = Block.body(block);
     Block.write(body, key, offset, length);
     MEMORY.set(JAVA_BYTE, body + length, (byte) RowLayout.PAGED);
     Pages.write(body + list, size);
     Block.write(Pages.entry(body + list, 0), entries.array(), 0, entries.length());
-    Seal.write(block, false);
-    return Slot.withImage(hashed, block, false);
+    Pages.shift(body + list, Block.end(block), -(body + list));
+Seal.write(block, Slot.PAGED); return Slot.withAddress(hashed | Slot.PAGED, block);
   }
 
   /** Puts a slot in the place of {@code previous}, which is 0 for a new key. */
@@ -107,7 +119,7 @@ final class ShardWriter {
   }
 
   /** As {@link #link(Shard, long, long)}, for an image that may have taken over the pages. */
-  void link(Shard shard, long previous, long slot, boolean inherits) {
+  void link(Shard shard, long replaced, long slot, boolean inherits) { long previous = Slot.indexed(replaced);
     if (previous == 0 && lacksRoom(shard, 1)) {
       rebuild(shard, 1);
     } else if (reclaimer.frozen(shard)) {
@@ -126,13 +138,36 @@ final class ShardWriter {
     }
     if (Slot.tombstone(slot)) {
       shard.lastTombstoneStep = reclaimer.step();
-      untidy.set(shard.number);
-    }
-  }
+      untidy.set(shard.number); }
+noteLoose(shard, previous, slot);
+}
+
+private void noteLoose(Shard shard, long previous, long slot) {
+boolean packed = shard.buckets() != Buckets.NONE;
+boolean small = Buckets.take(slot) && (packed || Slot.live(slot));
+if (!small && !(packed && previous == 0)) { return; }
+shard.loosenedStep = reclaimer.step();
+shard.looseSlots += previous == 0 || !Buckets.take(previous) ? 1 : 0;
+repackIfDue(shard);
+}
+
+void repackIfDue(Shard shard) { if (shard.buckets() != Buckets.NONE ? shard.looseSlots > shard.rows / LOOSE_SHARE : BucketPacker.worthwhile(shard.looseSlots, shard.rows) && shard.rowBytes <= 2L * Buckets.MAX_ROW_BYTES * shard.rows) {
+repackLater(shard);
+}
+}
+
+/** Has buckets take in what has changed, however little, so that no replaced row stays in them. */
+void repackIfLoose(Shard shard) {
+if (shard.buckets() != Buckets.NONE && shard.loosenedStep > 0) { repackLater(shard); }
+}
+
+private void repackLater(Shard shard) {
+if (shard.dueStep < 0) { shard.dueStep = shard.loosenedStep; toRepack.add(shard); }
+}
 
   /** Whether a slot leads to its own image, in use. A rotted one must not free or share another. */
   boolean genuine(long slot, int shard) {
-    return Block.soundImage(slot, shard) && allocator.inUse(Slot.address(slot));
+    return Block.soundImage(slot, shard) && allocator.inUse(Slot.block(slot));
   }
 
   boolean genuinePage(long page) {
@@ -143,7 +178,7 @@ final class ShardWriter {
     return shard.twin != null && Index.holds(shard.twin.index(), slot);
   }
 
-  private void letGo(Shard shard, long slot, boolean withPages) {
+  void letGo(Shard shard, long slot, boolean withPages) {
     if (!sharedWithTwin(shard, slot) && genuine(slot, shard.number)) {
       long image = Slot.address(slot);
       reclaimer.retire(image);
@@ -171,29 +206,34 @@ final class ShardWriter {
 
   /**
    * Gives the shard a new index with room for {@code more} keys. Tombstones that no view needs are
-   * dropped, except beside a twin, where they mark the staged keys.
+   * dropped, except beside a twin, where they mark the staged keys, and over buckets.
    */
   void rebuild(Shard shard, int more) {
-    long old = shard.index();
-    var kept = new Longs();
-    int count = 0;
-    for (int i = 0; i < Index.capacity(old); i++) {
-      long slot = Index.get(old, i);
-      if (Slot.tombstone(slot) && shard.twin == null && unseen(Slot.address(slot), shard.number)) {
-        letGo(shard, slot, true);
-      } else if (slot != 0) {
-        kept.push(slot);
-        count++;
-      }
-    }
-    long index = count + more > 0 ? emptyIndex(shard, count + more) : Index.EMPTY;
-    while (!kept.isEmpty()) {
-      long slot = kept.pop();
-      Index.set(index, Index.positionOf(index, slot, 0), slot);
-    }
-    shard.slots = count;
-    replaceIndex(shard, index);
-  }
+boolean drops = shard.twin == null && shard.buckets() == Buckets.NONE;
+var dropped = new Longs();
+replaceIndex(shard, indexWithout(shard, slot -> {
+if (drops && Slot.tombstone(slot) && unseen(Slot.block(slot), shard.number)) { dropped.push(slot); return true; }
+return false;
+}, more));
+shard.slots -= dropped.size();
+while (!dropped.isEmpty()) { letGo(shard, dropped.pop(), false); }
+}
+
+/** Writes an index with all but some of the shard's slots, and room for {@code more}. */
+long indexWithout(Shard shard, LongPredicate dropped, int more) {
+long old = shard.index();
+var kept = new Longs();
+for (int i = 0; i < Index.capacity(old); i++) {
+long slot = Index.get(old, i);
+if (slot != 0 && !dropped.test(slot)) { kept.push(slot); }
+}
+long index = kept.size() + more > 0 ? emptyIndex(shard, kept.size() + more) : Index.EMPTY;
+while (!kept.isEmpty()) {
+long slot = kept.pop();
+Index.set(index, Index.positionOf(index, slot, 0), slot);
+}
+return index;
+}
 
   private static boolean lacksRoom(Shard shard, int more) {
     return ((long) shard.slots + more) * 100 > (long) Index.capacity(shard.index()) * FULL_PERCENT;
@@ -212,7 +252,7 @@ final class ShardWriter {
     var newKeys = new LinkedHashMap<Shard, Integer>();
     for (Draft draft : drafts) {
       if (draft.slot() != 0) {
-        int added = draft.previous() == 0 ? 1 : 0;
+        int added = Slot.indexed(draft.previous()) == 0 ? 1 : 0;
         newKeys.merge(draft.shard(), added, Integer::sum);
         if (draft.sharer() != null) {
           newKeys.merge(draft.sharer(), added, Integer::sum);
@@ -267,16 +307,18 @@ final class ShardWriter {
     if (capacity == 0) {
       return Index.EMPTY;
     }
-    int bytes = capacity * Long.BYTES;
-    long block = newBlock(shard.number, bytes);
-    MemorySegment.copy(
-        MEMORY, Block.body(Index.block(shard.index())), MEMORY, Block.body(block), bytes);
-    return Index.of(block, capacity);
+    long old = shard.index();
+long copy = Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity);
+for (int i = 0; i < capacity; i++) { Index.set(copy, i, Index.get(old, i)); }
+return copy;
   }
 
-  /** Moves a block, if it is an index, a newest image or such a one's page, in either twin. */
+  /** Moves a block, if it is an index, part of buckets, a newest image or such a one's page, in either twin. */
   void move(Shard shard, long block) {
-    if (Block.previous(block) != Block.PAGE) {
+    long kind = Block.kind(block);
+if (kind == Block.BUCKETS || kind == Block.EXTENT) {
+if (!extents.move(shard, block) && shard.twin != null) { extents.move(shard.twin, block); }
+} else if (kind != Block.PAGE) {
       moveWithTwin(shard, block, 0);
     } else if (!movePage(shard, block) && shard.twin != null) {
       movePage(shard.twin, block);
@@ -285,10 +327,10 @@ final class ShardWriter {
 
   /** Gives a newest image of the shard another body, which must spell the same row. */
   void rewrite(Shard shard, long image, Encoder body) {
-    long copy = allocator.allocate(Block.HEADER_BYTES + body.length());
+    long copy = drafting.allocate(Block.HEADER_BYTES + body.length());
     Block.writeHeader(copy, Block.born(image), Block.previous(image), shard.number, body.length());
     Block.write(Block.body(copy), body.array(), 0, body.length());
-    Seal.write(copy, false);
+    Seal.write(copy, Slot.ROW);
     moveWithTwin(shard, image, copy);
   }
 
@@ -304,7 +346,7 @@ final class ShardWriter {
     for (long slot : Index.slotsOfHash(shard.index(), Pages.keyHash(page))) {
       long entry = genuine(slot, shard.number) ? Pages.entryOf(Slot.address(slot), page) : 0;
       if (entry != 0) {
-        Pages.repoint(entry, copyOf(page));
+        Pages.repoint(entry, page, copyOf(page));
         reclaimer.retire(page);
         return true;
       }
@@ -317,7 +359,9 @@ final class ShardWriter {
     int bytes = Block.HEADER_BYTES + Block.length(block);
     long copy = drafting.allocate(bytes);
     MemorySegment.copy(MEMORY, block, MEMORY, copy, bytes);
-    renewal.onWritten(copy);
+    Block.writeHeader(copy, Block.born(block), Block.previous(block), Block.shard(block), Block.length(block));
+if (Block.isImage(copy) && Pages.paged(copy)) { Pages.shift(Pages.list(Block.tags(copy)), Block.end(copy), block - copy); }
+renewal.onWritten(copy);
     return copy;
   }
 
@@ -332,7 +376,7 @@ final class ShardWriter {
     }
     long copy = existingCopy == 0 ? copyOf(block) : existingCopy;
     long slot = Index.get(shard.index(), position);
-    link(shard, slot, Slot.withImage(slot, copy, Slot.tombstone(slot)), true);
+    link(shard, slot, Slot.withAddress(slot, copy), true);
     return copy;
   }
 
@@ -351,7 +395,7 @@ final class ShardWriter {
   Shard equalTwin(Shard shard) {
     Shard twin = emptyTwin(shard);
     twin.index(copyOfIndex(shard));
-    twin.slots = shard.slots;
+    twin.buckets(shard.buckets()); twin.slots = shard.slots; twin.looseSlots = shard.looseSlots;
     if (shard.damaged()) {
       twin.markDamaged();
     }
@@ -375,9 +419,14 @@ final class ShardWriter {
     if (index != Index.EMPTY) {
       reclaimer.retire(Index.block(index));
     }
-    if (shard.twin != null) {
-      shard.twin.twin = null;
-      shard.twin = null;
-    }
+    Shard twin = shard.twin;
+if (twin == null || twin.buckets() != shard.buckets()) {
+extents.retire(shard);
+} else if (twin.slots > 0) {
+// The rows in which the two differed could not be repacked until now.
+twin.loosenedStep = Math.max(twin.loosenedStep, reclaimer.step() - 1);
+if (twin.slots > twin.rows / LOOSE_SHARE) { repackIfLoose(twin); }
+}
+if (twin != null) { twin.twin = null; shard.twin = null; }
   }
 }

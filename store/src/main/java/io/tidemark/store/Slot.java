@@ -1,16 +1,25 @@
 package io.tidemark.store;
 
 /**
- * One word of an index: 24 bits of the key's hash, a tombstone bit, and the address of the row's
- * newest image. Zero is an empty slot.
+ * Where a row is. In an index, that is 23 bits of the key's hash, two of kind, and the address of
+ * the row's newest image. Zero is an empty slot.
+ *
+ * <p>A row in {@link Buckets} has an <em>inline</em> slot, which no index holds. It has no hash,
+ * and the lowest bits of its address stand in that place.
  */
 final class Slot {
-  static final int HASH_BITS = 24;
+  static final int HASH_BITS = 23;
+  static final int HASH_SHIFT = Long.SIZE - HASH_BITS;
+
   private static final int ADDRESS_BITS = 39;
   private static final int ALIGNMENT_BITS = 3;
+  private static final long ADDRESS_FIELD = (1L << ADDRESS_BITS) - 1;
   static final long ADDRESS_LIMIT = 1L << (ADDRESS_BITS + ALIGNMENT_BITS);
 
-  private static final long TOMBSTONE = 1L << ADDRESS_BITS;
+  static final long ROW = 0;
+  static final long TOMBSTONE = 1L << ADDRESS_BITS;
+  static final long PAGED = 2L << ADDRESS_BITS;
+  private static final long INLINE = 3L << ADDRESS_BITS;
 
   /** Keeps even a rotted address inside the space, which lets the compiler drop bounds checks. */
   private static final long ADDRESS_MASK = (Space.BYTES - 1) >>> ALIGNMENT_BITS;
@@ -19,27 +28,64 @@ final class Slot {
 
   /** A word with a key's hash and no image. */
   static long ofHash(long keyHash) {
-    return keyHash << (Long.SIZE - HASH_BITS);
+    return keyHash << HASH_SHIFT;
   }
 
-  static long withImage(long slot, long address, boolean tombstone) {
-    return (slot & -(TOMBSTONE << 1)) | (tombstone ? TOMBSTONE : 0) | address >>> ALIGNMENT_BITS;
+  /** The same hash and kind, with another address. */
+  static long withAddress(long slot, long address) {
+    return (slot & ~ADDRESS_FIELD) | address >>> ALIGNMENT_BITS;
+  }
+
+  /** The slot of the row in a bucket whose length is at this address. */
+  static long ofInline(long address) {
+    return withAddress(ofHash(address & 7) | INLINE, address);
+  }
+
+  /**
+   * Moves the address by a distance. A block holds addresses as distances from itself, so that each
+   * process may map it anywhere.
+   */
+  static long shifted(long slot, long bytes) {
+    return (slot & ~ADDRESS_FIELD) | ((slot + (bytes >> ALIGNMENT_BITS)) & ADDRESS_FIELD);
+  }
+
+  static boolean hasAddress(long slot) {
+    return (slot & ADDRESS_FIELD) != 0;
   }
 
   static int hash(long slot) {
-    return (int) (slot >>> (Long.SIZE - HASH_BITS));
+    return (int) (slot >>> HASH_SHIFT);
   }
 
-  static long address(long slot) {
+  /** The block that a slot of an index points at. */
+  static long block(long slot) {
     return (slot & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 
+  /** The row's image, as {@link Block} takes it. */
+  static long address(long slot) {
+    return inline(slot) ? Block.inline(block(slot) | (hash(slot) & 7)) : block(slot);
+  }
+
+  static long kind(long slot) {
+    return slot & INLINE;
+  }
+
+  static boolean inline(long slot) {
+    return kind(slot) == INLINE;
+  }
+
+  /** The slot if an index has it, and otherwise 0. */
+  static long indexed(long slot) {
+    return inline(slot) ? 0 : slot;
+  }
+
   static boolean tombstone(long slot) {
-    return (slot & TOMBSTONE) != 0;
+    return kind(slot) == TOMBSTONE;
   }
 
   /** Whether the word points at a row that exists. */
   static boolean live(long slot) {
-    return address(slot) != 0 && !tombstone(slot);
+    return hasAddress(slot) && !tombstone(slot);
   }
 }

@@ -348,7 +348,7 @@ public final class Table implements AutoCloseable {
       return !shard.damaged();
     }
     boolean sound =
-        scrubber.read(shard.number, shard.index(), shard.digest(), engine.allocator::inUse, null);
+        scrubber.read(shard.content(), shard.digest(), engine.allocator::inUse, null);
     // Each shard has its share of the dictionary checked, and all of it if that may be the cause.
     boolean all = suspected || !sound;
     if (!engine.dictionary.scrub(all ? 0 : shard.number, all ? 1 : Shards.COUNT)) {
@@ -360,9 +360,9 @@ public final class Table implements AutoCloseable {
       }
     }
     if (!sound) {
-      shard.markDamaged();
-    }
-    return !shard.damaged();
+      shard.markDamaged(); }
+engine.shards.repackIfLoose(shard);
+return !shard.damaged();
   }
 
   /**
@@ -456,7 +456,9 @@ public final class Table implements AutoCloseable {
     require(!torn, "an earlier change to the table failed part-way");
   }
 
-  Dictionary dictionary() {
+  Engine engine() { return engine; }
+
+Dictionary dictionary() {
     return engine.dictionary;
   }
 
@@ -491,7 +493,7 @@ public final class Table implements AutoCloseable {
     steps.clear();
     shards = staged;
     markDistrusted();
-    directory = new AtomicLongArray(Shards.COUNT);
+    directory = new AtomicLongArray(2 * Shards.COUNT);
     for (Shard shard : shards) {
       shard.listIn(directory);
     }

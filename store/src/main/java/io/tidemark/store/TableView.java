@@ -36,7 +36,9 @@ public final class TableView implements AutoCloseable {
   /** Its {@link #time}, or -1 until that is needed: most views never read the clock. */
   private long time = -1;
 
-  private @Nullable TagFinder finder;
+  private int foundShard;
+
+private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
   TableView(Engine engine, State.Source source) {
@@ -150,7 +152,7 @@ public final class TableView implements AutoCloseable {
    */
   public @Nullable Row get(byte[] key, int offset, int length) {
     long found = find(key, offset, length);
-    return found == 0 ? null : new Row().point(this, opening, found, length);
+    return found == 0 ? null : new Row().point(this, opening, found, length, foundShard);
   }
 
   /**
@@ -160,7 +162,7 @@ public final class TableView implements AutoCloseable {
     into.clear();
     long found = find(key, offset, length);
     if (found != 0) {
-      into.point(this, opening, found, length);
+      into.point(this, opening, found, length, foundShard);
     }
     return found != 0;
   }
@@ -175,7 +177,9 @@ public final class TableView implements AutoCloseable {
       if (slot != 0 && Block.born(Slot.address(slot)) > step) {
         slot = imageAt(step, slot, shard);
       }
-      return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+      if (!Slot.hasAddress(slot)) { slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length); }
+foundShard = shard;
+return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
     } catch (MalformedException e) {
       suspect(shard);
       throw Block.damaged(shard);

@@ -77,12 +77,15 @@ class TableModelTest {
     /** Some rows have enough tags for several pages. */
     private final boolean wideRows;
 
-    private int largeBytes = 20_000;
+    /** With short values, most rows lie in buckets. */
+private final int longestValue;
+
+private int largeBytes = 20_000;
 
     History(long seed) {
       random = new SplittableRandom(seed);
       largeValues = random.nextInt(8) == 0;
-      wideRows = random.nextInt(4) == 0;
+      wideRows = random.nextInt(4) == 0; longestValue = random.nextBoolean() ? 200 : 40;
     }
 
     void run() {
@@ -345,7 +348,7 @@ class TableModelTest {
       for (int i = random.nextInt(5); i > 0; i--) {
         tags.put(
             name(),
-            random.nextBoolean() ? "" + random.nextInt(100) : "v".repeat(random.nextInt(200)));
+            random.nextBoolean() ? "" + random.nextInt(100) : "v".repeat(random.nextInt(longestValue)));
       }
       if (largeValues) {
         tags.put("large", "w".repeat(largeBytes));

@@ -1,0 +1,117 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import java.util.Arrays;
+
+/** Collects a shard's small rows, and writes them as {@link Buckets}. Belongs to the writer. */
+final class BucketPacker {
+  /** Fewer rows than this are not worth two blocks. */
+  private static final int MIN_ROWS = 8;
+
+  /** A read checks a whole bucket, and each costs 16 bytes. */
+  private static final int BUCKET_BYTES = 320;
+
+  /** A size of cell, of which every size of slab holds nearly a whole number. */
+  private static final int EXTENT_BYTES = (15 << 10) - Block.HEADER_BYTES;
+
+  private final Encoder rows;
+  private long[] hashes;
+  private int[] offsets;
+  private int count;
+
+  /** For each bucket, its last row counted from 1; and for each row, the one before in its bucket. */
+  private int[] heads = {};
+
+  private int[] links = {};
+  private int[] sizes = {};
+
+  BucketPacker(int expectedRows) {
+    rows = new Encoder(expectedRows * Buckets.MAX_ROW_BYTES / 2);
+    hashes = new long[expectedRows + 1];
+    offsets = new int[hashes.length];
+  }
+
+  /** Whether a shard should get buckets. A row in them is looked for in two places. */
+static boolean worthwhile(int smallRows, int rows) { return smallRows >= MIN_ROWS && smallRows > rows / 2; }
+
+/** Takes a compact row of at most {@link Buckets#MAX_ROW_BYTES}. */
+  void add(long keyHash, byte[] row, int offset, int length) {
+    if (count == hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * count);
+      offsets = Arrays.copyOf(offsets, 2 * count);
+    }
+    hashes[count] = keyHash;
+    offsets[count++] = rows.length();
+    rows.u8(length).raw(row, offset, length);
+  }
+
+  /**
+   * Gives each row its bucket. Returns false if keys were made to collide, so that one overflows.
+   *
+   * @throws io.tidemark.core.MalformedException if a key was added twice
+   */
+  boolean sort() {
+    heads = new int[Math.ceilDiv(rows.length(), BUCKET_BYTES)];
+    links = new int[count];
+    sizes = new int[heads.length];
+    Arrays.fill(sizes, Long.BYTES);
+    for (int row = 0; row < count; row++) {
+      int bucket = Buckets.numberOf(hashes[row], heads.length);
+      for (int other = heads[bucket] - 1; other >= 0; other = links[other] - 1) {
+        Decoder.require(hashes[other] != hashes[row] || !sameKey(other, row), "a key is staged twice");
+      }
+      links[row] = heads[bucket];
+      heads[bucket] = row + 1;
+      sizes[bucket] += 1 + rows.array()[offsets[row]];
+      if (sizes[bucket] > EXTENT_BYTES) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean sameKey(int one, int other) {
+    byte[] all = rows.array();
+    int a = offsets[one] + 1;
+    int b = offsets[other] + 1;
+    return Arrays.equals(all, a, a + 1 + all[a], all, b, b + 1 + all[b]);
+  }
+
+  /** Writes the sorted rows, within {@link Drafting#allOrNone}, and returns their buckets. */
+  long write(ShardWriter blocks, int shard) {
+    if (count == 0) {
+      return Buckets.NONE;
+    }
+    long buckets = Index.of(blocks.newBlock(shard, Block.BUCKETS, Long.BYTES * heads.length), heads.length);
+    var content = new byte[EXTENT_BYTES];
+    for (int first = 0, end = 0; first < heads.length; first = end) {
+      int bytes = 0;
+      while (end < heads.length && bytes + sizes[end] <= EXTENT_BYTES) {
+        bytes = gather(end++, content, bytes + Long.BYTES);
+      }
+      long at = Block.body(blocks.newBlock(shard, Block.EXTENT, bytes));
+      Block.write(at, content, 0, bytes);
+      for (int number = first; number < end; at += sizes[number++]) {
+        MEMORY.set(JAVA_LONG_UNALIGNED, at, Buckets.checksum(buckets, shard, number, at, at + sizes[number]));
+        Buckets.setEntry(buckets, number, at, sizes[number]);
+      }
+    }
+    return buckets;
+  }
+
+  /** Copies a bucket's rows, and returns their end. */
+  private int gather(int bucket, byte[] to, int start) {
+    byte[] all = rows.array();
+    int at = start;
+    for (int row = heads[bucket] - 1; row >= 0; row = links[row] - 1) {
+      int bytes = 1 + all[offsets[row]];
+      System.arraycopy(all, offsets[row], to, at, bytes);
+      at += bytes;
+    }
+    return at;
+  }
+}

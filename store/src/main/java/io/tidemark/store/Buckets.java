@@ -1,0 +1,118 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidemark.core.Shards;
+import java.lang.invoke.VarHandle;
+import java.util.function.LongConsumer;
+
+/**
+ * A shard's small rows, end to end in buckets by hash, with no header or slot each. They never
+ * change: a row here counts only if the shard's {@link Index} has no image of it for the reader's
+ * step. {@link Repacking} replaces them.
+ *
+ * <p>Like an index, they are named by one word: their number, and the address of a block with an
+ * entry for each. An entry has the bucket's distance from that block, and its size. A bucket is a
+ * checksum, and then {@linkplain io.tidemark.core.RowLayout compact rows}, each behind a byte of
+ * length. Buckets lie in blocks called <em>extents</em>.
+ */
+final class Buckets {
+  static final long NONE = 0;
+
+  /** A compact row is small up to this size. */
+  static final int MAX_ROW_BYTES = 96;
+
+  private static final int DISTANCE_BITS = 42;
+
+  private static final VarHandle ENTRIES = JAVA_LONG.varHandle();
+
+  private Buckets() {}
+
+  static int count(long buckets) {
+    return Slot.hash(buckets);
+  }
+
+  /** Whether buckets can stand for the image in a slot of an index. */
+static boolean take(long slot) {
+return Slot.tombstone(slot) || (Slot.kind(slot) == Slot.ROW && Block.length(Slot.block(slot)) <= MAX_ROW_BYTES);
+}
+
+static int numberOf(long keyHash, int count) {
+    return Index.home(Slot.ofHash(keyHash), count);
+  }
+
+  /** Entries are stored scrambled, so that no flipped bit leads to an older copy of the bucket. */
+  static long entry(long buckets, int number) {
+    return (long) ENTRIES.getAcquire(MEMORY, entryAddress(buckets, number)) * Seal.INVERSE;
+  }
+
+  static void setEntry(long buckets, int number, long address, int bytes) {
+    long distance = (address - Slot.block(buckets)) & (Slot.ADDRESS_LIMIT - 1);
+    ENTRIES.setRelease(MEMORY, entryAddress(buckets, number), ((long) bytes << DISTANCE_BITS | distance) * Seal.MULTIPLIER);
+  }
+
+  private static long entryAddress(long buckets, int number) {
+    return Block.body(Slot.block(buckets)) + (long) Long.BYTES * number;
+  }
+
+  static long address(long buckets, long entry) {
+    return (Slot.block(buckets) + entry) & (Space.BYTES - 1);
+  }
+
+  static int bytes(long entry) {
+    return (int) (entry >>> DISTANCE_BITS);
+  }
+
+  /** What the first word of the bucket in this range must be. No other bucket can pass for it. */
+  static long checksum(long buckets, int shard, int number, long start, long end) {
+    long place = ((long) count(buckets) << Slot.HASH_BITS | number) << 16 | shard;
+    return Seal.mix(Seal.sum(start + Long.BYTES, end), place);
+  }
+
+  /** Returns where a bucket's rows start, or throws {@link DivergedException}. */
+  private static long open(long buckets, int shard, int number, long start, long end) {
+    if (Block.near(start, 0) != checksum(buckets, shard, number, start, end)) {
+      throw Block.damaged(shard);
+    }
+    return start + Long.BYTES;
+  }
+
+  /**
+   * The key's inline slot, or 0.
+   *
+   * @throws DivergedException if its bucket is damaged
+   */
+  static long find(long buckets, long keyHash, byte[] key, int offset, int length) {
+    if (buckets == NONE) {
+      return 0;
+    }
+    int number = numberOf(keyHash, count(buckets));
+    long entry = entry(buckets, number);
+    long start = address(buckets, entry);
+    long end = start + bytes(entry);
+    long at = open(buckets, Shards.of(keyHash), number, start, end);
+    for (; at < end; at += 1 + Block.u8(at)) {
+      if (Block.u8(at + 1) == length && Block.equal(at + 2, key, offset, length)) {
+        return Slot.ofInline(at);
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Visits the inline slot of every row, also of those that the index has an image for.
+   *
+   * @throws DivergedException at a damaged bucket
+   */
+  static void forEach(long buckets, int shard, LongConsumer visitor) {
+    for (int number = 0; number < count(buckets); number++) {
+      long entry = entry(buckets, number);
+      long start = address(buckets, entry);
+      long end = start + bytes(entry);
+      for (long at = open(buckets, shard, number, start, end); at < end; at += 1 + Block.u8(at)) {
+        visitor.accept(Slot.ofInline(at));
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Shards;
+import java.util.function.LongConsumer;
+
+/** The rows of a shard, wherever they lie: the newest images in its index, over its buckets. */
+record ShardRows(int shard, long index, long buckets) {
+  /** The images of this many slots are read ahead together. */
+  private static final int GROUP = 32;
+
+  /**
+   * The key's slot, whose row has passed its checks, or 0.
+   *
+   * @throws DivergedException if the search meets damage
+   */
+  long find(long keyHash, byte[] key, int offset, int length) {
+    long slot = Index.find(index, keyHash, key, offset, length);
+    return slot != 0 ? slot : Buckets.find(buckets, keyHash, key, offset, length);
+  }
+
+  /**
+   * Visits the slot of each row and tombstone, once it has passed its checks.
+   *
+   * @throws DivergedException at one that fails them, or is not where a lookup would find it
+   */
+  void forEach(LongConsumer visitor) {
+    for (int i = 0; i < Index.capacity(index); i++) {
+      if (i % GROUP == 0) {
+        Prefetch.images(index, i, Math.min(i + GROUP, Index.capacity(index)));
+      }
+      long slot = Index.get(index, i);
+      if (slot == 0) {
+        continue;
+      }
+      long block = Block.image(slot, shard);
+      if (!Seal.holdsFor(slot) || Index.positionOf(index, slot, block) != i) {
+        throw Block.damaged(shard);
+      }
+      visitor.accept(slot);
+    }
+    var key = new byte[1 << Byte.SIZE];
+    Buckets.forEach(buckets, shard, slot -> {
+      if (index == Index.EMPTY || !hasImage(Block.body(Slot.address(slot)), key)) {
+        visitor.accept(slot);
+      }
+    });
+  }
+
+  private boolean hasImage(long smallRow, byte[] key) {
+    int length = Block.u8(smallRow);
+    Block.read(smallRow + 1, key, 0, length);
+    return Index.find(index, Shards.hash(key, 0, length), key, 0, length) != 0;
+  }
+}

@@ -150,12 +150,12 @@ final class Allocator {
   }
 
   /** The cell in which an address lies, or 0. Only for blocks within one unit. */
-long blockAround(long address) {
-Slab slab = unit(address) < slabsByUnit.length ? slabsByUnit[unit(address)] : null;
-return slab == null ? 0 : address - (address - slab.address) % slab.cellBytes;
-}
+  long blockAround(long address) {
+    Slab slab = unit(address) < slabsByUnit.length ? slabsByUnit[unit(address)] : null;
+    return slab == null ? 0 : address - (address - slab.address) % slab.cellBytes;
+  }
 
-/** The first block at or after the address that is in use or waits to be freed, or 0. */
+  /** The first block at or after the address that is in use or waits to be freed, or 0. */
   long takenFrom(long address) {
     for (int unit = unit(address); unit < slabsByUnit.length; unit++) {
       Slab slab = slabsByUnit[unit];

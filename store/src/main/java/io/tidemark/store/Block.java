@@ -19,7 +19,8 @@ import java.nio.ByteOrder;
  * of its body. An image's body is a {@linkplain RowLayout compact row}, and a tombstone's is one
  * with no tags.
  *
- * <p>A row in {@link Buckets} has only a byte of length. Its {@link #inline} image may be given to the methods that read a row.
+ * <p>A row in {@link Buckets} has only a byte of length. Its {@link #inline} image may be given to
+ * the methods that read a row.
  */
 final class Block {
   static final int HEADER_BYTES = 32;
@@ -30,10 +31,12 @@ final class Block {
   /** Likewise, marks one of a large row's {@link Pages}. */
   static final long PAGE = -2;
 
-/** Likewise, mark the entries of a shard's {@link Buckets}, and a block in which some of them lie. */
-static final long BUCKETS = -3;
+  /**
+   * Likewise, mark the entries of a shard's {@link Buckets}, and a block in which some of them lie.
+   */
+  static final long BUCKETS = -3;
 
-static final long EXTENT = -4;
+  static final long EXTENT = -4;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -44,7 +47,7 @@ static final long EXTENT = -4;
   private Block() {}
 
   static void writeHeader(long block, long born, long replaced, int shard, int length) {
-long previous = shifted(replaced, -block);
+    long previous = shifted(replaced, -block);
     long shape = (long) length << 32 | (long) shard << 16;
     MEMORY.set(JAVA_LONG_UNALIGNED, block, born);
     MEMORY.set(JAVA_LONG_UNALIGNED, block + 8, previous);
@@ -53,13 +56,17 @@ long previous = shifted(replaced, -block);
   }
 
   private static long shifted(long previous, long bytes) {
-return Slot.hasAddress(previous) && !Slot.inline(previous) ? Slot.shifted(previous, bytes) : previous;
-}
+    return Slot.hasAddress(previous) && !Slot.inline(previous)
+        ? Slot.shifted(previous, bytes)
+        : previous;
+  }
 
-/** The image of the row in a bucket whose length is at this address. */
-static long inline(long address) { return address | Long.MIN_VALUE; }
+  /** The image of the row in a bucket whose length is at this address. */
+  static long inline(long address) {
+    return address | Long.MIN_VALUE;
+  }
 
-private static int fold(long bits) {
+  private static int fold(long bits) {
     int half = (int) (bits ^ bits >>> 32);
     return (half ^ half >>> 16) & 0xFFFF;
   }
@@ -77,7 +84,11 @@ private static int fold(long bits) {
 
   /** Whether a slot leads to a sound header that was written for the slot's hash. */
   static boolean soundImage(long slot, int shard) {
-    long block = Slot.block(slot); return sound(block, shard) && isImage(block) && Slot.hash(kind(block) ^ slot) == 0 && !Slot.inline(slot);
+    long block = Slot.block(slot);
+    return sound(block, shard)
+        && isImage(block)
+        && Slot.hash(kind(block) ^ slot) == 0
+        && !Slot.inline(slot);
   }
 
   static boolean isImage(long block) {
@@ -138,13 +149,19 @@ private static int fold(long bits) {
   }
 
   /** The step that made it. For an inline image that is unknown, and later than any. */
-static long born(long block) { return block < 0 ? Long.MAX_VALUE : word(block); }
+  static long born(long block) {
+    return block < 0 ? Long.MAX_VALUE : word(block);
+  }
 
-/** The slot that an image replaced. It has no address if the index had none for the key. */
-static long previous(long block) { return shifted(kind(block), block); }
+  /** The slot that an image replaced. It has no address if the index had none for the key. */
+  static long previous(long block) {
+    return shifted(kind(block), block);
+  }
 
-/** What a block is, unless it {@link #isImage}. */
-static long kind(long block) { return word(block + 8); }
+  /** What a block is, unless it {@link #isImage}. */
+  static long kind(long block) {
+    return word(block + 8);
+  }
 
   static int shard(long block) {
     return (int) word(block + 16) >>> 16;

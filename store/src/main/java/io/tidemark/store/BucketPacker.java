@@ -18,12 +18,20 @@ final class BucketPacker {
   /** A size of cell, of which every size of slab holds nearly a whole number. */
   private static final int EXTENT_BYTES = (15 << 10) - Block.HEADER_BYTES;
 
+  /**
+   * What fills no extent goes into ones of this size, as each size in use wastes part of a huge
+   * page.
+   */
+  private static final int LAST_EXTENT_BYTES = (15 << 8) - Block.HEADER_BYTES;
+
   private final Encoder rows;
   private long[] hashes;
   private int[] offsets;
   private int count;
 
-  /** For each bucket, its last row counted from 1; and for each row, the one before in its bucket. */
+  /**
+   * For each bucket, its last row counted from 1; and for each row, the one before in its bucket.
+   */
   private int[] heads = {};
 
   private int[] links = {};
@@ -36,9 +44,11 @@ final class BucketPacker {
   }
 
   /** Whether a shard should get buckets. A row in them is looked for in two places. */
-static boolean worthwhile(int smallRows, int rows) { return smallRows >= MIN_ROWS && smallRows > rows / 2; }
+  static boolean worthwhile(int smallRows, int rows) {
+    return smallRows >= MIN_ROWS && smallRows > rows / 2;
+  }
 
-/** Takes a compact row of at most {@link Buckets#MAX_ROW_BYTES}. */
+  /** Takes a compact row of at most {@link Buckets#MAX_ROW_BYTES}. */
   void add(long keyHash, byte[] row, int offset, int length) {
     if (count == hashes.length) {
       hashes = Arrays.copyOf(hashes, 2 * count);
@@ -62,7 +72,8 @@ static boolean worthwhile(int smallRows, int rows) { return smallRows >= MIN_ROW
     for (int row = 0; row < count; row++) {
       int bucket = Buckets.numberOf(hashes[row], heads.length);
       for (int other = heads[bucket] - 1; other >= 0; other = links[other] - 1) {
-        Decoder.require(hashes[other] != hashes[row] || !sameKey(other, row), "a key is staged twice");
+        Decoder.require(
+            hashes[other] != hashes[row] || !sameKey(other, row), "a key is staged twice");
       }
       links[row] = heads[bucket];
       heads[bucket] = row + 1;
@@ -86,17 +97,24 @@ static boolean worthwhile(int smallRows, int rows) { return smallRows >= MIN_ROW
     if (count == 0) {
       return Buckets.NONE;
     }
-    long buckets = Index.of(blocks.newBlock(shard, Block.BUCKETS, Long.BYTES * heads.length), heads.length);
+    long buckets =
+        Index.of(blocks.newBlock(shard, Block.BUCKETS, Long.BYTES * heads.length), heads.length);
     var content = new byte[EXTENT_BYTES];
+    int left = rows.length() + Long.BYTES * heads.length;
     for (int first = 0, end = 0; first < heads.length; first = end) {
+      int limit = left >= EXTENT_BYTES ? EXTENT_BYTES : Math.max(LAST_EXTENT_BYTES, sizes[first]);
       int bytes = 0;
-      while (end < heads.length && bytes + sizes[end] <= EXTENT_BYTES) {
+      while (end < heads.length && bytes + sizes[end] <= limit) {
         bytes = gather(end++, content, bytes + Long.BYTES);
       }
+      left -= bytes;
       long at = Block.body(blocks.newBlock(shard, Block.EXTENT, bytes));
       Block.write(at, content, 0, bytes);
       for (int number = first; number < end; at += sizes[number++]) {
-        MEMORY.set(JAVA_LONG_UNALIGNED, at, Buckets.checksum(buckets, shard, number, at, at + sizes[number]));
+        MEMORY.set(
+            JAVA_LONG_UNALIGNED,
+            at,
+            Buckets.checksum(buckets, shard, number, at, at + sizes[number]));
         Buckets.setEntry(buckets, number, at, sizes[number]);
       }
     }

@@ -34,11 +34,12 @@ final class Buckets {
   }
 
   /** Whether buckets can stand for the image in a slot of an index. */
-static boolean take(long slot) {
-return Slot.tombstone(slot) || (Slot.kind(slot) == Slot.ROW && Block.length(Slot.block(slot)) <= MAX_ROW_BYTES);
-}
+  static boolean take(long slot) {
+    return Slot.tombstone(slot)
+        || (Slot.kind(slot) == Slot.ROW && Block.length(Slot.block(slot)) <= MAX_ROW_BYTES);
+  }
 
-static int numberOf(long keyHash, int count) {
+  static int numberOf(long keyHash, int count) {
     return Index.home(Slot.ofHash(keyHash), count);
   }
 
@@ -49,7 +50,10 @@ static int numberOf(long keyHash, int count) {
 
   static void setEntry(long buckets, int number, long address, int bytes) {
     long distance = (address - Slot.block(buckets)) & (Slot.ADDRESS_LIMIT - 1);
-    ENTRIES.setRelease(MEMORY, entryAddress(buckets, number), ((long) bytes << DISTANCE_BITS | distance) * Seal.MULTIPLIER);
+    ENTRIES.setRelease(
+        MEMORY,
+        entryAddress(buckets, number),
+        ((long) bytes << DISTANCE_BITS | distance) * Seal.MULTIPLIER);
   }
 
   private static long entryAddress(long buckets, int number) {

@@ -81,10 +81,8 @@ final class Edits {
   }
 
   private void merge(RowChunk.Cursor edit, long keyHash, Shard shard, Shard live) {
-    long partialSlot =
-        shard.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
-    long servedSlot =
-        live.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
+    long partialSlot = shard.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
+    long servedSlot = live.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
     if (!Slot.live(servedSlot)) {
       return;
     }

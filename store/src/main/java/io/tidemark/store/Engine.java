@@ -116,9 +116,11 @@ final class Engine {
   }
 
   /** Makes room for a block of background work. */
-void requireRoomToTidy(int blockBytes) { require(() -> allocator.growthFor(blockBytes), settings.capBytes()); }
+  void requireRoomToTidy(int blockBytes) {
+    require(() -> allocator.growthFor(blockBytes), settings.capBytes());
+  }
 
-void requireRoomToStage(long bytes) {
+  void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
     require(() -> Math.max(bytes, allocator.growthFor(block)), stageLimit());
   }

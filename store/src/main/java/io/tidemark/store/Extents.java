@@ -26,7 +26,9 @@ final class Extents {
     }
     for (int number = 0; number < Buckets.count(buckets); number++) {
       long extent = allocator.blockAround(Buckets.address(buckets, Buckets.entry(buckets, number)));
-      if (allocator.inUse(extent) && Block.sound(extent, shard.number) && Block.kind(extent) == Block.EXTENT) {
+      if (allocator.inUse(extent)
+          && Block.sound(extent, shard.number)
+          && Block.kind(extent) == Block.EXTENT) {
         reclaimer.retire(extent);
       }
     }

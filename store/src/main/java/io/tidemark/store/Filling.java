@@ -21,8 +21,8 @@ final class Filling {
   private int number;
   private int next;
 
-/** Whether the small rows of the shard at hand have gone into buckets. */
-private boolean packed;
+  /** Whether the small rows of the shard at hand have gone into buckets. */
+  private boolean packed;
 
   Filling(
       Engine engine,
@@ -61,8 +61,11 @@ private boolean packed;
       }
       while (next < part.entries.size()) {
         PreparedChunk.Entry entry = part.entries.get(next++);
-        if (packed && entry.small()) { continue; }
-if (delta) { overlay(entry);
+        if (packed && entry.small()) {
+          continue;
+        }
+        if (delta) {
+          overlay(entry);
         } else {
           replace(entry);
         }
@@ -85,29 +88,37 @@ if (delta) { overlay(entry);
       staged[number] = engine.shards.equalTwin(served[number]);
     } else {
       staged[number] = engine.shards.emptyTwin(served[number]);
-replaced.set(number);
-packed = packSmallRows(part);
-int indexed = part.entries.size() - (packed ? part.smallRows : 0);
-// Rows that equal the served ones ask for no room, but their index takes some.
-if (indexed > 0) {
-engine.requireRoomToStage(2L * Long.BYTES * indexed);
-engine.shards.rebuild(staged[number], indexed);
-}
-}
-staged[number].count(part.totals);
-}
+      replaced.set(number);
+      packed = packSmallRows(part);
+      int indexed = part.entries.size() - (packed ? part.smallRows : 0);
+      // Rows that equal the served ones ask for no room, but their index takes some.
+      if (indexed > 0) {
+        engine.requireRoomToStage(2L * Long.BYTES * indexed);
+        engine.shards.rebuild(staged[number], indexed);
+      }
+    }
+    staged[number].count(part.totals);
+  }
 
-/** Puts them straight into buckets if they are most of the shard's, and says whether it did. */
-private boolean packSmallRows(PreparedChunk.Part part) {
-if (!BucketPacker.worthwhile(part.smallRows, part.entries.size())) { return false; }
-var packer = new BucketPacker(part.smallRows);
-for (PreparedChunk.Entry entry : part.entries) {
-if (entry.small()) { packer.add(entry.keyHash(), bytes, entry.rowOffset(), entry.rowLength()); }
-}
-if (!packer.sort()) { return false; }
-engine.drafting.allOrNone(engine::requireRoomToReplay, () -> staged[number].buckets(packer.write(engine.shards, number)));
-return true;
-}
+  /** Puts them straight into buckets if they are most of the shard's, and says whether it did. */
+  private boolean packSmallRows(PreparedChunk.Part part) {
+    if (!BucketPacker.worthwhile(part.smallRows, part.entries.size())) {
+      return false;
+    }
+    var packer = new BucketPacker(part.smallRows);
+    for (PreparedChunk.Entry entry : part.entries) {
+      if (entry.small()) {
+        packer.add(entry.keyHash(), bytes, entry.rowOffset(), entry.rowLength());
+      }
+    }
+    if (!packer.sort()) {
+      return false;
+    }
+    engine.drafting.allOrNone(
+        engine::requireRoomToReplay,
+        () -> staged[number].buckets(packer.write(engine.shards, number)));
+    return true;
+  }
 
   private void replace(PreparedChunk.Entry entry) {
     Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
@@ -119,7 +130,9 @@ return true;
   private long equalServedRow(PreparedChunk.Entry entry) {
     try {
       long slot = entry.findIn(served[number], bytes);
-      return Slot.live(Slot.indexed(slot)) && equal(entry, slot) && engine.shards.genuine(slot, number)
+      return Slot.live(Slot.indexed(slot))
+              && equal(entry, slot)
+              && engine.shards.genuine(slot, number)
           ? slot
           : 0;
     } catch (DivergedException | MalformedException e) {

@@ -18,10 +18,7 @@ import java.util.List;
 final class Index {
   static final long EMPTY = 0;
 
-  
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
-
-  
 
   private Index() {}
 
@@ -38,15 +35,22 @@ final class Index {
   }
 
   static long get(long index, int position) {
-    long stored = (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ mask(index);
-return stored == 0 ? 0 : Slot.shifted(tied(stored), block(index));
+    long stored =
+        (long) SLOTS.getAcquire(MEMORY, Block.body(block(index)) + 8L * position) ^ mask(index);
+    return stored == 0 ? 0 : Slot.shifted(tied(stored), block(index));
   }
 
   static void set(long index, int position, long slot) {
-    SLOTS.setRelease(MEMORY, Block.body(block(index)) + 8L * position, (slot == 0 ? 0 : tied(Slot.shifted(slot, -block(index)))) ^ mask(index)); }
+    SLOTS.setRelease(
+        MEMORY,
+        Block.body(block(index)) + 8L * position,
+        (slot == 0 ? 0 : tied(Slot.shifted(slot, -block(index)))) ^ mask(index));
+  }
 
-/** Slots are stored under this, so that neither zeros nor another index passes for empty ones. */
-private static long mask(long index) { return capacity(index) * Seal.MULTIPLIER; }
+  /** Slots are stored under this, so that neither zeros nor another index passes for empty ones. */
+  private static long mask(long index) {
+    return capacity(index) * Seal.MULTIPLIER;
+  }
 
   /**
    * Mixes the rest of a slot into its hash, or takes it out again. An address that has rotted then
@@ -59,7 +63,9 @@ private static long mask(long index) { return capacity(index) * Seal.MULTIPLIER;
 
   /** Empties a new index. */
   static long cleared(long index) {
-    for (int position = 0; position < capacity(index); position++) { MEMORY.set(JAVA_LONG, Block.body(block(index)) + 8L * position, mask(index)); }
+    for (int position = 0; position < capacity(index); position++) {
+      MEMORY.set(JAVA_LONG, Block.body(block(index)) + 8L * position, mask(index));
+    }
     return index;
   }
 

@@ -12,9 +12,9 @@ import java.lang.invoke.VarHandle;
  * The layout of a row whose tags are too many to pack as one: a list of pages, in name order.
  *
  * <p>After the key and the form, from the next whole word, its image holds the canonical size of
- * the tags and then each page's distance from that first word, plus one if it may hold a deadline. Each of these words
- * carries a check. A page is a block of its own: the key's hash, the page's first name behind its
- * length, then its tags as in any row.
+ * the tags and then each page's distance from that first word, plus one if it may hold a deadline.
+ * Each of these words carries a check. A page is a block of its own: the key's hash, the page's
+ * first name behind its length, then its tags as in any row.
  *
  * <p>A page belongs to one newest image, and to the older ones that passed it on. Methods throw
  * {@link io.tidemark.core.MalformedException} on damage.
@@ -73,32 +73,38 @@ final class Pages {
   }
 
   /** Points an entry at a copy of its page. */
-  static void repoint(long entry, long page, long copy) { WORDS.setRelease(MEMORY, entry, shifted(Block.word(entry), copy - page)); }
+  static void repoint(long entry, long page, long copy) {
+    WORDS.setRelease(MEMORY, entry, shifted(Block.word(entry), copy - page));
+  }
 
-/** Adds to the distances in a list that no reader has yet. */
-static void shift(long list, long end, long bytes) {
-for (long at = entry(list, 0); at < end; at += Long.BYTES) { MEMORY.set(JAVA_LONG, at, shifted(Block.word(at), bytes)); }
-}
+  /** Adds to the distances in a list that no reader has yet. */
+  static void shift(long list, long end, long bytes) {
+    for (long at = entry(list, 0); at < end; at += Long.BYTES) {
+      MEMORY.set(JAVA_LONG, at, shifted(Block.word(at), bytes));
+    }
+  }
 
-/** Appends some of a list's entries, as {@link #addEntry} would. */
-static void carry(long list, int from, int to, Encoder entries) {
-byte[] out = entries.reserve(Long.BYTES * (to - from));
-int at = entries.length();
-for (int number = from; number < to; number++, at += Long.BYTES) { RowLayout.putWord(out, at, shifted(Block.word(entry(list, number)), list)); }
-entries.length(at);
-}
+  /** Appends some of a list's entries, as {@link #addEntry} would. */
+  static void carry(long list, int from, int to, Encoder entries) {
+    byte[] out = entries.reserve(Long.BYTES * (to - from));
+    int at = entries.length();
+    for (int number = from; number < to; number++, at += Long.BYTES) {
+      RowLayout.putWord(out, at, shifted(Block.word(entry(list, number)), list));
+    }
+    entries.length(at);
+  }
 
-/** An entry that fails its check still does. */
-private static long shifted(long word, long bytes) {
-long value = word & RowLayout.mask(VALUE_BITS);
-return checked((value + bytes) & RowLayout.mask(VALUE_BITS)) ^ checked(value) ^ word;
-}
+  /** An entry that fails its check still does. */
+  private static long shifted(long word, long bytes) {
+    long value = word & RowLayout.mask(VALUE_BITS);
+    return checked((value + bytes) & RowLayout.mask(VALUE_BITS)) ^ checked(value) ^ word;
+  }
 
   /** The address of the image's entry for this page, or 0. */
   static long entryOf(long image, long page) {
     if (paged(image)) {
       long list = list(Block.tags(image));
-for (long at = entry(list, 0); at < Block.end(image); at += Long.BYTES) {
+      for (long at = entry(list, 0); at < Block.end(image); at += Long.BYTES) {
         if (shifted(Block.word(at), list) == checked(page | (Block.word(at) & 1))) {
           return at;
         }
@@ -108,7 +114,7 @@ for (long at = entry(list, 0); at < Block.end(image); at += Long.BYTES) {
   }
 
   /** Appends an entry with the page's own address, which its list must then {@link #shift}. */
-static void addEntry(Encoder entries, long page) {
+  static void addEntry(Encoder entries, long page) {
     boolean timed = TagFinder.timed(tags(page), Block.end(page));
     entries.i64(Long.reverseBytes(checked(timed ? page | 1 : page)));
   }

@@ -61,7 +61,7 @@ final class Prefetch {
   }
 
   /** Reads the images in a range of an index's slots. */
-static void images(long index, int from, int end) {
+  static void images(long index, int from, int end) {
     long read = 0;
     for (int position = from; position < end; position++) {
       long image = Slot.block(Index.get(index, position));

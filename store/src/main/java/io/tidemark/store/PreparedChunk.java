@@ -26,9 +26,13 @@ public final class PreparedChunk {
       int keyOffset,
       int keyLength,
       Totals totals) {
-    boolean small() { return kind == RowChunk.Kind.ROW && rowLength <= Buckets.MAX_ROW_BYTES && totals.rowBytes() <= RowLayout.MAX_BYTES; }
+    boolean small() {
+      return kind == RowChunk.Kind.ROW
+          && rowLength <= Buckets.MAX_ROW_BYTES
+          && totals.rowBytes() <= RowLayout.MAX_BYTES;
+    }
 
-long findIn(Shard shard, byte[] rows) {
+    long findIn(Shard shard, byte[] rows) {
       return shard.find(keyHash, rows, keyOffset, keyLength);
     }
   }
@@ -37,7 +41,7 @@ long findIn(Shard shard, byte[] rows) {
   static final class Part {
     final List<Entry> entries = new ArrayList<>();
     Totals totals = Totals.NONE;
-int smallRows;
+    int smallRows;
   }
 
   final int firstShard;
@@ -105,7 +109,7 @@ int smallRows;
     part.entries.add(
         new Entry(at.kind(), keyHash, start, rows.length() - start, key, at.keyLength(), totals));
     part.smallRows += part.entries.getLast().small() ? 1 : 0;
-part.totals = part.totals.plus(totals);
+    part.totals = part.totals.plus(totals);
   }
 
   private Totals packAnew(PackedChunk at, long keyHash, ImagePacker packer) {

@@ -50,9 +50,11 @@ final class Reclaimer {
   }
 
   /** Brings the {@link #horizon} up to date. */
-void lookAtViews() { horizon = Math.max(horizon, pins.oldest(step - 1)); }
+  void lookAtViews() {
+    horizon = Math.max(horizon, pins.oldest(step - 1));
+  }
 
-/** Takes a block that views of this step and later ones cannot reach. */
+  /** Takes a block that views of this step and later ones cannot reach. */
   void retire(long block) {
     allocator.retire(block);
     retiring.push(block);
@@ -109,7 +111,8 @@ void lookAtViews() { horizon = Math.max(horizon, pins.oldest(step - 1)); }
     boolean looked = false;
     while (left > 0 && !queue.isEmpty()) {
       Retired oldest = queue.element();
-      if (oldest.step > horizon && !looked) { lookAtViews();
+      if (oldest.step > horizon && !looked) {
+        lookAtViews();
         looked = true;
       }
       if (oldest.step > horizon) {

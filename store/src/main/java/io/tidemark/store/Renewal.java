@@ -15,9 +15,9 @@ final class Renewal {
   private static final int MIN_NEWS = 1024;
 
   /** Marking a bucket takes about as long as marking this many tags. */
-private static final int TAGS_TO_A_BUCKET = 32;
+  private static final int TAGS_TO_A_BUCKET = 32;
 
-private enum Phase {
+  private enum Phase {
     IDLE,
     /** For what was retired to be freed, as its names are likely the ones to go. */
     WAITING,
@@ -110,22 +110,30 @@ private enum Phase {
   /** A damaged block may go unmarked. Nothing that it says can be trusted anyway. */
   private int mark(long block) {
     int shard = Block.shard(block);
-    if (!Block.sound(block, shard) || Block.kind(block) == Block.NOT_AN_IMAGE || Block.kind(block) == Block.EXTENT) { return 0; }
-try {
-if (Block.kind(block) == Block.BUCKETS) {
-int count = Block.length(block) / Long.BYTES;
-Buckets.forEach(Index.of(block, count), shard, slot -> markImage(Slot.address(slot)));
-return TAGS_TO_A_BUCKET * count;
-}
-return Block.kind(block) == Block.PAGE ? finder.markIds(Pages.tags(block), Block.end(block), used) : markImage(block);
-} catch (DivergedException | MalformedException e) {
+    if (!Block.sound(block, shard)
+        || Block.kind(block) == Block.NOT_AN_IMAGE
+        || Block.kind(block) == Block.EXTENT) {
+      return 0;
+    }
+    try {
+      if (Block.kind(block) == Block.BUCKETS) {
+        int count = Block.length(block) / Long.BYTES;
+        Buckets.forEach(Index.of(block, count), shard, slot -> markImage(Slot.address(slot)));
+        return TAGS_TO_A_BUCKET * count;
+      }
+      return Block.kind(block) == Block.PAGE
+          ? finder.markIds(Pages.tags(block), Block.end(block), used)
+          : markImage(block);
+    } catch (DivergedException | MalformedException e) {
       return 0;
     }
   }
 
-  private int markImage(long image) { return finder.markIds(Block.tags(image), Block.end(image), used); }
+  private int markImage(long image) {
+    return finder.markIds(Block.tags(image), Block.end(image), used);
+  }
 
-private int repack(long block, Shard[] served, RowWriter rows) {
+  private int repack(long block, Shard[] served, RowWriter rows) {
     int shard = Block.shard(block) % served.length;
     if (!allocator.inUse(block)
         || !Block.sound(block, shard)

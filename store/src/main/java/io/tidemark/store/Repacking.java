@@ -20,17 +20,18 @@ final class Repacking {
   private final byte[] row = new byte[1 << Byte.SIZE];
   private final Longs moved = new Longs();
   private final long horizon;
-private long buckets;
+  private long buckets;
 
-/** How many images some view may not show. */
-private int recent;
+  /** How many images some view may not show. */
+  private int recent;
 
   private Repacking(Engine engine, Shard shard) {
     this.engine = engine;
     this.shard = shard;
     horizon = engine.reclaimer.horizon();
-Shard twin = shard.twin;
-    owners = twin != null && twin.buckets() == shard.buckets() ? List.of(shard, twin) : List.of(shard);
+    Shard twin = shard.twin;
+    owners =
+        twin != null && twin.buckets() == shard.buckets() ? List.of(shard, twin) : List.of(shard);
     packer = new BucketPacker(shard.rows);
   }
 
@@ -52,22 +53,26 @@ Shard twin = shard.twin;
   }
 
   private void collect() {
-    Buckets.forEach(shard.buckets(), shard.number, slot -> {
-      long keyHash = read(slot);
-      long newer = Index.find(shard.index(), keyHash, row, 1, row[0]);
-      if (newer == 0 || !settled(newer, shard)) {
-        packer.add(keyHash, row, 0, Block.length(Slot.address(slot)));
-      }
-    });
-    new ShardRows(shard.number, shard.index(), Buckets.NONE).forEach(slot -> {
-      recent += Block.born(Slot.block(slot)) > horizon ? 1 : 0;
-if (moves(slot, shard)) {
-        moved.push(slot);
-        if (Slot.live(slot)) {
-          packer.add(read(slot), row, 0, Block.length(Slot.address(slot)));
-        }
-      }
-    });
+    Buckets.forEach(
+        shard.buckets(),
+        shard.number,
+        slot -> {
+          long keyHash = read(slot);
+          long newer = Index.find(shard.index(), keyHash, row, 1, row[0]);
+          if (newer == 0 || !settled(newer, shard)) {
+            packer.add(keyHash, row, 0, Block.length(Slot.address(slot)));
+          }
+        });
+    new ShardRows(shard.number, shard.index(), Buckets.NONE)
+        .forEach(slot -> {
+          recent += Block.born(Slot.block(slot)) > horizon ? 1 : 0;
+          if (moves(slot, shard)) {
+            moved.push(slot);
+            if (Slot.live(slot)) {
+              packer.add(read(slot), row, 0, Block.length(Slot.address(slot)));
+            }
+          }
+        });
   }
 
   /** Copies a small row, and returns its key's hash. */
@@ -88,12 +93,14 @@ if (moves(slot, shard)) {
 
   private void replace() {
     var indexes = new LinkedHashMap<Shard, Long>();
-    engine.drafting.allOrNone(engine::requireRoomToTidy, () -> {
-      buckets = packer.write(engine.shards, shard.number);
-      for (Shard owner : owners) {
-        indexes.put(owner, engine.shards.indexWithout(owner, slot -> moves(slot, owner), 0));
-      }
-    });
+    engine.drafting.allOrNone(
+        engine::requireRoomToTidy,
+        () -> {
+          buckets = packer.write(engine.shards, shard.number);
+          for (Shard owner : owners) {
+            indexes.put(owner, engine.shards.indexWithout(owner, slot -> moves(slot, owner), 0));
+          }
+        });
     if (buckets != Buckets.NONE) {
       engine.renewal.onWritten(Slot.block(buckets));
     }
@@ -103,11 +110,11 @@ if (moves(slot, shard)) {
       owner.buckets(buckets);
       engine.shards.replaceIndex(owner, index);
       owner.slots -= moved.size();
-owner.looseSlots = recent;
-owner.loosenedStep = recent == 0 ? 0 : engine.reclaimer.step() - 1;
+      owner.looseSlots = recent;
+      owner.loosenedStep = recent == 0 ? 0 : engine.reclaimer.step() - 1;
     });
     engine.shards.repackIfDue(shard);
-while (!moved.isEmpty()) {
+    while (!moved.isEmpty()) {
       engine.shards.letGo(shard, moved.pop(), false);
     }
   }

@@ -8,7 +8,6 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.RowLayout;
-import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Utf8;
@@ -33,7 +32,8 @@ public final class Row {
   private long opening;
   private long body;
   private int length;
-  private int tagsOffset; private int shard;
+  private int tagsOffset;
+  private int shard;
 
   /** Keeps the loads that fetch a row's next cache lines while its header is still on its way. */
   @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
@@ -43,7 +43,8 @@ public final class Row {
   public Row() {}
 
   @SuppressWarnings("ReferenceEquality")
-  Row point(TableView owner, long ownerOpening, long block, int keyLength, int rowShard) { shard = rowShard;
+  Row point(TableView owner, long ownerOpening, long block, int keyLength, int rowShard) {
+    shard = rowShard;
     // Spares a reused row the collector's write barrier.
     if (view != owner) {
       view = owner;

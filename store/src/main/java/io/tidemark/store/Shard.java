@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Shards;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Shards;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -12,23 +12,23 @@ final class Shard {
 
   private volatile long buckets = Buckets.NONE;
 
-/** Set when its memory is found to be wrong. Only a replacement is trusted again. */
+  /** Set when its memory is found to be wrong. Only a replacement is trusted again. */
   private volatile boolean damaged;
 
   /** Set while the origins' digest disagrees with it. */
   private volatile boolean distrusted;
 
   /** Slots in use in the index: rows and tombstones. */
-int slots;
+  int slots;
 
-/** Slots that have been filled since it was last repacked, and that repacking would empty. */
-int looseSlots;
+  /** Slots that have been filled since it was last repacked, and that repacking would empty. */
+  int looseSlots;
 
-/** The last step that linked an image which repacking would have to look at. */
-long loosenedStep;
+  /** The last step that linked an image which repacking would have to look at. */
+  long loosenedStep;
 
-/** The step at which a repacking became due that is still to come, or -1. */
-long dueStep = -1;
+  /** The step at which a repacking became due that is still to come, or -1. */
+  long dueStep = -1;
 
   int rows;
   long rowBytes;
@@ -68,14 +68,21 @@ long dueStep = -1;
     list();
   }
 
-  long buckets() { return buckets; }
+  long buckets() {
+    return buckets;
+  }
 
-void buckets(long newBuckets) { buckets = newBuckets; list(); }
+  void buckets(long newBuckets) {
+    buckets = newBuckets;
+    list();
+  }
 
-/** The index is read first, as rows move from it to the buckets. */
-ShardRows content() { return new ShardRows(number, index, buckets); }
+  /** The index is read first, as rows move from it to the buckets. */
+  ShardRows content() {
+    return new ShardRows(number, index, buckets);
+  }
 
-boolean damaged() {
+  boolean damaged() {
     return damaged;
   }
 
@@ -92,7 +99,8 @@ boolean damaged() {
   /** Moves its entry to another version's directory, or to none. */
   void listIn(@Nullable AtomicLongArray other) {
     if (directory != null) {
-      directory.setRelease(number, State.UNLISTED); directory.setRelease(Shards.COUNT + number, State.UNLISTED);
+      directory.setRelease(number, State.UNLISTED);
+      directory.setRelease(Shards.COUNT + number, State.UNLISTED);
     }
     directory = other;
     list();
@@ -100,7 +108,8 @@ boolean damaged() {
 
   private void list() {
     if (directory != null) {
-      directory.setRelease(Shards.COUNT + number, buckets); directory.setRelease(number, refusesReads() ? State.UNLISTED : index);
+      directory.setRelease(Shards.COUNT + number, buckets);
+      directory.setRelease(number, refusesReads() ? State.UNLISTED : index);
     }
   }
 
@@ -109,10 +118,13 @@ boolean damaged() {
   }
 
   long find(long keyHash, byte[] key) {
-    return find(keyHash, key, 0, key.length); }
+    return find(keyHash, key, 0, key.length);
+  }
 
-/** As {@link ShardRows#find}. */
-long find(long keyHash, byte[] key, int offset, int length) { return content().find(keyHash, key, offset, length); }
+  /** As {@link ShardRows#find}. */
+  long find(long keyHash, byte[] key, int offset, int length) {
+    return content().find(keyHash, key, offset, length);
+  }
 
   void count(Totals change) {
     rows += (int) change.rows();

@@ -13,13 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a whole shard out of memory and checks it on the way: for scans, and for the scrub. */
 final class ShardReader {
-  
 
   private final ImageReader reader;
   private final Encoder row = new Encoder(0);
-private Digest sum = Digest.ZERO;
-
-  
+  private Digest sum = Digest.ZERO;
 
   ShardReader(Dictionary dictionary) {
     reader = new ImageReader(dictionary);
@@ -33,29 +30,40 @@ private Digest sum = Digest.ZERO;
    */
   boolean read(ShardRows shard, Digest expected, LongPredicate inUse, @Nullable Encoder out) {
     return check(
-        shard, expected, inUse, image -> out == null ? reader.totals(image).digest() : copy(image, out));
+        shard,
+        expected,
+        inUse,
+        image -> out == null ? reader.totals(image).digest() : copy(image, out));
   }
 
   /** As {@link #read}, without spelling the rows out. */
   boolean hold(ShardRows shard, Digest expected, List<HeldRow> rows) {
     return check(
-        shard, expected, _ -> true,
+        shard,
+        expected,
+        _ -> true,
         image -> {
           rows.add(reader.hold(image));
           return rows.getLast().digest();
         });
   }
 
-  private boolean check(ShardRows shard, Digest expected, LongPredicate inUse, LongFunction<Digest> hashes) {
-sum = Digest.ZERO;
-try {
-shard.forEach(slot -> {
-Decoder.require(Slot.inline(slot) || inUse.test(Slot.block(slot)), "an image is not in use");
-if (Slot.live(slot)) { sum = sum.plus(hashes.apply(Slot.address(slot))); }
-});
-return sum.equals(expected);
-} catch (DivergedException | MalformedException e) { return false; }
-}
+  private boolean check(
+      ShardRows shard, Digest expected, LongPredicate inUse, LongFunction<Digest> hashes) {
+    sum = Digest.ZERO;
+    try {
+      shard.forEach(slot -> {
+        Decoder.require(
+            Slot.inline(slot) || inUse.test(Slot.block(slot)), "an image is not in use");
+        if (Slot.live(slot)) {
+          sum = sum.plus(hashes.apply(Slot.address(slot)));
+        }
+      });
+      return sum.equals(expected);
+    } catch (DivergedException | MalformedException e) {
+      return false;
+    }
+  }
 
   /** Hashes the very bytes that it hands out. */
   private Digest copy(long image, Encoder out) {

@@ -39,11 +39,14 @@ record ShardRows(int shard, long index, long buckets) {
       visitor.accept(slot);
     }
     var key = new byte[1 << Byte.SIZE];
-    Buckets.forEach(buckets, shard, slot -> {
-      if (index == Index.EMPTY || !hasImage(Block.body(Slot.address(slot)), key)) {
-        visitor.accept(slot);
-      }
-    });
+    Buckets.forEach(
+        buckets,
+        shard,
+        slot -> {
+          if (index == Index.EMPTY || !hasImage(Block.body(Slot.address(slot)), key)) {
+            visitor.accept(slot);
+          }
+        });
   }
 
   private boolean hasImage(long smallRow, byte[] key) {

@@ -1,8 +1,5 @@
 package io.tidemark.store;
 
-import java.util.function.LongPredicate;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -13,10 +10,13 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** Every way in which the writer alters a shard's memory, under the eyes of views and scans. */
 final class ShardWriter {
@@ -24,11 +24,11 @@ final class ShardWriter {
   private static final int REBUILT_PERCENT = 55;
 
   /** A shard is repacked once one row in this many has a slot that it could do without. */
-private static final int LOOSE_SHARE = 32;
+  private static final int LOOSE_SHARE = 32;
 
-final Extents extents;
+  final Extents extents;
 
-private final Allocator allocator;
+  private final Allocator allocator;
   private final Drafting drafting;
   private final Reclaimer reclaimer;
   private final Renewal renewal;
@@ -36,14 +36,15 @@ private final Allocator allocator;
   /** Shards in which tombstones have piled up. */
   final BitSet untidy = new BitSet();
 
-/** Shards that are due for {@link Repacking}, the earliest first. */
-final Deque<Shard> toRepack = new ArrayDeque<>();
+  /** Shards that are due for {@link Repacking}, the earliest first. */
+  final Deque<Shard> toRepack = new ArrayDeque<>();
 
   ShardWriter(Allocator allocator, Drafting drafting, Reclaimer reclaimer, Renewal renewal) {
     this.allocator = allocator;
     this.drafting = drafting;
     this.reclaimer = reclaimer;
-    this.renewal = renewal; extents = new Extents(allocator, drafting, reclaimer, renewal);
+    this.renewal = renewal;
+    extents = new Extents(allocator, drafting, reclaimer, renewal);
   }
 
   /** Allocates a block that is not a row's image, for the caller to fill. */
@@ -52,7 +53,7 @@ final Deque<Shard> toRepack = new ArrayDeque<>();
   }
 
   /** The same, for a block of some {@linkplain Block#kind kind}, or an image after this slot. */
-long newBlock(int shard, long previous, int length) {
+  long newBlock(int shard, long previous, int length) {
     long block = drafting.allocate(Block.HEADER_BYTES + length);
     Block.writeHeader(block, reclaimer.step(), previous, shard, length);
     return block;
@@ -75,7 +76,8 @@ long newBlock(int shard, long previous, int length) {
     long hashed = Slot.ofHash(keyHash);
     long block = newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), length);
     Block.write(Block.body(block), row, offset, length);
-    long kind = exists ? Slot.ROW : Slot.TOMBSTONE; Seal.write(block, kind);
+    long kind = exists ? Slot.ROW : Slot.TOMBSTONE;
+    Seal.write(block, kind);
     renewal.onWritten(block);
     return Slot.withAddress(hashed | kind, block);
   }
@@ -103,14 +105,18 @@ long newBlock(int shard, long previous, int length) {
     long hashed = Slot.ofHash(keyHash);
     int list = (int) Pages.list(length);
     long block =
-        newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), list + Long.BYTES + entries.length());
+        newBlock(
+            Shards.of(keyHash),
+            hashed | Slot.indexed(previous),
+            list + Long.BYTES + entries.length());
     long body = Block.body(block);
     Block.write(body, key, offset, length);
     MEMORY.set(JAVA_BYTE, body + length, (byte) RowLayout.PAGED);
     Pages.write(body + list, size);
     Block.write(Pages.entry(body + list, 0), entries.array(), 0, entries.length());
     Pages.shift(body + list, Block.end(block), -(body + list));
-Seal.write(block, Slot.PAGED); return Slot.withAddress(hashed | Slot.PAGED, block);
+    Seal.write(block, Slot.PAGED);
+    return Slot.withAddress(hashed | Slot.PAGED, block);
   }
 
   /** Puts a slot in the place of {@code previous}, which is 0 for a new key. */
@@ -119,7 +125,8 @@ Seal.write(block, Slot.PAGED); return Slot.withAddress(hashed | Slot.PAGED, bloc
   }
 
   /** As {@link #link(Shard, long, long)}, for an image that may have taken over the pages. */
-  void link(Shard shard, long replaced, long slot, boolean inherits) { long previous = Slot.indexed(replaced);
+  void link(Shard shard, long replaced, long slot, boolean inherits) {
+    long previous = Slot.indexed(replaced);
     if (previous == 0 && lacksRoom(shard, 1)) {
       rebuild(shard, 1);
     } else if (reclaimer.frozen(shard)) {
@@ -138,32 +145,46 @@ Seal.write(block, Slot.PAGED); return Slot.withAddress(hashed | Slot.PAGED, bloc
     }
     if (Slot.tombstone(slot)) {
       shard.lastTombstoneStep = reclaimer.step();
-      untidy.set(shard.number); }
-noteLoose(shard, previous, slot);
-}
+      untidy.set(shard.number);
+    }
+    noteLoose(shard, previous, slot);
+  }
 
-private void noteLoose(Shard shard, long previous, long slot) {
-boolean packed = shard.buckets() != Buckets.NONE;
-boolean small = Buckets.take(slot) && (packed || Slot.live(slot));
-if (!small && !(packed && previous == 0)) { return; }
-shard.loosenedStep = reclaimer.step();
-shard.looseSlots += previous == 0 || !Buckets.take(previous) ? 1 : 0;
-repackIfDue(shard);
-}
+  private void noteLoose(Shard shard, long previous, long slot) {
+    boolean packed = shard.buckets() != Buckets.NONE;
+    boolean small = Buckets.take(slot) && (packed || Slot.live(slot));
+    if (!small && !(packed && previous == 0)) {
+      return;
+    }
+    shard.loosenedStep = reclaimer.step();
+    shard.looseSlots += previous == 0 || !Buckets.take(previous) ? 1 : 0;
+    repackIfDue(shard);
+  }
 
-void repackIfDue(Shard shard) { if (shard.buckets() != Buckets.NONE ? shard.looseSlots > shard.rows / LOOSE_SHARE : BucketPacker.worthwhile(shard.looseSlots, shard.rows) && shard.rowBytes <= 2L * Buckets.MAX_ROW_BYTES * shard.rows) {
-repackLater(shard);
-}
-}
+  void repackIfDue(Shard shard) {
+    if (shard.buckets() != Buckets.NONE
+        ? shard.looseSlots > shard.rows / LOOSE_SHARE
+        : BucketPacker.worthwhile(shard.looseSlots, shard.rows)
+            && shard.rowBytes <= 2L * Buckets.MAX_ROW_BYTES * shard.rows) {
+      repackLater(shard);
+    }
+  }
 
-/** Has buckets take in what has changed, however little, so that no replaced row stays in them. */
-void repackIfLoose(Shard shard) {
-if (shard.buckets() != Buckets.NONE && shard.loosenedStep > 0) { repackLater(shard); }
-}
+  /**
+   * Has buckets take in what has changed, however little, so that no replaced row stays in them.
+   */
+  void repackIfLoose(Shard shard) {
+    if (shard.buckets() != Buckets.NONE && shard.loosenedStep > 0) {
+      repackLater(shard);
+    }
+  }
 
-private void repackLater(Shard shard) {
-if (shard.dueStep < 0) { shard.dueStep = shard.loosenedStep; toRepack.add(shard); }
-}
+  private void repackLater(Shard shard) {
+    if (shard.dueStep < 0) {
+      shard.dueStep = shard.loosenedStep;
+      toRepack.add(shard);
+    }
+  }
 
   /** Whether a slot leads to its own image, in use. A rotted one must not free or share another. */
   boolean genuine(long slot, int shard) {
@@ -209,31 +230,43 @@ if (shard.dueStep < 0) { shard.dueStep = shard.loosenedStep; toRepack.add(shard)
    * dropped, except beside a twin, where they mark the staged keys, and over buckets.
    */
   void rebuild(Shard shard, int more) {
-boolean drops = shard.twin == null && shard.buckets() == Buckets.NONE;
-var dropped = new Longs();
-replaceIndex(shard, indexWithout(shard, slot -> {
-if (drops && Slot.tombstone(slot) && unseen(Slot.block(slot), shard.number)) { dropped.push(slot); return true; }
-return false;
-}, more));
-shard.slots -= dropped.size();
-while (!dropped.isEmpty()) { letGo(shard, dropped.pop(), false); }
-}
+    boolean drops = shard.twin == null && shard.buckets() == Buckets.NONE;
+    var dropped = new Longs();
+    replaceIndex(
+        shard,
+        indexWithout(
+            shard,
+            slot -> {
+              if (drops && Slot.tombstone(slot) && unseen(Slot.block(slot), shard.number)) {
+                dropped.push(slot);
+                return true;
+              }
+              return false;
+            },
+            more));
+    shard.slots -= dropped.size();
+    while (!dropped.isEmpty()) {
+      letGo(shard, dropped.pop(), false);
+    }
+  }
 
-/** Writes an index with all but some of the shard's slots, and room for {@code more}. */
-long indexWithout(Shard shard, LongPredicate dropped, int more) {
-long old = shard.index();
-var kept = new Longs();
-for (int i = 0; i < Index.capacity(old); i++) {
-long slot = Index.get(old, i);
-if (slot != 0 && !dropped.test(slot)) { kept.push(slot); }
-}
-long index = kept.size() + more > 0 ? emptyIndex(shard, kept.size() + more) : Index.EMPTY;
-while (!kept.isEmpty()) {
-long slot = kept.pop();
-Index.set(index, Index.positionOf(index, slot, 0), slot);
-}
-return index;
-}
+  /** Writes an index with all but some of the shard's slots, and room for {@code more}. */
+  long indexWithout(Shard shard, LongPredicate dropped, int more) {
+    long old = shard.index();
+    var kept = new Longs();
+    for (int i = 0; i < Index.capacity(old); i++) {
+      long slot = Index.get(old, i);
+      if (slot != 0 && !dropped.test(slot)) {
+        kept.push(slot);
+      }
+    }
+    long index = kept.size() + more > 0 ? emptyIndex(shard, kept.size() + more) : Index.EMPTY;
+    while (!kept.isEmpty()) {
+      long slot = kept.pop();
+      Index.set(index, Index.positionOf(index, slot, 0), slot);
+    }
+    return index;
+  }
 
   private static boolean lacksRoom(Shard shard, int more) {
     return ((long) shard.slots + more) * 100 > (long) Index.capacity(shard.index()) * FULL_PERCENT;
@@ -308,17 +341,24 @@ return index;
       return Index.EMPTY;
     }
     long old = shard.index();
-long copy = Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity);
-for (int i = 0; i < capacity; i++) { Index.set(copy, i, Index.get(old, i)); }
-return copy;
+    long copy = Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity);
+    for (int i = 0; i < capacity; i++) {
+      Index.set(copy, i, Index.get(old, i));
+    }
+    return copy;
   }
 
-  /** Moves a block, if it is an index, part of buckets, a newest image or such a one's page, in either twin. */
+  /**
+   * Moves a block, if it is an index, part of buckets, a newest image or such a one's page, in
+   * either twin.
+   */
   void move(Shard shard, long block) {
     long kind = Block.kind(block);
-if (kind == Block.BUCKETS || kind == Block.EXTENT) {
-if (!extents.move(shard, block) && shard.twin != null) { extents.move(shard.twin, block); }
-} else if (kind != Block.PAGE) {
+    if (kind == Block.BUCKETS || kind == Block.EXTENT) {
+      if (!extents.move(shard, block) && shard.twin != null) {
+        extents.move(shard.twin, block);
+      }
+    } else if (kind != Block.PAGE) {
       moveWithTwin(shard, block, 0);
     } else if (!movePage(shard, block) && shard.twin != null) {
       movePage(shard.twin, block);
@@ -359,9 +399,12 @@ if (!extents.move(shard, block) && shard.twin != null) { extents.move(shard.twin
     int bytes = Block.HEADER_BYTES + Block.length(block);
     long copy = drafting.allocate(bytes);
     MemorySegment.copy(MEMORY, block, MEMORY, copy, bytes);
-    Block.writeHeader(copy, Block.born(block), Block.previous(block), Block.shard(block), Block.length(block));
-if (Block.isImage(copy) && Pages.paged(copy)) { Pages.shift(Pages.list(Block.tags(copy)), Block.end(copy), block - copy); }
-renewal.onWritten(copy);
+    Block.writeHeader(
+        copy, Block.born(block), Block.previous(block), Block.shard(block), Block.length(block));
+    if (Block.isImage(copy) && Pages.paged(copy)) {
+      Pages.shift(Pages.list(Block.tags(copy)), Block.end(copy), block - copy);
+    }
+    renewal.onWritten(copy);
     return copy;
   }
 
@@ -395,7 +438,9 @@ renewal.onWritten(copy);
   Shard equalTwin(Shard shard) {
     Shard twin = emptyTwin(shard);
     twin.index(copyOfIndex(shard));
-    twin.buckets(shard.buckets()); twin.slots = shard.slots; twin.looseSlots = shard.looseSlots;
+    twin.buckets(shard.buckets());
+    twin.slots = shard.slots;
+    twin.looseSlots = shard.looseSlots;
     if (shard.damaged()) {
       twin.markDamaged();
     }
@@ -420,13 +465,18 @@ renewal.onWritten(copy);
       reclaimer.retire(Index.block(index));
     }
     Shard twin = shard.twin;
-if (twin == null || twin.buckets() != shard.buckets()) {
-extents.retire(shard);
-} else if (twin.slots > 0) {
-// The rows in which the two differed could not be repacked until now.
-twin.loosenedStep = Math.max(twin.loosenedStep, reclaimer.step() - 1);
-if (twin.slots > twin.rows / LOOSE_SHARE) { repackIfLoose(twin); }
-}
-if (twin != null) { twin.twin = null; shard.twin = null; }
+    if (twin == null || twin.buckets() != shard.buckets()) {
+      extents.retire(shard);
+    } else if (twin.slots > 0) {
+      // The rows in which the two differed could not be repacked until now.
+      twin.loosenedStep = Math.max(twin.loosenedStep, reclaimer.step() - 1);
+      if (twin.slots > twin.rows / LOOSE_SHARE) {
+        repackIfLoose(twin);
+      }
+    }
+    if (twin != null) {
+      twin.twin = null;
+      shard.twin = null;
+    }
   }
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a view reads: the images in these shards that were the newest at the end of a step.
  *
- * @param directory the served shards' indexes and then their buckets, packed densely enough to stay in the processor's
- *     cache, which the shards themselves do not. Null for a staged state.
+ * @param directory the served shards' indexes and then their buckets, packed densely enough to stay
+ *     in the processor's cache, which the shards themselves do not. Null for a staged state.
  */
 record State(
     long step,
@@ -39,11 +39,12 @@ record State(
     if (shards[shard].refusesReads()) {
       throw new DivergedException("this copy of the row cannot be vouched for; it awaits repair");
     }
-    return shards[shard].index(); }
+    return shards[shard].index();
+  }
 
-/** A shard's buckets, to be asked for after its index. */
-long buckets(int shard) {
-long listed = directory == null ? UNLISTED : directory.getAcquire(Shards.COUNT + shard);
-return listed != UNLISTED ? listed : shards[shard].buckets();
-}
+  /** A shard's buckets, to be asked for after its index. */
+  long buckets(int shard) {
+    long listed = directory == null ? UNLISTED : directory.getAcquire(Shards.COUNT + shard);
+    return listed != UNLISTED ? listed : shards[shard].buckets();
+  }
 }

@@ -347,8 +347,7 @@ public final class Table implements AutoCloseable {
     if (closed || shard.damaged()) {
       return !shard.damaged();
     }
-    boolean sound =
-        scrubber.read(shard.content(), shard.digest(), engine.allocator::inUse, null);
+    boolean sound = scrubber.read(shard.content(), shard.digest(), engine.allocator::inUse, null);
     // Each shard has its share of the dictionary checked, and all of it if that may be the cause.
     boolean all = suspected || !sound;
     if (!engine.dictionary.scrub(all ? 0 : shard.number, all ? 1 : Shards.COUNT)) {
@@ -360,9 +359,10 @@ public final class Table implements AutoCloseable {
       }
     }
     if (!sound) {
-      shard.markDamaged(); }
-engine.shards.repackIfLoose(shard);
-return !shard.damaged();
+      shard.markDamaged();
+    }
+    engine.shards.repackIfLoose(shard);
+    return !shard.damaged();
   }
 
   /**
@@ -456,9 +456,11 @@ return !shard.damaged();
     require(!torn, "an earlier change to the table failed part-way");
   }
 
-  Engine engine() { return engine; }
+  Engine engine() {
+    return engine;
+  }
 
-Dictionary dictionary() {
+  Dictionary dictionary() {
     return engine.dictionary;
   }
 

@@ -38,7 +38,7 @@ public final class TableView implements AutoCloseable {
 
   private int foundShard;
 
-private @Nullable TagFinder finder;
+  private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
   TableView(Engine engine, State.Source source) {
@@ -177,9 +177,11 @@ private @Nullable TagFinder finder;
       if (slot != 0 && Block.born(Slot.address(slot)) > step) {
         slot = imageAt(step, slot, shard);
       }
-      if (!Slot.hasAddress(slot)) { slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length); }
-foundShard = shard;
-return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+      if (!Slot.hasAddress(slot)) {
+        slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length);
+      }
+      foundShard = shard;
+      return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
     } catch (MalformedException e) {
       suspect(shard);
       throw Block.damaged(shard);

@@ -6,20 +6,27 @@ import java.util.BitSet;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/** The writer's background work: folding away old versions, dropping tombstones, repacking, draining slabs. */
+/**
+ * The writer's background work: folding away old versions, dropping tombstones, repacking, draining
+ * slabs.
+ */
 final class Upkeep {
   /** An index is rebuilt once one slot in this many is a tombstone. */
   private static final int TOMBSTONE_SHARE = 8;
 
   private final Engine engine;
-private final Allocator allocator;
+  private final Allocator allocator;
   private final Reclaimer reclaimer;
   private final ShardWriter writer;
   private final Deque<Shard> unwanted = new ArrayDeque<>();
   private @Nullable Slab draining;
   private long drainedTo;
 
-  Upkeep(Engine engine) { this.engine = engine; allocator = engine.allocator; reclaimer = engine.reclaimer; writer = engine.shards;
+  Upkeep(Engine engine) {
+    this.engine = engine;
+    allocator = engine.allocator;
+    reclaimer = engine.reclaimer;
+    writer = engine.shards;
   }
 
   /** Takes a shard that a switch replaced, or that an abandoned stage made. */
@@ -44,26 +51,31 @@ private final Allocator allocator;
 
   /** Does the most useful work first, and returns the budget left. */
   int work(Shard[] served, int budget) {
-    return drain(served, repack(dropTombstones(served, fold(budget)))); }
+    return drain(served, repack(dropTombstones(served, fold(budget))));
+  }
 
-/** Each waits until all views show the rows that made it due. */
-private int repack(int budget) {
-int left = budget;
-if (!writer.toRepack.isEmpty()) { reclaimer.lookAtViews(); }
-while (left > 0 && !writer.toRepack.isEmpty() && writer.toRepack.element().dueStep <= reclaimer.horizon()) {
-Shard shard = writer.toRepack.remove();
-shard.dueStep = -1;
-if (!shard.discarded && !shard.damaged() && shard.loosenedStep > 0) {
-left -= 1 + (shard.rows + shard.slots) / 8;
-try {
-Repacking.run(engine, shard);
-} catch (TableFullException e) {
-// Its next change or scrub asks again.
-}
-}
-}
-return left;
-}
+  /** Each waits until all views show the rows that made it due. */
+  private int repack(int budget) {
+    int left = budget;
+    if (!writer.toRepack.isEmpty()) {
+      reclaimer.lookAtViews();
+    }
+    while (left > 0
+        && !writer.toRepack.isEmpty()
+        && writer.toRepack.element().dueStep <= reclaimer.horizon()) {
+      Shard shard = writer.toRepack.remove();
+      shard.dueStep = -1;
+      if (!shard.discarded && !shard.damaged() && shard.loosenedStep > 0) {
+        left -= 1 + (shard.rows + shard.slots) / 8;
+        try {
+          Repacking.run(engine, shard);
+        } catch (TableFullException e) {
+          // Its next change or scrub asks again.
+        }
+      }
+    }
+    return left;
+  }
 
   private static int cost(Shard shard) {
     return 1 + shard.slots / 4 + Buckets.count(shard.buckets()) / 32;
@@ -74,7 +86,11 @@ return left;
     BitSet untidy = writer.untidy;
     for (int i = untidy.nextSetBit(0); i >= 0 && left > 0; i = untidy.nextSetBit(i + 1)) {
       Shard shard = served[i];
-      if (shard.twin != null) { continue; } if (shard.buckets() != Buckets.NONE || (shard.slots - shard.rows) * TOMBSTONE_SHARE <= shard.slots) {
+      if (shard.twin != null) {
+        continue;
+      }
+      if (shard.buckets() != Buckets.NONE
+          || (shard.slots - shard.rows) * TOMBSTONE_SHARE <= shard.slots) {
         untidy.clear(i);
         shard.piledUpStep = -1;
         continue;

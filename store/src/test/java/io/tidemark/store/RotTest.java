@@ -191,14 +191,16 @@ class RotTest {
   }
 
   private static void rot(Shard shard, SplittableRandom random) {
-long buckets = shard.buckets();
-if (buckets != Buckets.NONE && (shard.index() == Index.EMPTY || random.nextInt(4) == 0)) {
-long entry = Buckets.entry(buckets, random.nextInt(Buckets.count(buckets)));
-rotByte(Buckets.address(buckets, entry) + random.nextInt(Buckets.bytes(entry)), random);
-} else { rot(shard.index(), random); }
-}
+    long buckets = shard.buckets();
+    if (buckets != Buckets.NONE && (shard.index() == Index.EMPTY || random.nextInt(4) == 0)) {
+      long entry = Buckets.entry(buckets, random.nextInt(Buckets.count(buckets)));
+      rotByte(Buckets.address(buckets, entry) + random.nextInt(Buckets.bytes(entry)), random);
+    } else {
+      rot(shard.index(), random);
+    }
+  }
 
-private static void rot(long index, SplittableRandom random) {
+  private static void rot(long index, SplittableRandom random) {
     int position = random.nextInt(Index.capacity(index));
     long block = Slot.address(Index.get(index, position));
     if (block != 0
@@ -210,9 +212,12 @@ private static void rot(long index, SplittableRandom random) {
     long address =
         block == 0 || random.nextBoolean()
             ? Block.body(Index.block(index)) + 8L * position + random.nextInt(8)
-            : block + random.nextInt(Block.HEADER_BYTES + Block.length(block)); rotByte(address, random); }
+            : block + random.nextInt(Block.HEADER_BYTES + Block.length(block));
+    rotByte(address, random);
+  }
 
-private static void rotByte(long address, SplittableRandom random) { var value = new byte[1];
+  private static void rotByte(long address, SplittableRandom random) {
+    var value = new byte[1];
     Block.read(address, value, 0, 1);
     value[0] ^= (byte) (random.nextBoolean() ? 1 << random.nextInt(8) : random.nextInt(1, 256));
     Block.write(address, value, 0, 1);

@@ -35,7 +35,10 @@ class SmallRowsTest {
   }
 
   private List<String> keys(int count, int shards) {
-    return Stream.generate(() -> "u" + id()).filter(key -> Model.shard(key) < shards).limit(count).toList();
+    return Stream.generate(() -> "u" + id())
+        .filter(key -> Model.shard(key) < shards)
+        .limit(count)
+        .toList();
   }
 
   private List<String> load(int count, int shards) {
@@ -93,7 +96,8 @@ class SmallRowsTest {
     settle(table);
 
     var held = new ArrayList<byte[]>();
-    Buckets.forEach(table.shards()[0].buckets(), 0, slot -> held.add(Block.key(Slot.address(slot))));
+    Buckets.forEach(
+        table.shards()[0].buckets(), 0, slot -> held.add(Block.key(Slot.address(slot))));
     assertThat(held).hasSize(199).doesNotContain(bytes(keys.getFirst()));
   }
 
@@ -104,9 +108,10 @@ class SmallRowsTest {
       long buckets = table.shards()[0].buckets();
       int number = random.nextInt(Buckets.count(buckets));
       long entry = Buckets.entry(buckets, number);
-      long address = random.nextBoolean()
-          ? Buckets.address(buckets, entry) + random.nextInt(Buckets.bytes(entry))
-          : Block.body(Slot.block(buckets)) + 8L * number + random.nextInt(8);
+      long address =
+          random.nextBoolean()
+              ? Buckets.address(buckets, entry) + random.nextInt(Buckets.bytes(entry))
+              : Block.body(Slot.block(buckets)) + 8L * number + random.nextInt(8);
       Block.write(address, new byte[] {(byte) (Block.u8(address) ^ random.nextInt(1, 256))}, 0, 1);
 
       assertThat(refusals(keys)).isPositive();

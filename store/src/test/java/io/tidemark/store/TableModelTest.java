@@ -78,14 +78,15 @@ class TableModelTest {
     private final boolean wideRows;
 
     /** With short values, most rows lie in buckets. */
-private final int longestValue;
+    private final int longestValue;
 
-private int largeBytes = 20_000;
+    private int largeBytes = 20_000;
 
     History(long seed) {
       random = new SplittableRandom(seed);
       largeValues = random.nextInt(8) == 0;
-      wideRows = random.nextInt(4) == 0; longestValue = random.nextBoolean() ? 200 : 40;
+      wideRows = random.nextInt(4) == 0;
+      longestValue = random.nextBoolean() ? 200 : 40;
     }
 
     void run() {
@@ -348,7 +349,9 @@ private int largeBytes = 20_000;
       for (int i = random.nextInt(5); i > 0; i--) {
         tags.put(
             name(),
-            random.nextBoolean() ? "" + random.nextInt(100) : "v".repeat(random.nextInt(longestValue)));
+            random.nextBoolean()
+                ? "" + random.nextInt(100)
+                : "v".repeat(random.nextInt(longestValue)));
       }
       if (largeValues) {
         tags.put("large", "w".repeat(largeBytes));

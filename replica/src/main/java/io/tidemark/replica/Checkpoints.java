@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
@@ -11,10 +10,12 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Disk;
 import io.tidemark.store.Table;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,9 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a subscriber's disk ready for a restart.
  *
- * <p>A checkpoint is a snapshot: the one that was downloaded, or one written here once the version
- * has changed or the log since has grown. One small file names its manifest, and is written only
- * after the chunks are durable, so data and position become durable together.
+ * <p>A checkpoint is the snapshot or chain that was downloaded, or a snapshot written here once the
+ * version has changed or the log since has grown. One small file names its manifest, and is written
+ * only after the chunks are durable, so data and position become durable together.
  */
 final class Checkpoints implements Keeper {
   private static final Logger log = LoggerFactory.getLogger(Checkpoints.class);
@@ -65,6 +66,7 @@ final class Checkpoints implements Keeper {
   private final Table table;
   private final Disk disk;
   private final LongConsumer keepLogAfter;
+  private final Supplier<CompletableFuture<Void>> syncLog;
   private final ServedFile lastServed;
 
   /**
@@ -75,7 +77,10 @@ final class Checkpoints implements Keeper {
 
   private Set<ChunkId> retained = Set.of();
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
-  private @Nullable ChunkId manifest;
+
+  /** Those of the checkpoint's links; none if there is no checkpoint. */
+  private List<ChunkId> manifests = List.of();
+
   private long position = Health.NONE;
   private long keptVersion;
 
@@ -110,6 +115,7 @@ final class Checkpoints implements Keeper {
     this.parts = parts;
     this.table = parts.table();
     this.disk = disk;
+    this.syncLog = syncLog;
     this.keepLogAfter = keepLogAfter;
     this.lastServed = new ServedFile(parts, disk, syncLog, this::dropAfter);
   }
@@ -130,11 +136,10 @@ final class Checkpoints implements Keeper {
               Optional<Step> first =
                   lastServed.steps().stream()
                       .filter(Step::whole)
-                      .map(step ->
-                          Step.checkpoint(step.transfer().manifest()).committedIn(step.commit()))
+                      .map(step -> Step.checkpoint(step.manifests()).committedIn(step.commit()))
                       .findFirst();
               Optional<Step> kept = found.or(() -> first);
-              manifest = kept.map(step -> step.transfer().manifest()).orElse(null);
+              manifests = kept.map(Step::manifests).orElse(List.of());
               busy = false;
               return kept;
             });
@@ -147,10 +152,11 @@ final class Checkpoints implements Keeper {
           int format = in.format(FILE, 1, FORMAT);
           if (format == FORMAT) {
             FieldReader fields = in.fields();
-            return Step.checkpoint(fields.value(1, ChunkId::decode))
-                .committedIn(fields.message(2, EpochHistory::read));
+            var links = new ArrayList<>(List.of(fields.value(1, ChunkId::decode)));
+            links.addAll(fields.messages(3, delta -> delta.value(1, ChunkId::decode)));
+            return Step.checkpoint(links).committedIn(fields.message(2, EpochHistory::read));
           }
-          return Step.checkpoint(ChunkId.decode(in))
+          return Step.checkpoint(List.of(ChunkId.decode(in)))
               .committedIn(Step.publishedAt(format == 1 ? 0 : in.varint()));
         });
   }
@@ -161,16 +167,16 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public Catalog.@Nullable Transfer checkpointOf(long version) {
-    return manifest == null || position == Health.NONE || keptVersion != version
+  public @Nullable VersionChain checkpointOf(long version) {
+    return manifests.isEmpty() || position == Health.NONE || keptVersion != version
         ? null
-        : new Catalog.Transfer(manifest, 0, position, 0);
+        : Step.onDisk(manifests, position);
   }
 
   /** One that is being written may fail, and the log since the last is then let go. */
   @Override
-  public Catalog.@Nullable Transfer checkpointOfTable() {
-    Catalog.Transfer kept = checkpointOf(table.version());
+  public @Nullable VersionChain checkpointOfTable() {
+    VersionChain kept = checkpointOf(table.version());
     return kept != null && !busy && parts.feed().heldThrough(position) >= table.position()
         ? kept
         : null;
@@ -186,14 +192,14 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
-  public void fetching(Download download) {
+  public void fetching(ChainDownload download) {
     lastDownload = download.stored();
     retain();
   }
 
   @Override
   public void switched(Step step, Staging.Switched end) {
-    long loadedAt = end.loaded().position();
+    long loadedAt = end.loadedAt();
     long bytesAt = parts.served().appliedBytes() - end.logBytes();
     if (step.kind() != Step.Kind.DELTA) {
       postpone(1);
@@ -207,10 +213,18 @@ final class Checkpoints implements Keeper {
       keptVersion = table.version();
       appliedBytes = bytesAt;
       keepLogFor(position);
-    } else if (step.kind() == Step.Kind.SNAPSHOT && !busy) {
-      ChunkId snapshot = step.transfer().manifest();
-      keep(lastDownload.thenApply(_ -> snapshot), loadedAt, bytesAt, () -> {});
+    } else if (step.kind() == Step.Kind.SNAPSHOT && !busy && holdsLogWithin(step.asChain())) {
+      CompletableFuture<Void> durable =
+          step.deltas().isEmpty()
+              ? lastDownload
+              : CompletableFuture.allOf(lastDownload, syncLog.get());
+      keep(durable.thenApply(_ -> step.manifests()), loadedAt, bytesAt, () -> {});
     }
+  }
+
+  private boolean holdsLogWithin(VersionChain chain) {
+    return chain.deltas().isEmpty()
+        || parts.feed().heldThrough(chain.snapshot().position()) >= chain.last().position();
   }
 
   /**
@@ -256,7 +270,7 @@ final class Checkpoints implements Keeper {
       var written =
           SnapshotWriter.checkpoint(parts.budget().paced(parts.env()), state, writer, CORES);
       keep(
-          written.thenApply(Catalog.Transfer::manifest),
+          written.thenApply(snapshot -> List.of(snapshot.manifest())),
           table.position(),
           parts.served().appliedBytes(),
           writer::close);
@@ -294,8 +308,8 @@ final class Checkpoints implements Keeper {
   }
 
   private void giveUp(Catalog catalog) {
-    if (manifest != null) {
-      manifest = null;
+    if (!manifests.isEmpty()) {
+      manifests = List.of();
       var _ = dropAfter(CompletableFuture.completedFuture(null));
     }
     lastServed.checkpointed(catalog.logId(), Long.MAX_VALUE);
@@ -332,8 +346,9 @@ final class Checkpoints implements Keeper {
         && catalog.rollout().version() > table.version();
   }
 
-  /** Makes a manifest the checkpoint once it is durable. */
-  private void keep(CompletableFuture<ChunkId> durable, long at, long bytesAt, Runnable finished) {
+  /** Makes these links the checkpoint once they are durable. */
+  private void keep(
+      CompletableFuture<List<ChunkId>> durable, long at, long bytesAt, Runnable finished) {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
     EpochHistory commit = parts.served().commit();
@@ -341,14 +356,14 @@ final class Checkpoints implements Keeper {
     busy = true;
     obsolete = false;
     durable
-        .thenCompose(id -> parts.env().offload(() -> save(id, commit, begunIn)))
+        .thenCompose(links -> parts.env().offload(() -> save(links, commit, begunIn)))
         .whenCompleteAsync(
-            (id, error) -> {
+            (links, error) -> {
               busy = false;
               if (begunIn != era) {
                 log.debug("dropped a checkpoint of the former history");
               } else if (error == null) {
-                manifest = id;
+                manifests = links;
                 position = at;
                 keptVersion = version;
                 appliedBytes = bytesAt;
@@ -381,16 +396,20 @@ final class Checkpoints implements Keeper {
             .reduce(checkpointAt, Math::min));
   }
 
-  private ChunkId save(ChunkId id, EpochHistory commit, int begunIn) throws IOException {
+  private List<ChunkId> save(List<ChunkId> links, EpochHistory commit, int begunIn)
+      throws IOException {
     var out = new Encoder().u8(FORMAT);
-    new FieldWriter(out).value(1, id, ChunkId::encode).message(2, commit::write);
+    new FieldWriter(out)
+        .value(1, links.getFirst(), ChunkId::encode)
+        .message(2, commit::write)
+        .messages(3, links.subList(1, links.size()), (id, to) -> to.value(1, id, ChunkId::encode));
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());
         savedEra = begunIn;
       }
     }
-    return id;
+    return links;
   }
 
   private void postpone(long times) {
@@ -412,10 +431,8 @@ final class Checkpoints implements Keeper {
     }
     offered.addAll(catalog.manifests());
     var wanted = new HashSet<>(offered);
-    lastServed.steps().forEach(step -> wanted.add(step.transfer().manifest()));
-    if (manifest != null) {
-      wanted.add(manifest);
-    }
+    lastServed.steps().forEach(step -> wanted.addAll(step.manifests()));
+    wanted.addAll(manifests);
     if (!wanted.equals(retained)) {
       retained = Set.copyOf(wanted);
       parts.chunks().retain("replica", retained);

@@ -1,8 +1,7 @@
 package io.tidemark.replica;
 
-import io.tidemark.bulk.Download;
-import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Problem;
+import io.tidemark.core.VersionChain;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +28,12 @@ interface Keeper {
   }
 
   /** The checkpoint, if it is of this version of the served history. */
-  default @Nullable Transfer checkpointOf(long version) {
+  default @Nullable VersionChain checkpointOf(long version) {
     return null;
   }
 
   /** The checkpoint, if it and the log beside it lead to the table's state, and will stay. */
-  default @Nullable Transfer checkpointOfTable() {
+  default @Nullable VersionChain checkpointOfTable() {
     return null;
   }
 
@@ -43,7 +42,7 @@ interface Keeper {
     return false;
   }
 
-  default void fetching(Download download) {}
+  default void fetching(ChainDownload download) {}
 
   /** Whether a step's chunks must still be on the disk at its switch. */
   default boolean keepsDownloads() {

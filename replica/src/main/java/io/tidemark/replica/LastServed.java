@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionId;
@@ -15,7 +14,7 @@ interface LastServed {
   LastServed NONE = new LastServed() {};
 
   /** Notes a switch that is about to be made. Completes on the loop, soon, and never fails. */
-  default CompletableFuture<Void> switching(Step step, Manifest.Table to, Download download) {
+  default CompletableFuture<Void> switching(Step step, Manifest.Table to, ChainDownload download) {
     return CompletableFuture.completedFuture(null);
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Shards;
+import io.tidemark.core.VersionChain;
 import io.tidemark.store.Table;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -80,7 +81,7 @@ final class Needs {
   /** The next of the steps that an earlier process took. */
   private @Nullable Step retake(Catalog catalog) {
     Step next = ifAdmitted(catalog, lastServed.nextStep());
-    return next != null && outcomes.usable(next.transfer()) && !parts.integrity().diverged()
+    return next != null && outcomes.usable(next.links()) && !parts.integrity().diverged()
         ? next
         : null;
   }
@@ -108,7 +109,7 @@ final class Needs {
    */
   private boolean passable(Catalog catalog, Catalog.Version link, Catalog.Transfer delta) {
     boolean checkable =
-        link.snapshot() != null
+        link.chain() != null
             || lastServed.took(Step.delta(link.number(), delta))
             || (admission.serving()
                 ? table.position() == delta.position() && parts.feed().head() == delta.position()
@@ -171,19 +172,19 @@ final class Needs {
       Step whole = routes.snapshot(wanted);
       return whole != null || own != null ? whole : fromCheckpoint(damaged);
     }
-    return parts.integrity().searching() ? null : repairFrom(own.transfer(), damaged);
+    return parts.integrity().searching() ? null : repairFrom(own.asChain(), damaged);
   }
 
   /** The origins keep no snapshot of a retired version, so a host that stays on one has its own. */
   private @Nullable Step fromCheckpoint(BitSet damaged) {
-    Catalog.Transfer kept = keeper.checkpointOf(table.version());
-    return kept != null && outcomes.usable(kept) && parts.integrity().digestsHold()
+    VersionChain kept = keeper.checkpointOf(table.version());
+    return kept != null && outcomes.usable(kept.links()) && parts.integrity().digestsHold()
         ? repairFrom(kept, damaged)
         : null;
   }
 
-  private Step repairFrom(Catalog.Transfer snapshot, BitSet damaged) {
-    return Step.repair(table.version(), snapshot, damaged).committedIn(parts.served().commit());
+  private Step repairFrom(VersionChain chain, BitSet damaged) {
+    return Step.repair(table.version(), chain, damaged).committedIn(parts.served().commit());
   }
 
   /** What can be done now for a version whose turn has not come. */

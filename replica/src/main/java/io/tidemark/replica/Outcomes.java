@@ -1,11 +1,11 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.VersionId;
 import io.tidemark.store.Table;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +19,7 @@ final class Outcomes {
 
   private final ReplicaParts parts;
   private final Table table;
-  private final Set<ChunkId> shunned = new HashSet<>();
+  private final Set<List<Transfer>> shunned = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
   private final Set<Long> crowdedOut = new HashSet<>();
   private @Nullable VersionId rejected;
@@ -82,9 +82,8 @@ final class Outcomes {
     trouble("could not load " + step.describe() + ": " + reason);
     // The same manifest may still be had from the network.
     if (step.kind() != Step.Kind.CHECKPOINT) {
-      ChunkId manifest = step.transfer().manifest();
-      shunned.add(manifest);
-      parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(manifest));
+      shunned.add(step.links());
+      parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(step.links()));
     }
   }
 
@@ -93,8 +92,9 @@ final class Outcomes {
     problem = what;
   }
 
-  boolean usable(Transfer transfer) {
-    return !shunned.contains(transfer.manifest());
+  /** Whether a step that loads just these may be tried. */
+  boolean usable(List<Transfer> links) {
+    return !shunned.contains(links);
   }
 
   boolean failedToFit(long version) {

@@ -74,6 +74,7 @@ final class Planner {
   /** Starts, keeps or drops the staging. */
   void plan(Catalog catalog, Target target) {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
+      staging.wake();
       return;
     }
     invited = parts.served().isInvited(catalog, target);
@@ -119,7 +120,7 @@ final class Planner {
     }
     Staging current = staging;
     return catalog.versions().stream()
-        .filter(version -> version.snapshot() == null)
+        .filter(version -> version.chain() == null)
         .flatMap(version -> version.deltas().stream())
         .filter(delta -> delta.base() == table.version() && delta.position() >= table.position())
         .filter(delta ->
@@ -203,7 +204,7 @@ final class Planner {
     if (step.isRivalOf(next)) {
       return false;
     }
-    if (step.kind() == next.kind() && step.transfer().equals(next.transfer())) {
+    if (step.kind() == next.kind() && step.links().equals(next.links())) {
       return true;
     }
     // Its turn may never come, and no disk may keep a table that is older than the origins' log.
@@ -214,7 +215,7 @@ final class Planner {
     }
     boolean leadsThere =
         step.version() == next.version()
-            ? step.whole() || step.kind() == next.kind()
+            ? step.whole() || step.kind() == next.kind() || isAsGoodAsDone(current)
             : current.released()
                 && step.whole()
                 && (step.version() < next.version() || next.kind() == Step.Kind.DELTA)
@@ -223,9 +224,17 @@ final class Planner {
     return leadsThere && !stalled(current);
   }
 
+  /** Whether it holds the version beside a table that can carry it to its switch. */
+  private boolean isAsGoodAsDone(Staging current) {
+    return current.level() != null
+        && admission.admitsTable()
+        && parts.served().moving()
+        && !parts.integrity().diverged();
+  }
+
   private boolean stalled(Staging current) {
     long now = parts.env().clock().nanos();
-    double done = current.download().progress() + current.chunksStaged();
+    double done = current.download().progress() + current.chunksStaged() + current.replayedBytes();
     if (done > progress || !current.needsSources()) {
       progress = done;
       progressAtNanos = now;

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
@@ -52,7 +51,7 @@ final class Room {
   private final ReplicaParts parts;
   private final Table table;
   private final Step step;
-  private final Download download;
+  private final ChainDownload download;
   private final WayBack wayBack;
   private final boolean failedBeside;
   private @Nullable CompletableFuture<Void> turn;
@@ -60,7 +59,12 @@ final class Room {
   private boolean stored;
 
   /** {@code failedBeside} says that a snapshot of this version was staged, and did not fit. */
-  Room(ReplicaParts parts, Step step, Download download, WayBack wayBack, boolean failedBeside) {
+  Room(
+      ReplicaParts parts,
+      Step step,
+      ChainDownload download,
+      WayBack wayBack,
+      boolean failedBeside) {
     this.step = step;
     this.wayBack = wayBack;
     this.parts = parts;
@@ -76,7 +80,7 @@ final class Room {
    */
   Answer makeFor(boolean due, Admission admission) {
     boolean serving = admission.serving();
-    Manifest manifest = download.manifest().resultNow();
+    Manifest manifest = download.forecast();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
     if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
       empty(); // It answers no read as it is.
@@ -85,7 +89,7 @@ final class Room {
     if (due && !serving && !admission.admitsTable()) {
       return inPlaceOfUnservable(manifest);
     }
-    boolean worthTrying = wayBack.worthTrying(step.transfer().manifest(), manifest);
+    boolean worthTrying = wayBack.worthTrying(step.manifests(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {
       return failedBeside
           ? emptyInTurn(serving ? snapshot.rowBytes() : 0, false, serving && mayFail(manifest))

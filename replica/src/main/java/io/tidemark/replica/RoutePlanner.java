@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param history that of the catalog which lists them
  * @param logAfter the origins hold the log after this position
- * @param usable whether a transfer may be tried
+ * @param usable whether a step of these transfers may be tried
  * @param link whether a way may lead through a version by this delta, which serves it for a while
  * @param bytes what is left to download of a transfer
  * @param logBytes what is left to download of the log between two positions
@@ -27,22 +27,22 @@ record RoutePlanner(
     List<Version> versions,
     EpochHistory history,
     long logAfter,
-    Predicate<Transfer> usable,
+    Predicate<List<Transfer>> usable,
     BiPredicate<Version, Transfer> link,
     ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
   private record Way(@Nullable Step first, long bytes) {}
 
-  /** The version's snapshot, or null if none is on offer. */
+  /** The version's chain, or null if none is on offer. */
   @Nullable Step snapshot(long version) {
     return versions.stream()
         .filter(offered -> offered.number() == version)
         .findFirst()
         .flatMap(offered ->
-            Optional.ofNullable(offered.snapshot())
-                .filter(usable)
-                .map(snapshot ->
-                    Step.snapshot(version, snapshot).committedIn(history.upTo(offered.commit()))))
+            Optional.ofNullable(offered.chain())
+                .filter(chain -> usable.test(chain.links()))
+                .map(chain ->
+                    Step.chain(version, chain).committedIn(history.upTo(offered.commit()))))
         .orElse(null);
   }
 
@@ -61,7 +61,7 @@ record RoutePlanner(
     // Both ways need the log past the later of the two positions, so that does not count.
     long at = snapshot.transfer().position();
     long bySnapshotBytes =
-        bytes.applyAsLong(snapshot.transfer()) + logBytes.applyAsLong(at, position);
+        snapshot.links().stream().mapToLong(bytes).sum() + logBytes.applyAsLong(at, position);
     long byLogBytes = byLog.bytes() + logBytes.applyAsLong(position, at);
     long margin = wanted == version ? reloadSavesBytes : 0;
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
@@ -75,7 +75,7 @@ record RoutePlanner(
         Way toBase = ways.get(delta.base());
         boolean replayable = delta.position() >= Math.min(position, logAfter);
         boolean open =
-            usable.test(delta) && (target.number() == wanted || link.test(target, delta));
+            usable.test(List.of(delta)) && (target.number() == wanted || link.test(target, delta));
         if (toBase != null && target.number() > version && replayable && open) {
           Step first =
               toBase.first() == null

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Manifest;
@@ -90,7 +89,7 @@ final class ServedFile implements LastServed {
   }
 
   @Override
-  public CompletableFuture<Void> switching(Step step, Manifest.Table to, Download download) {
+  public CompletableFuture<Void> switching(Step step, Manifest.Table to, ChainDownload download) {
     if (parts.served().foreign() && (served || !took(step))) {
       return patiently(adopting(step, to, download));
     }
@@ -105,7 +104,7 @@ final class ServedFile implements LastServed {
   }
 
   /** Leaves nothing of the former history, which may have the same log id and version numbers. */
-  private CompletableFuture<Void> adopting(Step step, Manifest.Table to, Download download) {
+  private CompletableFuture<Void> adopting(Step step, Manifest.Table to, ChainDownload download) {
     change(ServedNote.blank(to.logId()).after(step, to, parts.feed().catalog()));
     CompletableFuture<Void> catalog = parts.feed().giveUpFormerLog();
     return dropCheckpointAfter.apply(
@@ -164,7 +163,7 @@ final class ServedFile implements LastServed {
 
   @Override
   public boolean took(Step step) {
-    return steps().stream().anyMatch(taken -> taken.transfer().equals(step.transfer()));
+    return steps().stream().anyMatch(taken -> taken.links().equals(step.links()));
   }
 
   @Override

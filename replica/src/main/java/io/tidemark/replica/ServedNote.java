@@ -8,6 +8,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Point;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.VersionState;
 import io.tidemark.core.VersionStates;
@@ -139,10 +140,12 @@ record ServedNote(
 
   private static void writeStep(Step step, FieldWriter out) {
     out.uint(1, step.version()).message(2, step.commit()::write).message(3, step.transfer()::write);
+    out.messages(4, step.deltas(), Transfer::write);
   }
 
   private static Step readStep(FieldReader in) {
-    return step(in.uint(1), in.message(2, EpochHistory::read), in.message(3, Transfer::read));
+    var chain = new VersionChain(in.message(3, Transfer::read), in.messages(4, Transfer::read));
+    return step(in.uint(1), in.message(2, EpochHistory::read), chain);
   }
 
   /** As releases up to 0.3.0 stored it. */
@@ -159,15 +162,15 @@ record ServedNote(
             step(
                 each.varint(),
                 Step.publishedAt(format < 3 ? 0 : each.varint()),
-                Transfer.decode(each)));
+                new VersionChain(Transfer.decode(each))));
     List<VersionId> vetoes =
         format < 3 ? List.of() : in.list(each -> new VersionId(each.varint(), Point.NONE));
     return new ServedNote(logId, version, states, steps, vetoes);
   }
 
-  private static Step step(long version, EpochHistory commit, Transfer transfer) {
-    Step step =
-        transfer.base() == 0 ? Step.snapshot(version, transfer) : Step.delta(version, transfer);
+  private static Step step(long version, EpochHistory commit, VersionChain links) {
+    Transfer first = links.snapshot();
+    Step step = first.base() == 0 ? Step.chain(version, links) : Step.delta(version, first);
     return step.committedIn(commit);
   }
 }

@@ -1,10 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
-import io.tidemark.bulk.Download;
-import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
@@ -13,11 +10,10 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Tick;
 import io.tidemark.store.DivergedException;
-import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,16 +26,17 @@ import org.jspecify.annotations.Nullable;
  * <p>It downloads from the start, and stages once it has been {@linkplain #begin begun}, in slices
  * that the budget spaces out. It ends in one {@link End}, unless it is closed first.
  */
-final class Staging {
+final class Staging implements StageBuilder.Owner {
   /** How a staging ends. */
   sealed interface End {}
 
   /**
    * Reads now show the staged state, which was verified at this position.
    *
+   * @param loadedAt the position of the first rows that were loaded
    * @param logBytes the size of the log that was applied on top of what was loaded
    */
-  record Switched(Manifest.Table loaded, long logBytes, long verifiedPosition, boolean sameHistory)
+  record Switched(long loadedAt, long logBytes, long verifiedPosition, boolean sameHistory)
       implements End {}
 
   /** The snapshot's rows do not add up to its own digest. */
@@ -58,12 +55,13 @@ final class Staging {
   record Cramped(String reason, boolean tried) implements End {}
 
   /** Something that may pass got in the way. */
-  record Failed(String reason) implements End {}
+  record Failed(String reason) implements End {
+    static Failed by(Throwable error) {
+      return new Failed(Failures.describe(error));
+    }
+  }
 
-  // Rows, changes and edits that each take about 0.1 ms, once their code is compiled.
-  private static final int FILL_PIECE = 150;
-  private static final int REPLAY_PIECE = 100;
-  private static final int MERGE_PIECE = 15;
+  static final String OFF_THE_TABLE = "the log does not lead to the table that this host holds";
 
   /** Code that runs once a night is many times slower at first, so a slice ends by the clock. */
   private static final long SLICE_NANOS = 400_000;
@@ -77,34 +75,33 @@ final class Staging {
   /** Fixed when it is planned: only a step that was meant to adopt may take the position back. */
   private final boolean sameHistory;
 
-  private final Download download;
+  private final ChainDownload download;
   private final Admission admission;
   private final LastServed lastServed;
   private final Room room;
   private final Sweep sweep;
   private final Consumer<End> onEnd;
-  private final LogReader reader;
+  private final StageBuilder builder;
   private final Trail trail = new Trail();
   private final long startNanos;
 
   private Manifest.@Nullable Table target;
   private @Nullable Cursors cursors;
-  private @Nullable ChunkUnpacker intake;
+
   private @Nullable Stage stage;
   private @Nullable CompletableFuture<Optional<String>> review;
   private @Nullable CompletableFuture<Void> noted;
-  private boolean filling;
-  private boolean loaded;
+  private boolean begun;
   private boolean merged;
   private boolean outgrown;
   private boolean scheduled;
   private boolean released;
   private boolean closed;
-  private int chunksStaged;
+  private long loadedAt;
   private long slices;
   private long logBytes;
   private long seenAppliedBytes;
-  private long chain;
+
   private long verifiedPosition = Health.NONE;
   private long mismatchPosition = Long.MAX_VALUE;
 
@@ -126,15 +123,16 @@ final class Staging {
     this.onEnd = onEnd;
     this.sweep = new Sweep(parts);
     this.sameHistory = continuesServed();
-    this.reader = new LogReader(parts.env(), parts.feed(), this::wake);
+
     if (table.loaded() && !sameHistory) {
       parts.feed().setFormerLogAside();
     }
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
-    download = parts.chunks().fetch(step.transfer().manifest(), how, step::wants);
+    download = new ChainDownload(parts.chunks(), step, how);
+    builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, failedBeside);
-    download.manifest().whenCompleteAsync(this::onManifest, parts.env().loop());
+    download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
   }
 
   private boolean continuesServed() {
@@ -156,25 +154,36 @@ final class Staging {
         && lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog));
   }
 
-  private void onManifest(Manifest manifest, @Nullable Throwable error) {
+  private void onManifests(List<Manifest> manifests, @Nullable Throwable error) {
     if (error != null) {
       fail(error);
-    } else if (manifest.table() == null || manifest.table().base() != step.transfer().base()) {
+    } else if (!linkUp(manifests)) {
       end(new Failed("its manifest describes something else"));
 
     } else {
-      target = manifest.table();
-      cursors = manifest.cursors();
-      chain = target.chain();
+      target = Objects.requireNonNull(manifests.getLast().table());
+      cursors = manifests.getLast().cursors();
+      loadedAt = Objects.requireNonNull(manifests.getFirst().table()).position();
+      verifiedPosition = step.whole() ? target.position() : Health.NONE;
       wake();
     }
   }
 
+  /** Whether each is based on the version before it. */
+  private boolean linkUp(List<Manifest> manifests) {
+    long base = step.transfer().base();
+    for (Manifest manifest : manifests) {
+      if (manifest.table() == null || manifest.table().base() != base) {
+        return false;
+      }
+      base = manifest.table().version();
+    }
+    return true;
+  }
+
   /** Lets staging start. */
   void begin() {
-    if (intake == null) {
-      intake = new ChunkUnpacker(parts, download, this::wake, this::fail);
-    }
+    begun = true;
     wake();
   }
 
@@ -187,7 +196,7 @@ final class Staging {
   /** The table has applied batches, and so has the stage if it was level. */
   void onApplied() {
     long applied = parts.served().appliedBytes();
-    if (loaded && stage != null && stage.position() == table.position()) {
+    if (builder.loaded() && stage != null && stage.position() == table.position()) {
       logBytes += applied - seenAppliedBytes;
     }
     seenAppliedBytes = applied;
@@ -199,7 +208,8 @@ final class Staging {
   }
 
   /** Has it look for work, once it is begun. */
-  void wake() {
+  @Override
+  public void wake() {
     if (begun() && !scheduled) {
       scheduled = true;
       parts.budget().later(this::slice);
@@ -209,12 +219,12 @@ final class Staging {
   private void slice() {
     scheduled = false;
     Manifest.Table to = target;
-    ChunkUnpacker chunks = intake;
-    if (closed || to == null || chunks == null) {
+
+    if (closed || to == null) {
       return;
     }
     try {
-      if (parts.budget().charge(() -> pieces(to, chunks))) {
+      if (parts.budget().charge(() -> pieces(to))) {
         slices++;
         wake();
       }
@@ -226,9 +236,9 @@ final class Staging {
   }
 
   /** Does one slice, and tells whether another can follow at once. */
-  private boolean pieces(Manifest.Table to, ChunkUnpacker chunks) {
+  private boolean pieces(Manifest.Table to) {
     long end = parts.env().clock().nanos() + SLICE_NANOS;
-    for (int pieces = 1; advance(to, chunks) && !closed; pieces++) {
+    for (int pieces = 1; advance(to) && !closed; pieces++) {
       if (pieces == MAX_PIECES || parts.env().clock().nanos() > end) {
         return true;
       }
@@ -237,7 +247,7 @@ final class Staging {
   }
 
   /** Does one piece, and tells whether another can follow at once. */
-  private boolean advance(Manifest.Table to, ChunkUnpacker chunks) {
+  private boolean advance(Manifest.Table to) {
     // With a gap in its own log, a table may go on in a history that lacks a step it once took.
     if (sameHistory != continuesServed()
         || (sameHistory && step.commit().forksFrom(parts.served().history()))) {
@@ -249,11 +259,11 @@ final class Staging {
         return false;
       }
       if (table.folding()) {
-        table.work(FILL_PIECE);
+        table.work(StageBuilder.FILL_PIECE);
         return true; // What the last stage left behind still counts against the cap.
       }
       if (parts.integrity().emptied()) {
-        if (table.work(FILL_PIECE)) {
+        if (table.work(StageBuilder.FILL_PIECE)) {
           return true; // The dropped rows are still being freed.
         }
         table.expireScans();
@@ -262,21 +272,21 @@ final class Staging {
       }
       stage =
           step.kind() == Step.Kind.CHECKPOINT
-              ? table.stageCheckpoint(to.version(), to.position())
-              : table.stage(to.version(), to.position());
+              ? table.stageCheckpoint(to.version(), loadedAt)
+              : table.stage(to.version(), loadedAt);
     }
     Stage staged = stage;
-    if (!loaded) {
-      return load(to, chunks, staged);
+    if (!builder.loaded()) {
+      return builder.load(staged);
     }
     if (sameHistory && staged.position() < table.position()) {
-      return replay(staged, table.position());
+      return catchUp(staged);
     }
     if (!sameHistory && !rolledForward(staged)) {
       return rollForward(staged);
     }
     if (!merged) {
-      merged = !staged.work(MERGE_PIECE);
+      merged = !builder.merge(staged);
       onApplied();
       if (merged && step.kind() == Step.Kind.DELTA) {
         staged
@@ -306,12 +316,16 @@ final class Staging {
       stage = null;
       parts
           .served()
-          .switched(to.logId(), level ? parts.served().chain() : chain, sameHistory, step.commit());
+          .switched(
+              to.logId(),
+              level ? parts.served().chain() : builder.chain(),
+              sameHistory,
+              step.commit());
       parts.served().cursors().loaded(cursors, sameHistory, table.position());
       if (step.kind() == Step.Kind.CHECKPOINT) {
         parts.served().restored();
       }
-      end(new Switched(to, logBytes, verifiedPosition, sameHistory));
+      end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));
     }
     return false;
   }
@@ -359,12 +373,12 @@ final class Staging {
     }
     boolean waited =
         parts.env().clock().nanos() - startNanos > parts.settings().behindAfter().toNanos();
-    return !serving && waited && (reader.failing() || staged.position() >= parts.feed().head());
+    return !serving && waited && (builder.lacksLog() || staged.position() >= parts.feed().head());
   }
 
   private boolean rollForward(Stage staged) {
     try {
-      return replay(staged, parts.feed().head());
+      return builder.replay(staged, parts.feed().head());
     } catch (TableFullException e) {
       if (admission.serving()) {
         throw e;
@@ -379,59 +393,14 @@ final class Staging {
     return step.kind() == Step.Kind.CHECKPOINT || lastServed.took(step);
   }
 
-  private boolean load(Manifest.Table to, ChunkUnpacker chunks, Stage staged) {
-    PreparedChunk chunk = filling ? null : chunks.poll();
-    if (chunk != null) {
-      chunksStaged++;
-      if (step.kind() == Step.Kind.DELTA) {
-        staged.startOverlaying(chunk);
-      } else {
-        staged.startReplacing(chunk, step.shards()::get);
-      }
-    }
-    if (filling || chunk != null) {
-      filling = staged.fill(FILL_PIECE);
-      return true;
-    }
-    loaded = chunks.exhausted();
-    if (loaded && step.whole()) {
-      if (staged.loadedAs(to.digest())) {
-        verifiedPosition = to.position();
-      } else {
-        end(new Unsound());
-      }
-    }
-    return loaded;
-  }
-
-  /** Replays the batches at hand as one step, so that a hot row is written once for them all. */
-  private boolean replay(Stage staged, long goal) {
-    var changes = new ArrayList<Change>();
-    long through = staged.position();
-    long linked = chain;
-    long bytes = 0;
-    for (var slice = new Slice(REPLAY_PIECE); !slice.full() && through < goal; ) {
-      Batch batch = reader.next(through);
-      if (batch == null) {
-        break;
-      }
-      Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
-      slice.add(batch);
-      changes.addAll(batch.changes());
-      bytes += batch.packed().length;
-      linked = batch.chain();
-      through = batch.through();
-    }
-    if (changes.isEmpty()) {
+  private boolean catchUp(Stage staged) {
+    if (!builder.replay(staged, table.position())) {
       return false;
     }
     // A stage that starts before a fork is continued by the log of either history.
     Decoder.require(
-        !sameHistory || through < goal || (through == goal && linked == parts.served().chain()),
-        "the log does not lead to the table that this host holds");
-    staged.replay(changes, through);
-    chain = linked;
-    logBytes += bytes;
+        staged.position() < table.position() || builder.chain() == parts.served().chain(),
+        OFF_THE_TABLE);
     onApplied();
     return true;
   }
@@ -538,10 +507,11 @@ final class Staging {
   }
 
   private void fail(Throwable error) {
-    end(new Failed(Failures.describe(error)));
+    end(Failed.by(error));
   }
 
-  private void end(End how) {
+  @Override
+  public void end(End how) {
     if (!closed) {
       onEnd.accept(how);
       stop();
@@ -585,14 +555,14 @@ final class Staging {
 
   /** Whether it is applying another history's log, to take the place of the table. */
   boolean adopting() {
-    return loaded && !sameHistory;
+    return builder.loaded() && !sameHistory;
   }
 
   boolean begun() {
-    return intake != null;
+    return begun;
   }
 
-  Download download() {
+  ChainDownload download() {
     return download;
   }
 
@@ -601,12 +571,16 @@ final class Staging {
     return slices;
   }
 
+  long replayedBytes() {
+    return builder.logBytes();
+  }
+
   int chunksStaged() {
-    return chunksStaged;
+    return builder.chunksStaged();
   }
 
   /** Whether it has chunks to come, or waits for log that cannot be had. */
   boolean needsSources() {
-    return begun() ? !loaded || reader.failing() : download.progress() < 1;
+    return begun() ? !builder.loaded() || builder.lacksLog() : download.progress() < 1;
   }
 }

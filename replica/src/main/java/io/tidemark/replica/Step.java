@@ -6,46 +6,83 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * One staging and switch on the way to the right state.
  *
  * @param version the version that it leads to
+ * @param deltas those of a chain, which follow the snapshot
  * @param shards those that it replaces from a snapshot; none for a delta
  * @param commit the history of that version's commit
  */
-record Step(Kind kind, long version, Transfer transfer, BitSet shards, EpochHistory commit) {
+record Step(
+    Kind kind,
+    long version,
+    Transfer transfer,
+    List<Transfer> deltas,
+    BitSet shards,
+    EpochHistory commit) {
   /** Where the rows come from. */
   enum Kind {
     /** The snapshot on this node's own disk, of whichever version it is. */
     CHECKPOINT,
+    /** A version's chain: a snapshot, and any deltas from there. */
     SNAPSHOT,
     DELTA,
-    /** Some shards of the served version's snapshot. */
+    /** Some shards of the served version's chain. */
     REPAIR
   }
 
-  static Step checkpoint(ChunkId manifest) {
-    return new Step(
-        Kind.CHECKPOINT, 0, new Transfer(manifest, 0, 0, 0), allShards(), EpochHistory.NONE);
+  /** Of a snapshot and any deltas that follow it. */
+  static Step checkpoint(List<ChunkId> manifests) {
+    return of(Kind.CHECKPOINT, 0, onDisk(manifests, 0), allShards());
+  }
+
+  /** A chain on this node's disk, of which only the manifests and the first position are known. */
+  static VersionChain onDisk(List<ChunkId> manifests, long position) {
+    List<Transfer> links = manifests.stream().map(id -> new Transfer(id, 0, position, 0)).toList();
+    return new VersionChain(links.getFirst(), links.subList(1, links.size()));
   }
 
   static Step snapshot(long version, Transfer snapshot) {
-    return new Step(Kind.SNAPSHOT, version, snapshot, allShards(), EpochHistory.NONE);
+    return chain(version, new VersionChain(snapshot));
+  }
+
+  static Step chain(long version, VersionChain chain) {
+    return of(Kind.SNAPSHOT, version, chain, allShards());
   }
 
   static Step delta(long version, Transfer delta) {
-    return new Step(Kind.DELTA, version, delta, new BitSet(), EpochHistory.NONE);
+    return new Step(Kind.DELTA, version, delta, List.of(), new BitSet(), EpochHistory.NONE);
   }
 
-  static Step repair(long version, Transfer snapshot, BitSet shards) {
-    return new Step(Kind.REPAIR, version, snapshot, shards, EpochHistory.NONE);
+  static Step repair(long version, VersionChain chain, BitSet shards) {
+    return of(Kind.REPAIR, version, chain, shards);
+  }
+
+  private static Step of(Kind kind, long version, VersionChain chain, BitSet shards) {
+    return new Step(kind, version, chain.snapshot(), chain.deltas(), shards, EpochHistory.NONE);
   }
 
   Step committedIn(EpochHistory history) {
-    return new Step(kind, version, transfer, shards, history);
+    return new Step(kind, version, transfer, deltas, shards, history);
+  }
+
+  VersionChain asChain() {
+    return new VersionChain(transfer, deltas);
+  }
+
+  /** All that it loads, in order. */
+  List<Transfer> links() {
+    return asChain().links();
+  }
+
+  List<ChunkId> manifests() {
+    return asChain().manifests();
   }
 
   /** The commit of a version, from the time that releases up to 0.3.0 knew it by. */
@@ -81,7 +118,7 @@ record Step(Kind kind, long version, Transfer transfer, BitSet shards, EpochHist
   String describe() {
     return switch (kind) {
       case CHECKPOINT -> "the checkpoint";
-      case SNAPSHOT -> "the snapshot of version " + version;
+      case SNAPSHOT -> (deltas.isEmpty() ? "the snapshot" : "the chain") + " of version " + version;
       case DELTA -> "the delta to version " + version;
       case REPAIR -> "a repair of " + shards.cardinality() + " shards";
     };

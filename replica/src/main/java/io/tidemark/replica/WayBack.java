@@ -1,10 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.store.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ final class WayBack {
   private final Keeper keeper;
   private boolean due;
   private @Nullable Step taken;
-  private @Nullable ChunkId overflowed;
+  private List<ChunkId> overflowed = List.of();
 
   /** The least forecast of a snapshot near the cap that did not fit in the table's place. */
   private long tooLargeBytes = Long.MAX_VALUE;
@@ -44,8 +45,8 @@ final class WayBack {
   }
 
   /** Whether this snapshot could fit in the table's place, by its size and by earlier tries. */
-  boolean worthTrying(ChunkId id, Manifest snapshot) {
-    return !id.equals(overflowed)
+  boolean worthTrying(List<ChunkId> manifests, Manifest snapshot) {
+    return !manifests.equals(overflowed)
         && (table.hasRoomInstead(snapshot)
             || (table.mayHaveRoomInstead(snapshot)
                 && Footprint.memoryBytes(snapshot) < tooLargeBytes));
@@ -53,11 +54,11 @@ final class WayBack {
 
   /** The step that restores the dropped table; null if none is due. */
   @Nullable Step step() {
-    Transfer kept = due ? keeper.checkpointOfTable() : null;
+    VersionChain kept = due ? keeper.checkpointOfTable() : null;
     taken =
         kept == null
             ? null
-            : Step.snapshot(table.version(), kept).committedIn(parts.served().commit());
+            : Step.chain(table.version(), kept).committedIn(parts.served().commit());
     return taken;
   }
 
@@ -76,8 +77,8 @@ final class WayBack {
         && staging.step().whole()
         && !table.isHeldByViews()) { // Views will let go of the dropped rows, and it may fit then.
       due = true;
-      overflowed = staging.step().transfer().manifest();
-      Manifest snapshot = staging.download().manifest().resultNow();
+      overflowed = staging.step().manifests();
+      Manifest snapshot = staging.download().forecast();
       if (!table.hasRoomInstead(snapshot)) {
         tooLargeBytes = Math.min(tooLargeBytes, Footprint.memoryBytes(snapshot));
       }

@@ -90,7 +90,7 @@ class PlanningTest {
     checkpoints.find();
     sim.runFor(ofSeconds(1));
     var loaded = new Manifest.Table(WholeLog.ID, 1, 1, 0, 0, table.digest(), 0, 0);
-    checkpoints.switched(Step.delta(1, DELTA), new Staging.Switched(loaded, 0, 0, true));
+    checkpoints.switched(Step.delta(1, DELTA), new Staging.Switched(loaded.position(), 0, 0, true));
     sim.runFor(ofSeconds(15));
     checkpoints.housekeep();
     sim.runFor(ofSeconds(5));
@@ -113,7 +113,8 @@ class PlanningTest {
     apply(Collections.nCopies(50_000, Change.increment("k", "n", 1)));
     var loaded = new Manifest.Table(WholeLog.ID, 1, 0, table.position(), 0, table.digest(), 0, 0);
     checkpoints.switched(
-        Step.checkpoint(SNAPSHOT.manifest()), new Staging.Switched(loaded, 0, 0, false));
+        Step.checkpoint(List.of(SNAPSHOT.manifest())),
+        new Staging.Switched(loaded.position(), 0, 0, false));
     sim.runFor(ofSeconds(20));
 
     for (int megabytes = 1; megabytes <= 49; megabytes++) {

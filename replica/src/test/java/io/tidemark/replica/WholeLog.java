@@ -44,6 +44,9 @@ final class WholeLog implements Feed {
   @Nullable Tick tick;
   List<StateDigest> agreed = List.of();
 
+  /** Whether the log counts as being on the host's own disk. */
+  boolean onDisk;
+
   /** How often a stretch of log has been priced. */
   int pricings;
 
@@ -93,15 +96,18 @@ final class WholeLog implements Feed {
 
   /** Appends a batch of one write, and returns the chain after it. */
   long save(List<Change> changes) {
-    long chain = log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
-    log.add(Batch.of(head(), chain, 0, List.of(Write.of(changes))));
-    return log.getLast().chain();
+    log.add(Batch.of(head(), chain(), 0, List.of(Write.of(changes))));
+    return chain();
+  }
+
+  long chain() {
+    return log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
   }
 
   @Override
   public long heldThrough(long after) {
     pricings++;
-    return after;
+    return onDisk ? Math.max(after, head()) : after;
   }
 
   @Override

@@ -8,6 +8,8 @@ import io.tidemark.core.RowLayout;
 import io.tidemark.core.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One chunk's tag edits on their way into a stage's shards, a few at a time.
@@ -27,19 +29,26 @@ final class Editing {
   private final Shard[] staged;
   private final Edits edits;
   private final long unchangedBefore;
+  private final @Nullable BitSet amended;
   private final byte[] entries;
   private final RowChunk.Cursor ahead;
   private final RowChunk.Cursor entry;
   private final Encoder waiting = new Encoder(0);
 
-  /** Served images made before the step {@code unchangedBefore} are as of the delta's position. */
+  /**
+   * Served images made before the step {@code unchangedBefore} are as of the delta's position.
+   *
+   * @param amended for a delta to the stage's own rows, the shards that take it
+   */
   Editing(
       Engine engine,
       Shard[] served,
       Shard[] staged,
       Edits edits,
       RowChunk chunk,
-      long unchangedBefore) {
+      long unchangedBefore,
+      @Nullable BitSet amended) {
+    this.amended = amended;
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -64,8 +73,10 @@ final class Editing {
       engine.prefetch.rows(rows, served);
       for (RowChanges row : rows) {
         entry.next();
-        left -= fork(row.shard());
-        left -= COST * Block.cost(place(row));
+        if (amended == null) {
+          left -= fork(row.shard());
+        }
+        left -= amended == null || amended.get(row.shard()) ? COST * Block.cost(place(row)) : 1;
       }
     }
     return true;
@@ -100,6 +111,11 @@ final class Editing {
       long slot = shard.find(row.keyHash, row.key);
       Decoder.require(
           slot == served[shard.number].find(row.keyHash, row.key), "a key is staged twice");
+      Decoder.require(
+          amended == null || Slot.live(slot), "a delta edits a row that its base lacks");
+      if (amended != null && row.changes.isEmpty()) {
+        return edits.applyNow(entries, entry, row.keyHash, shard, slot);
+      }
       if (!Slot.live(slot)
           || Block.born(Slot.address(slot)) >= unchangedBefore
           || row.changes.isEmpty()) {

@@ -86,12 +86,30 @@ final class Edits {
     if (!Slot.live(servedSlot)) {
       return;
     }
+    engine.rows.read(partialSlot, partialRow);
+    combine(entries, edit, servedSlot);
+    // Expiry may have taken the partial row, but not the tags that it lacked.
+    if (Slot.live(partialSlot) || merged.length() > edit.tagsOffset() - edit.rowOffset()) {
+      put(shard, keyHash, partialSlot);
+    }
+  }
+
+  /** Edits a row that stands at the delta's position, and returns its new size. */
+  int applyNow(byte[] chunk, RowChunk.Cursor edit, long keyHash, Shard shard, long slot) {
+    partialRow.length(0).raw(chunk, edit.rowOffset(), edit.rowLength());
+    combine(chunk, edit, slot);
+    put(shard, keyHash, slot);
+    return merged.length();
+  }
+
+  private void combine(byte[] chunk, RowChunk.Cursor edit, long servedSlot) {
+    engine.rows.read(servedSlot, servedRow);
     int keyBytes = edit.tagsOffset() - edit.rowOffset();
-    boolean morePartial = open(partial, partialRow, partialSlot, keyBytes);
-    boolean moreServed = open(served, servedRow, servedSlot, keyBytes);
-    boolean moreSet = set.reset(entries, edit.tagsOffset(), edit.tagsLength()).next();
-    boolean moreRemoved = removed.reset(entries, edit.removedOffset(), edit.removedLength()).next();
-    merged.length(0).raw(entries, edit.rowOffset(), keyBytes);
+    boolean morePartial = open(partial, partialRow, keyBytes);
+    boolean moreServed = open(served, servedRow, keyBytes);
+    boolean moreSet = set.reset(chunk, edit.tagsOffset(), edit.tagsLength()).next();
+    boolean moreRemoved = removed.reset(chunk, edit.removedOffset(), edit.removedLength()).next();
+    merged.length(0).raw(chunk, edit.rowOffset(), keyBytes);
     int copied = keyBytes;
     while (moreSet || moreRemoved) {
       int order = !moreRemoved ? -1 : !moreSet ? 1 : set.compareName(removed);
@@ -114,16 +132,14 @@ final class Edits {
       moreRemoved = order >= 0 ? removed.next() : moreRemoved;
     }
     merged.raw(servedRow.array(), copied, servedRow.length() - copied);
-    // Expiry may have taken the partial row, but not the tags that it lacked.
-    if (!Slot.live(partialSlot) && merged.length() == keyBytes) {
-      return;
-    }
-    engine.requireRoomToStage(merged.length());
-    engine.rows.put(shard, keyHash, partialSlot, merged.array(), merged.length());
   }
 
-  private boolean open(TagCursor tags, Encoder row, long slot, int keyBytes) {
-    engine.rows.read(slot, row);
+  private void put(Shard shard, long keyHash, long previous) {
+    engine.requireRoomToStage(merged.length());
+    engine.rows.put(shard, keyHash, previous, merged.array(), merged.length());
+  }
+
+  private static boolean open(TagCursor tags, Encoder row, int keyBytes) {
     return tags.reset(row.array(), keyBytes, row.length() - keyBytes).next();
   }
 

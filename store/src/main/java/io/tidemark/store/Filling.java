@@ -82,6 +82,10 @@ final class Filling {
 
   @SuppressWarnings("ReferenceEquality")
   private void fork(PreparedChunk.Part part) {
+    if (delta && replaced.get(number)) {
+      staged[number].count(part.totals);
+      return;
+    }
     Decoder.require(staged[number] == served[number], "a shard is staged twice");
     if (delta) {
       engine.requireRoomToStage((long) Long.BYTES * Index.capacity(served[number].index()));

@@ -46,6 +46,7 @@ public final class Stage {
   private final long version;
   private long position;
   private boolean overlaid;
+  private boolean awaitsDeltas;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -109,8 +110,35 @@ public final class Stage {
     start(prepared, _ -> true, true);
     overlaid = true;
     engine.allocator.expect(0);
-    var chunk = new RowChunk(0, Shards.COUNT, prepared.edits.array(), prepared.edits.length());
-    editing = new Editing(engine, served, shards, edits, chunk, table.stepBefore(position));
+    editing =
+        new Editing(
+            engine, served, shards, edits, editsOf(prepared), table.stepBefore(position), null);
+  }
+
+  /**
+   * While deltas are awaited, the stage moves only by {@link #replay}, even beside a level table.
+   */
+  public void awaitDeltas(boolean awaits) {
+    awaitsDeltas = awaits;
+  }
+
+  /**
+   * Takes a chunk of a delta from the version that the replaced shards hold, for {@link #fill} to
+   * place. The stage must stand at exactly the delta's position. Other shards are left as they are.
+   */
+  public void startAmending(PreparedChunk prepared) {
+    require(awaitsDeltas, "the stage awaits no delta");
+    phase = phase == Phase.SEALED ? Phase.LOADING : phase;
+    requireBetweenChunks();
+    totals = null;
+    formerExcess = Digest.ZERO;
+    filling = new Filling(engine, shards, shards, replaced, prepared, replaced::get, true);
+    editing =
+        new Editing(engine, shards, shards, edits, editsOf(prepared), Long.MAX_VALUE, replaced);
+  }
+
+  private static RowChunk editsOf(PreparedChunk prepared) {
+    return new RowChunk(0, Shards.COUNT, prepared.edits.array(), prepared.edits.length());
   }
 
   private void start(PreparedChunk prepared, IntPredicate wanted, boolean delta) {
@@ -359,7 +387,7 @@ public final class Stage {
   }
 
   boolean followsTable() {
-    return phase == Phase.SEALED && table.loaded() && position == table.position();
+    return phase == Phase.SEALED && !awaitsDeltas && table.loaded() && position == table.position();
   }
 
   /**

@@ -1,0 +1,69 @@
+package io.tidemark.replica;
+
+import static java.time.Duration.ofSeconds;
+
+import io.tidemark.core.io.Env;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
+import java.util.concurrent.CompletableFuture;
+
+/** A subscriber's replica beside {@link Versions}. It keeps its checkpoint across restarts. */
+final class Host implements AutoCloseable {
+  private final Simulation sim;
+  private final SimHost host;
+  private final Versions versions;
+  TableSettings table = TableSettings.defaults();
+  ReplicaSettings settings = ReplicaSettings.defaults();
+  Observer observer = Observer.NONE;
+  Replica replica;
+
+  Host(Simulation sim, Versions versions) {
+    this.sim = sim;
+    this.host = sim.host("subscriber");
+    this.versions = versions;
+  }
+
+  /** Starts a process in the place of any other, and runs until it serves. */
+  void start() {
+    if (replica != null) {
+      sim.runUntil(replica.close()::isDone, ofSeconds(5));
+    }
+    Env env = versions.env;
+    replica =
+        new Replica(
+            env,
+            versions.feed,
+            versions.chunks,
+            new Table(table, env.clock()),
+            settings,
+            new Pacer(env, settings.stagingCores()),
+            observer,
+            new Target.ByRollout("s"),
+            new Errands(),
+            parts ->
+                new Checkpoints(
+                    parts, host.disk(), _ -> {}, () -> CompletableFuture.completedFuture(null)));
+    sim.runUntil(replica::ready, ofSeconds(60));
+  }
+
+  /** Runs until it has the latest version at the head, and checks every row. */
+  void assertLevel() {
+    long version = versions.latest().number();
+    sim.runUntil(
+        () ->
+            replica.table().version() == version
+                && replica.table().position() == versions.feed.head(),
+        ofSeconds(30));
+    sim.runFor(ofSeconds(1));
+    versions.assertShows(replica.table(), version);
+  }
+
+  @Override
+  public void close() {
+    if (replica != null) {
+      replica.table().close();
+    }
+  }
+}

@@ -83,6 +83,24 @@ class ReleaseThreeLoadsTest {
   }
 
   @Test
+  void aFinishedLoadIsAQuestionAfterARestore() throws IOException {
+    origin.run("publish", Files.writeString(dir.resolve("t.jsonl"), "{\"key\": \"k\"}"), "--at", 0);
+    assertThat(origin.run("backup", "--to", dir.resolve("backup")).code()).isZero();
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      assertThat(restored.run("restore", "--from", dir.resolve("backup")).code()).isZero();
+      Path file = file("named", 3);
+      assertThat(restored.run("write", file, "--name", "monday").err())
+          .contains("backup", "--resume", "--again");
+      assertThat(restored.run("write", file, "--name", "monday", "--resume").code()).isZero();
+      assertThat(restored.run("write", file, "--name", "monday").out()).contains("already");
+      assertThat(restored.head()).isZero();
+
+      assertThat(restored.run("write", file("finished", 3), "--name", "a", "--again").code()).isZero();
+      assertThat(restored.head()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void underAnotherNameALoadIsNewWorkAsItWasThen() throws IOException {
     assertThat(origin.run("write", file("named", 3), "--name", "tuesday").code()).isZero();
     assertThat(origin.head()).isEqualTo(3);

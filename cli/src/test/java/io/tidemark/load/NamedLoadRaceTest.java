@@ -2,6 +2,7 @@ package io.tidemark.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite;
@@ -51,16 +52,18 @@ class NamedLoadRaceTest {
     origin.close();
   }
 
-  /** Returns false if it asks. */
-  private boolean load(String name, int lines, Choice choice, Consumer<BookmarkedWrite> before) {
+  private Bookmarks bookmarks(String name, Consumer<BookmarkedWrite> before) {
     Carrier carrier =
         (call, _, _) -> {
           before.accept(BookmarkedWrite.fromBytes(call.bytes()));
           return CompletableFuture.completedFuture(origin.http().call(call));
         };
-    var bookmarks =
-        new Bookmarks(
-            name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
+    return new Bookmarks(name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
+  }
+
+  /** Returns false if it asks. */
+  private boolean load(String name, int lines, Choice choice, Consumer<BookmarkedWrite> before) {
+    Bookmarks bookmarks = bookmarks(name, before);
     try (var input = new Spool()) {
       input.fill(new ByteArrayInputStream(ADD.repeat(lines).getBytes(UTF_8)));
       new NamedLoad(input, null, bookmarks, choice, _ -> {}).save();
@@ -246,6 +249,55 @@ class NamedLoadRaceTest {
         });
     assertThat(restores).isOne();
     assertThat(count()).isEqualTo(2);
+  }
+
+  @Test
+  void thePlainRetryOfARepeatSendsAgainWhatARestoreHasLost() {
+    load("twice", 100_001, Choice.ASK);
+    backUp();
+    Runnable kill =
+        () -> {
+          throw new CancellationException();
+        };
+    assertThatThrownBy(() -> load("twice", 100_001, Choice.AGAIN, beforeSecondPiece(kill)))
+        .isInstanceOf(CancellationException.class);
+
+    assertThat(load("twice", 100_001, Choice.ASK, beforeSecondPiece(this::restore))).isTrue();
+    assertThat(count()).isEqualTo(200_002);
+  }
+
+  private static Consumer<BookmarkedWrite> beforeSecondPiece(Runnable event) {
+    var pieces = new AtomicInteger();
+    return write -> {
+      if (!write.changes().isEmpty() && pieces.incrementAndGet() == 2) {
+        event.run();
+      }
+    };
+  }
+
+  @Test
+  void anUnnamedLoadDoesNotTakeAnOldCopysFinishedRunForItsTwin() throws IOException {
+    String reset = "{\"op\": \"put\", \"key\": \"k\", \"tags\": {\"n\": 0}}\n";
+    try (var input = new Spool()) {
+      input.fill(new ByteArrayInputStream(reset.repeat(100_001).getBytes(UTF_8)));
+      UnnamedLoad.save(input, bookmarks("", _ -> {}), Choice.ASK, _ -> {});
+      load("clicks", 5, Choice.ASK);
+      origin.close();
+      Path copy = Files.createDirectory(dir.resolve("copy"));
+      try (var files = Files.walk(dir.resolve("origin"))) {
+        for (Path file : files.toList()) {
+          Files.copy(file, copy.resolve(dir.relativize(file)));
+        }
+      }
+      var old = new OneOrigin(copy);
+      try (var present = new OneOrigin(dir)) {
+        origin = present;
+        Bookmarks goingBack = bookmarks("", beforeSecondPiece(() -> origin = old));
+        UnnamedLoad.save(input, goingBack, Choice.ASK, _ -> {});
+      }
+      assertThat(origin).isSameAs(old);
+    }
+    assertThat(count()).isZero();
   }
 
   @Test

@@ -45,6 +45,9 @@ public final class BookmarkClient {
   /** The number that the bookmark had when it was last known to exist; 0 if it never was. */
   private long knownSeq;
 
+  /** The highest number that it had before the last answer. */
+  private long highestSeq;
+
   public BookmarkClient(Carrier carrier, Duration timeout, String name) {
     this(carrier, timeout, name, Erased.ASK);
   }
@@ -99,6 +102,11 @@ public final class BookmarkClient {
     return isGone() && now.forgotten() < knownSeq;
   }
 
+  /** Whether it has been seen with a higher number, so that the origins have lost those moves. */
+  boolean isBelowItsHighest() {
+    return seq < highestSeq;
+  }
+
   private Bookmark read(Duration patience) {
     Decoder answer = send(0, "", List.of(), patience);
     Decoder.require(!answer.bool(), "a write numbered 0 was saved");
@@ -151,6 +159,7 @@ public final class BookmarkClient {
     if (!Objects.equals(note, bookmark.note())) {
       vouched = bookmark.vouched() && name.startsWith(Bookmark.OF_FILE);
     }
+    highestSeq = Math.max(highestSeq, knownSeq);
     seq = bookmark.seq();
     note = bookmark.note();
     knownSeq = note == null ? knownSeq : seq;

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ final class LegacyRuns {
   private final Bookmarks bookmarks;
   private final List<Bookmarks> names;
   private final List<Run> runs = new ArrayList<>();
+
+  /** Listed runs that a backup lacks. It holds no finished one, nor one that never saved a line. */
+  private final Set<String> presumed = new HashSet<>();
 
   /**
    * @param unnamedToo whether the input may have been written with no name
@@ -85,6 +90,10 @@ final class LegacyRuns {
             && (!furthest.finished || (furthest.sameName && choice != Choice.AGAIN));
     if (continues && (retry || choice == Choice.RESUME)) {
       return furthest;
+    } else if (continues && choice == Choice.ASK && presumed.contains(furthest.bookmark)) {
+      throw new Failure(
+          "nothing was saved: the backup, or the cluster that was followed, shows that an earlier release began to load these very lines, up to line %d. The table holds them all, unless that command had saved none by then. Add --resume to go on after them. If it had saved none, or this is new work, add --again"
+              .formatted(furthest.saved.line()));
     } else if (choice != Choice.AGAIN) {
       throw new Failure(
           continues
@@ -134,7 +143,12 @@ final class LegacyRuns {
           var in = new Decoder(Base64.getDecoder().decode(text));
           if (in.list(Decoder::i64).contains(key)) {
             String run = in.string();
-            add(name, run, note(run), in.optional(whole -> parse(whole.string())), slot);
+            String note = note(run);
+            if (note == null && bookmarks.open(slot).read().restored()) {
+              presumed.add(run);
+              note = Bookmark.FINISHED;
+            }
+            add(name, run, note, in.optional(whole -> parse(whole.string())), slot);
           }
         }
       }

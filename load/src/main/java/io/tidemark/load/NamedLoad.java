@@ -68,8 +68,8 @@ public final class NamedLoad {
     LoadNote note = LoadNote.of(now);
     note = note != null ? note : unused(now);
     boolean same = note.input().equals(input.id());
-    // Once this run's attempt has begun, --again is spent.
-    boolean again = choice == Choice.AGAIN && (first || note.attempt() < attempt);
+    // Once this run's attempt has begun, --again is spent. A restore can undo the attempt, though.
+    boolean again = first ? choice == Choice.AGAIN : note.attempt() < attempt;
     if (again && (!same || note.finished())) {
       note = new LoadNote(note.attempt() + 1, input.id(), Prefix.EMPTY, false);
     } else if (!same) {

@@ -68,7 +68,9 @@ public final class Sender {
     }
     try {
       Saved saved = sink.save(lines.stream().map(Line::change).toList(), lines.getLast().number());
-      range = new Saved(range == null ? saved.first() : range.first(), saved.last());
+      // Positions start again after a restore.
+      long first = range == null ? saved.first() : Math.min(range.first(), saved.first());
+      range = new Saved(first, saved.last());
     } catch (CompletionException | RefusedException | UnavailableException e) {
       throw new Failure(explain(Failures.cause(e)), e);
     }
